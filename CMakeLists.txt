@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(roamlink VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Transport for calls and file transfers between phones that change networks")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+option(ROAMLINK_BUILD_TESTS "Build tests and benchmarks" ON)
+
+include(cmake/targets.cmake)
+include(cmake/dependencies.cmake)
+
+if(ROAMLINK_BUILD_TESTS)
+  enable_testing()
+endif()
+
+add_subdirectory(src)
+foreach(directory apps sim lab tests bench examples)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

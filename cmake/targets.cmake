@@ -1,0 +1,29 @@
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+
+# Defines the static library roamlink_<name> from the .cc files of the current directory.
+# The remaining arguments are its public dependencies.
+function(roamlink_add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(roamlink_${name} STATIC ${sources})
+  target_link_libraries(roamlink_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the .cc files of the current directory.
+# The remaining arguments are its dependencies.
+function(roamlink_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# Adds every subdirectory of the current directory that has a CMakeLists.txt.
+function(roamlink_add_subdirectories)
+  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()

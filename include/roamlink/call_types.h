@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+inline constexpr std::size_t kMaxFrameSize = 960;
+inline constexpr std::size_t kMaxCallLabelSize = 32;
+inline constexpr std::size_t kMaxCallsPerPeer = 16;
+inline constexpr Duration kDefaultFrameDeadline = std::chrono::milliseconds(110);
+inline constexpr Duration kMinFrameDeadline = std::chrono::milliseconds(40);
+inline constexpr Duration kMaxFrameDeadline = std::chrono::seconds(2);
+
+struct CallOptions {
+  /// The longest time from `send_frame` to delivery, in both directions.
+  Duration deadline = kDefaultFrameDeadline;
+  /// Passed to the peer's application, for example to name the codec.
+  std::string label;
+};
+
+struct FrameOptions {
+  /// Marks the last frame of a talkspurt. If it is never set, the end is inferred from the cadence.
+  bool ends_talkspurt = false;
+};
+
+struct ReceivedFrame {
+  /// Counts the frames that the peer submitted, from 0. A skipped value is a lost frame.
+  std::uint64_t sequence = 0;
+  /// The estimated time since the peer submitted the frame.
+  Duration age{};
+  /// Valid until the next call of a method of the same Endpoint.
+  ByteView payload;
+};
+
+struct CallStats {
+  std::uint64_t submitted_frame_count = 0;
+  /// Frames that expired at the sender because no leased path could meet their deadline.
+  std::uint64_t unsent_frame_count = 0;
+  /// Copies sent in addition to each frame's first.
+  std::uint64_t redundant_copy_count = 0;
+  std::uint64_t delivered_frame_count = 0;
+  /// Frames of the peer that were skipped: lost, late, or not taken before their deadline.
+  std::uint64_t missed_frame_count = 0;
+  /// Copies that were dropped because their deadline had passed.
+  std::uint64_t late_copy_count = 0;
+};
+
+enum class CloseReason : std::uint8_t {
+  kLocalClose,
+  kPeerClose,
+  kUnknownPeer,      ///< The pool has no device of that name.
+  kPeerUnreachable,  ///< The peer did not answer the handshake.
+  kHoldExpired,      ///< No path returned within the hold.
+  kPeerRestarted,
+  kRevoked,
+};
+
+/// Returns the snake_case name of `reason`, such as "hold_expired".
+[[nodiscard]] std::string_view to_string(CloseReason reason);
+
+}  // namespace roamlink

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "roamlink/call_types.h"
+#include "roamlink/environment.h"
+#include "roamlink/events.h"
+#include "roamlink/link.h"
+#include "roamlink/status.h"
+#include "roamlink/transfer_types.h"
+#include "roamlink/tuning.h"
+
+namespace roamlink {
+
+struct DeviceIdentity;
+class TransferManager;
+class TransferStorage;
+
+/// Every reference must outlive the EndpointCore.
+struct EndpointEnvironment {
+  DatagramSink& sink;
+  RandomSource& random;
+  StateCache& cache;
+  TransferStorage& transfer_storage;
+};
+
+struct EndpointSettings {
+  TransferSettings transfer;
+  Tuning tuning;
+};
+
+/// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.
+///
+/// The driver passes input to any methods, with a `now` that never decreases. After each batch of
+/// input it calls `advance`, drains `poll_event`, and sets a timer for `get_next_timeout()`.
+class EndpointCore {
+ public:
+  EndpointCore(std::shared_ptr<const DeviceIdentity> identity, EndpointEnvironment environment,
+               const EndpointSettings& settings, TimePoint now);
+  ~EndpointCore();
+
+  /// Adds the link `id`, or replaces its configuration.
+  Result<void> add_link(LinkId id, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId id, TimePoint now);
+  /// Adds an address at which `peer` may be reachable. It is challenged like any other candidate.
+  Result<void> add_peer_candidate(std::string_view peer, const SocketAddress& address,
+                                  TimePoint now);
+
+  /// Processes one datagram, unicast or multicast. Decrypts `datagram` in place.
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
+  /// Runs due timers and sends everything that earlier input made ready.
+  void advance(TimePoint now);
+  /// Returns the time of the next required `advance`, or `kNever`. Valid after `advance`.
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::optional<Event> poll_event();
+
+  /// Starts a call. Frames may be submitted at once; they are sent if a path appears in time.
+  [[nodiscard]] Result<CallId> open_call(std::string_view peer, const CallOptions& options,
+                                         TimePoint now);
+  Result<void> send_frame(CallId call, ByteView payload, FrameOptions options, TimePoint now);
+  /// Returns the next frame whose deadline has not passed at `now`.
+  [[nodiscard]] std::optional<ReceivedFrame> receive_frame(CallId call, TimePoint now);
+  Result<void> set_call_deadline(CallId call, Duration deadline, TimePoint now);
+  void close_call(CallId call, TimePoint now);
+  [[nodiscard]] Result<CallStats> get_call_stats(CallId call) const;
+
+  [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);
+
+  /// Starts, lists and cancels transfers. Its events come from `poll_event` of this class.
+  [[nodiscard]] TransferManager& get_transfers();
+
+  [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
+  [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
+                                                          TimePoint now) const;
+
+  /// Tells every peer that its connection ends, and closes all calls.
+  void close_connections(TimePoint now);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace roamlink

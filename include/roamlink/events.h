@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "roamlink/call_types.h"
+#include "roamlink/error.h"
+#include "roamlink/status.h"
+#include "roamlink/transfer_types.h"
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+/// The pool durably acknowledged this device's current addresses.
+struct RegisteredEvent {
+  std::uint64_t version = 0;  ///< (generation << 32) | sequence.
+};
+
+/// A peer opened a call. Frames flow at once; `close_call` declines it.
+struct IncomingCallEvent {
+  CallId call{};
+  std::string peer;
+  CallOptions options;
+};
+
+/// The peer knows of a call that this device opened, and a path has a lease.
+struct CallConnectedEvent {
+  CallId call{};
+};
+
+/// `receive_frame` has at least one frame for `call`.
+struct FrameReadyEvent {
+  CallId call{};
+};
+
+/// No path answers. The call stays open for the hold.
+struct CallHeldEvent {
+  CallId call{};
+};
+
+struct CallResumedEvent {
+  CallId call{};
+};
+
+/// Paths work, but none meets the call's deadline, so frames are dropped.
+struct DeadlineUnreachableEvent {
+  CallId call{};
+  Duration required_deadline{};  ///< A deadline that the best path would meet.
+};
+
+/// The last event of a call.
+struct CallClosedEvent {
+  CallId call{};
+  CloseReason reason{};
+};
+
+struct PeerRecord {
+  std::uint64_t version = 0;
+  bool is_stale = false;  ///< True if no quorum confirmed the record.
+  Duration age{};         ///< For a stale record, an upper bound of the time since it was current.
+  std::vector<CandidateStatus> candidates;
+};
+
+struct LookupCompletedEvent {
+  LookupId lookup{};
+  std::string peer;
+  /// kNotFound if a quorum has no record; kUnavailable if the pool refused or did not answer.
+  Result<PeerRecord> record;
+};
+
+using Event = std::variant<RegisteredEvent, IncomingCallEvent, CallConnectedEvent, FrameReadyEvent,
+                           CallHeldEvent, CallResumedEvent, DeadlineUnreachableEvent,
+                           CallClosedEvent, LookupCompletedEvent, TransferEvent>;
+
+}  // namespace roamlink

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "roamlink/address.h"
+
+namespace roamlink {
+
+inline constexpr std::size_t kMaxLinkCount = 16;
+
+/// Identifies a link within one device. Less than `kMaxLinkCount`.
+enum class LinkId : std::uint8_t {};
+
+enum class LinkKind : std::uint8_t { kWifi, kCellular, kMesh, kWired };
+
+/// Returns "wifi", "cellular", "mesh" or "wired".
+[[nodiscard]] std::string_view to_string(LinkKind kind);
+[[nodiscard]] std::optional<LinkKind> parse_link_kind(std::string_view text);
+
+/// A local network interface with one UDP socket per address family.
+struct LinkConfig {
+  std::string name;
+  LinkKind kind = LinkKind::kWired;
+  /// The local address and port of each socket; at most one per address family.
+  std::vector<SocketAddress> addresses;
+  /// File data avoids a metered link, at either end, while another link works.
+  bool is_metered = false;
+  /// The interface's MTU, an upper bound for path MTU probing.
+  std::uint16_t mtu = 1500;
+
+  friend bool operator==(const LinkConfig&, const LinkConfig&) = default;
+};
+
+}  // namespace roamlink

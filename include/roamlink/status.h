@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "roamlink/address.h"
+#include "roamlink/link.h"
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+enum class CandidateKind : std::uint8_t { kHost, kReflexive, kRelay };
+enum class PathRole : std::uint8_t { kActive, kStandby, kOther };
+enum class ConnectionState : std::uint8_t { kConnecting, kConnected, kHeld };
+
+[[nodiscard]] std::string_view to_string(CandidateKind kind);
+[[nodiscard]] std::string_view to_string(PathRole role);
+[[nodiscard]] std::string_view to_string(ConnectionState state);
+
+struct CandidateStatus {
+  CandidateKind kind{};
+  SocketAddress address;  ///< For a relay candidate, the server's address.
+  LinkKind link_kind{};
+};
+
+struct PathStatus {
+  LinkId link{};
+  std::string link_name;
+  LinkId remote_link{};
+  CandidateStatus remote;
+  PathRole role{};
+  bool has_lease = false;
+  Duration rtt{};
+  double loss_ratio = 0;
+};
+
+struct PeerStatus {
+  std::string name;
+  ConnectionState state{};
+  /// Handshakes completed for this connection.
+  std::uint32_t handshake_count = 0;
+  std::vector<CallId> calls;
+  std::vector<PathStatus> paths;
+};
+
+struct LinkStatus {
+  LinkId id{};
+  LinkConfig config;
+  /// False while nothing sent on the link is answered.
+  bool is_responsive = true;
+  std::optional<Duration> server_rtt;
+  std::vector<CandidateStatus> candidates;
+};
+
+struct DropCounters {
+  std::uint64_t malformed_count = 0;
+  /// Datagrams with an unknown connection id, a bad tag or another fleet's certificate.
+  std::uint64_t unauthenticated_count = 0;
+  std::uint64_t replayed_count = 0;
+  std::uint64_t rate_limited_count = 0;
+};
+
+struct EndpointStatus {
+  std::string name;
+  std::vector<LinkStatus> links;
+  std::vector<PeerStatus> peers;
+  DropCounters dropped_datagrams;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "base/ids.h"
+#include "crypto/identity.h"
+#include "roamlink/environment.h"
+#include "roamlink/error.h"
+#include "roamlink/status.h"
+#include "roamlink/tuning.h"
+
+namespace roamlink {
+
+inline constexpr std::size_t kMaxRecordSize = 640;
+/// The bytes that `send_to_binding` adds to a packet.
+inline constexpr std::size_t kRelayHeaderSize = 16;
+
+/// What the pool knows about one local link.
+struct LinkReachability {
+  /// The addresses that servers observed; at most one per address family.
+  absl::InlinedVector<SocketAddress, 2> reflexive_addresses;
+  /// Two servers observed different addresses, so peers cannot use the reflexive IPv4 address.
+  bool has_symmetric_nat = false;
+  /// Includes new bindings whose proof is in flight, so that they are announced without delay.
+  absl::InlinedVector<RelayBinding, 2> bindings;
+  /// The smoothed RTT to the home servers; absent until one has answered on this link.
+  std::optional<Duration> server_rtt;
+  /// False if servers answered on this link before and the last proofs all went unanswered.
+  bool is_responsive = true;
+};
+
+struct DirectoryRecord {
+  std::uint64_t version = 0;
+  bool is_stale = false;
+  Duration age{};
+  Bytes content;
+};
+
+namespace directory_event {
+
+/// A field of the link's LinkReachability other than the value of `server_rtt` changed.
+struct ReachabilityChanged {
+  LinkId link{};
+};
+/// The content last passed to `publish_record` is durable.
+struct RecordAcknowledged {
+  std::uint64_t version = 0;
+};
+struct LookupCompleted {
+  DeviceId peer{};
+  Result<DirectoryRecord> record;  ///< kNotFound or kUnavailable on failure.
+};
+/// A verified, unrevoked certificate from a home server, a lookup or a beacon.
+struct CertificateFound {
+  Certificate certificate;
+  std::optional<Route> local_route;  ///< For a beacon: the peer's socket on that link.
+};
+/// A relay reported that a peer's binding does not exist.
+struct BindingEnded {
+  RelayBinding binding;
+};
+struct PoolMapChanged {};
+
+}  // namespace directory_event
+
+using DirectoryEvent =
+    std::variant<directory_event::ReachabilityChanged, directory_event::RecordAcknowledged,
+                 directory_event::LookupCompleted, directory_event::CertificateFound,
+                 directory_event::BindingEnded, directory_event::PoolMapChanged>;
+
+/// A device's client of the pool and of local discovery. Composes the registry client, the relay
+/// bindings and the beacons. Performs no I/O and reads no clock.
+class DirectoryClient {
+ public:
+  DirectoryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+                  RandomSource& random, StateCache& cache, const Tuning& tuning,
+                  DropCounters& drop_counters, TimePoint now);
+  ~DirectoryClient();
+
+  /// Adds the link or replaces its configuration. Changed addresses get new bindings.
+  void add_link(LinkId link, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId link, TimePoint now);
+  /// Selects the proof interval: 5 s with a session, one burst per 20 to 25 s without.
+  void set_has_sessions(bool has_sessions, TimePoint now);
+  /// Proves the bindings of `link` at once, because a path on it is suspect. Rate-limited.
+  void refresh_bindings(LinkId link, TimePoint now);
+  [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
+
+  /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
+  /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.
+  void publish_record(ByteView content, bool has_path, TimePoint now);
+  /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
+  /// was read after they started, in the order of their start.
+  void start_lookup(DeviceId peer, TimePoint now);
+  /// Asks the peer's home relays and the local links for its certificate, once, on every link.
+  /// Needs no registry quorum. The caller repeats the request.
+  void request_certificate(DeviceId peer, TimePoint now);
+
+  /// Sends a packet to a peer through its binding. Returns false if `link` cannot reach that
+  /// server or there is no pool key yet.
+  bool send_to_binding(LinkId link, const RelayBinding& binding, TrafficClass traffic_class,
+                       ByteView packet, TimePoint now);
+  /// Sends a packet that carries no media to every binding that `peer` has on its home server
+  /// number `home_index`, modulo their count. Devices prefer to bind to numbers 0 and 1.
+  bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
+                      TrafficClass traffic_class, ByteView packet, TimePoint now);
+  /// Returns the server if `address` is that of a relay. Relays forward packets with no header.
+  [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
+  /// Returns the address at which `link` reaches the relay `server`.
+  [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  [[nodiscard]] const PoolMap& get_pool_map() const;
+
+  /// Processes a datagram of DatagramProtocol::kLocal, kRegistry or kRelay.
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
+  /// Runs due timers. Takes constant time if none is due.
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::optional<DirectoryEvent> poll_event();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,34 @@
+#include "wire/packet_header.h"
+
+namespace roamlink {
+namespace {
+
+constexpr unsigned kTypeMask = 0x90;  // The connection bit, and a reserved bit that must be 0.
+constexpr unsigned kConnectionBit = 0x80;
+constexpr unsigned kMediaBit = 0x40;
+constexpr unsigned kKeyPhaseBit = 0x20;
+constexpr unsigned kSpaceMask = 0x0f;
+
+}  // namespace
+
+void encode_packet_header(const PacketHeader& header, ByteWriter& writer) {
+  writer.write(kConnectionBit | (header.has_media ? kMediaBit : 0) |
+                   (header.key_phase ? kKeyPhaseBit : 0) | to_underlying(header.space),
+               1);
+  writer.write(header.connection_id);
+  writer.write(header.truncated_packet_number, get_packet_number_size(header.space));
+}
+
+std::optional<PacketHeader> decode_packet_header(ByteView packet) {
+  ByteReader reader(packet);
+  const auto flags = reader.read<std::uint8_t>();
+  PacketHeader header{.has_media = (flags & kMediaBit) != 0,
+                      .key_phase = (flags & kKeyPhaseBit) != 0,
+                      .space = static_cast<PacketSpace>(flags & kSpaceMask),
+                      .connection_id = reader.read<ConnectionId>()};
+  header.truncated_packet_number = reader.read<std::uint32_t>(get_packet_number_size(header.space));
+  if (!reader.is_valid() || (flags & kTypeMask) != kConnectionBit) return std::nullopt;
+  return header;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "wire/byte_io.h"
+
+namespace roamlink {
+
+/// A sequence of packet numbers with its own replay window.
+enum class PacketSpace : std::uint8_t {
+  kRealtime = 0,         ///< Frames, feedback and checks, on all paths.
+  kTransferControl = 1,  ///< Transfer offers and acknowledgements, on all paths.
+  kFirstFile = 2,        ///< This and each higher space carries file bytes on one path at a time.
+};
+inline constexpr std::size_t kPacketSpaceCount = 16;
+
+/// The authenticated cleartext header of a packet under connection keys.
+struct PacketHeader {
+  /// Set if the packet carries frames or file bytes. Receivers reject media without it.
+  bool has_media = false;
+  bool key_phase = false;
+  PacketSpace space{};
+  ConnectionId connection_id{};
+  std::uint32_t truncated_packet_number = 0;
+};
+
+[[nodiscard]] constexpr std::size_t get_packet_number_size(PacketSpace space) {
+  return space == PacketSpace::kRealtime ? 2 : 4;
+}
+
+[[nodiscard]] constexpr std::size_t get_packet_header_size(PacketSpace space) {
+  return 1 + sizeof(ConnectionId) + get_packet_number_size(space);
+}
+
+void encode_packet_header(const PacketHeader& header, ByteWriter& writer);
+[[nodiscard]] std::optional<PacketHeader> decode_packet_header(ByteView packet);
+
+}  // namespace roamlink
