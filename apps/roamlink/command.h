@@ -1,0 +1,8 @@
+#pragma once
+
+#include "common/program.h"
+
+// Each function adds one subcommand of `roamlink`, and is defined in <name>_command.cc. It keeps
+// its options in a shared_ptr that the action captures.
+
+namespace roamlink {}  // namespace roamlink
