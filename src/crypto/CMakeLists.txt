@@ -1,0 +1,1 @@
+roamlink_add_module(crypto roamlink_wire PkgConfig::sodium)

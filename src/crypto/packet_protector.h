@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <tl/expected.hpp>
+
+#include "base/time_util.h"
+#include "crypto/noise.h"
+#include "crypto/replay_window.h"
+#include "wire/packet_header.h"
+
+namespace roamlink {
+
+struct OpenedPacket {
+  std::uint64_t packet_number = 0;
+  ByteView payload;  ///< Points into the packet.
+};
+
+enum class OpenError : std::uint8_t {
+  kMalformed,        ///< Shorter than a header and a tag.
+  kUnauthenticated,  ///< Forged, corrupt, or older than the replay window.
+  kReplayed,         ///< Its packet number was already received.
+};
+
+/// Encrypts and decrypts the packets of one connection, rejects replays and updates the keys.
+///
+/// Each direction has a chain of keys, numbered by generation; the key phase bit is the parity.
+/// A sender advances when the peer has, or after `kKeyUpdateInterval` if it is not already ahead
+/// of the peer. It is therefore never more than two generations ahead of what the peer has
+/// received, whatever is lost. Packet numbers continue across generations.
+class PacketProtector {
+ public:
+  static constexpr Duration kKeyUpdateInterval = 180s;
+
+  PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id);
+
+  /// Returns the number that the next packet sealed in `space` gets. Numbers start at 0.
+  [[nodiscard]] std::uint64_t get_next_packet_number(PacketSpace space) const;
+
+  /// Writes the header and the tag around the plaintext, which is in `buffer` at offset
+  /// `get_packet_header_size(space)`, encrypts it and returns the packet.
+  /// Precondition: `buffer` has room for the header, `payload_size` and `kAeadTagSize`.
+  MutableByteView seal_packet(PacketSpace space, bool has_media, MutableByteView buffer,
+                              std::size_t payload_size, TimePoint now);
+
+  /// Decrypts `packet`, whose decoded header is `header`, in place. A failure changes neither this
+  /// object nor `packet`.
+  [[nodiscard]] tl::expected<OpenedPacket, OpenError> open_packet(const PacketHeader& header,
+                                                                  MutableByteView packet,
+                                                                  TimePoint now);
+
+  [[nodiscard]] std::uint32_t get_send_generation() const { return send_generation_; }
+
+ private:
+  struct SpaceState {
+    std::uint64_t next_packet_number = 0;
+    TimePoint last_open_time = kDistantPast;
+    ReplayWindow replay_window;
+  };
+  using TransferSpaces = std::array<SpaceState, kPacketSpaceCount - 1>;
+
+  [[nodiscard]] const SpaceState& get_space(PacketSpace space) const;
+  SpaceState& get_or_create_space(PacketSpace space);
+  void advance_send_key(TimePoint now);
+  /// Tries each generation that `header.key_phase` can denote, and advances to a newer one.
+  [[nodiscard]] bool decrypt_packet(const PacketHeader& header, std::uint64_t packet_number,
+                                    MutableByteView packet, TimePoint now);
+
+  SymmetricKey send_key_;
+  SymmetricKey receive_key_;
+  ConnectionId peer_connection_id_;
+  std::uint32_t send_generation_ = 0;
+  std::uint32_t receive_generation_ = 0;
+  TimePoint key_update_time_ = kNever;  ///< `kNever` until the first packet is sealed.
+  SpaceState realtime_space_;
+  std::unique_ptr<TransferSpaces> transfer_spaces_;  ///< Null until one of them is used.
+  SymmetricKey previous_receive_key_{};              ///< Valid if `receive_generation_` > 0.
+};
+
+}  // namespace roamlink

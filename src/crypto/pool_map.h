@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crypto/certificate.h"
+#include "roamlink/address.h"
+
+namespace roamlink {
+
+inline constexpr std::size_t kHomeServerCount = 3;
+inline constexpr std::size_t kMaxServerCount = 1024;
+inline constexpr std::size_t kMaxServerAddressCount = 8;
+inline constexpr std::size_t kMaxRevokedSerialCount = 100'000;
+/// An upper bound for an encoded pool map that is within the limits above.
+inline constexpr std::size_t kMaxPoolMapSize = 1 << 20;
+
+/// The offset of each service from a server's base port.
+enum class ServerPort : std::uint8_t { kRegistry, kRelay, kReplication, kMetrics };
+inline constexpr std::uint16_t kServerPortCount = 4;
+
+/// A map with a joining or leaving server describes a membership change in progress.
+enum class ServerState : std::uint8_t { kActive, kJoining, kLeaving };
+
+struct ServerInfo {
+  ServerId id{};
+  std::string name;
+  std::string zone;  ///< If empty, the server is a zone of its own.
+  std::string host;  ///< The host name or IP literal as the operator gave it.
+  std::uint16_t base_port = 0;
+  /// The addresses of `host` when it was added, each with `base_port`. Never empty.
+  std::vector<SocketAddress> addresses;
+  PublicKey public_key{};
+  ServerState state = ServerState::kActive;
+
+  [[nodiscard]] std::uint16_t get_port(ServerPort port) const {
+    return static_cast<std::uint16_t>(base_port + to_underlying(port));
+  }
+  /// Returns the first address of `family`, with the port of the service.
+  [[nodiscard]] std::optional<SocketAddress> find_address(AddressFamily family,
+                                                          ServerPort port) const;
+  /// Returns the first address of any family, with the port of the service.
+  [[nodiscard]] SocketAddress get_address(ServerPort port) const {
+    return addresses.front().with_port(get_port(port));
+  }
+
+  friend bool operator==(const ServerInfo&, const ServerInfo&) = default;
+};
+
+struct PoolMapContents {
+  std::uint64_t epoch = 1;  ///< Increases with every change, including a revocation.
+  ServerId next_server_id{};
+  std::vector<ServerInfo> servers;             ///< In ascending order of id.
+  std::vector<std::uint32_t> revoked_serials;  ///< In ascending order.
+
+  friend bool operator==(const PoolMapContents&, const PoolMapContents&) = default;
+};
+
+/// The home servers of a device in order of preference; fewer than 3 only in a smaller pool.
+using HomeServers = absl::InlinedVector<ServerId, kHomeServerCount>;
+
+/// The servers and revocations of a fleet, signed by its authority. Immutable, so thread-safe.
+class PoolMap {
+ public:
+  /// Validates and signs `contents`.
+  [[nodiscard]] static Result<std::shared_ptr<const PoolMap>> sign(const PoolMapContents& contents,
+                                                                   const SigningKey& key);
+  /// Verifies the signature and validates the contents.
+  [[nodiscard]] static Result<std::shared_ptr<const PoolMap>> decode(ByteView encoded,
+                                                                     const AuthorityKey& key);
+
+  [[nodiscard]] ByteView get_encoded() const { return encoded_; }
+  [[nodiscard]] const PoolMapContents& get_contents() const { return contents_; }
+  [[nodiscard]] std::uint64_t get_epoch() const { return contents_.epoch; }
+  [[nodiscard]] const std::vector<ServerInfo>& get_servers() const { return contents_.servers; }
+  /// Returns null if the map has no such server.
+  [[nodiscard]] const ServerInfo* find_server(ServerId id) const;
+  [[nodiscard]] const ServerInfo* find_server(std::string_view name) const;
+
+  [[nodiscard]] bool is_revoked(std::uint32_t serial) const;
+  [[nodiscard]] bool is_revoked(const Certificate& certificate) const {
+    return is_revoked(certificate.serial);
+  }
+
+  /// Selects among the active and leaving servers by rendezvous hashing, in distinct zones as far
+  /// as the pool has them. Takes time linear in the server count and does not allocate.
+  [[nodiscard]] HomeServers get_home_servers(DeviceId device) const;
+  /// Selects among the active and joining servers: the result after the membership change.
+  [[nodiscard]] HomeServers get_next_home_servers(DeviceId device) const;
+
+ private:
+  /// The fields of a server that placement reads.
+  struct Placement {
+    std::uint64_t seed;
+    ServerId id;
+    std::uint16_t zone_index;
+    ServerState state;
+  };
+
+  PoolMap(PoolMapContents contents, Bytes encoded);
+  [[nodiscard]] HomeServers select_servers(DeviceId device, ServerState excluded_state) const;
+
+  PoolMapContents contents_;
+  Bytes encoded_;
+  std::vector<Placement> placements_;
+};
+
+}  // namespace roamlink

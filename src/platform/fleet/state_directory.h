@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "crypto/identity.h"
+#include "roamlink/error.h"
+
+// The identity files in the state directory of a device or a server. See docs/formats/fleet.md.
+
+namespace roamlink {
+
+inline constexpr std::string_view kIdentityFileName = "identity";
+inline constexpr std::string_view kPrivateKeyFileName = "private-key";
+/// Holds `PoolMap::get_encoded()`, in a state directory and in the fleet directory.
+inline constexpr std::string_view kPoolMapFileName = "pool-map";
+
+/// Loads the files and checks that they belong together. Errors name the remedy.
+[[nodiscard]] Result<DeviceIdentity> load_device_identity(const std::filesystem::path& directory);
+[[nodiscard]] Result<ServerIdentity> load_server_identity(const std::filesystem::path& directory);
+
+[[nodiscard]] Result<std::shared_ptr<const PoolMap>> load_pool_map(
+    const std::filesystem::path& directory, const AuthorityKey& authority_key);
+/// Replaces the pool map of `directory` atomically and durably.
+[[nodiscard]] Result<void> store_pool_map(const std::filesystem::path& directory,
+                                          const PoolMap& pool_map);
+
+/// Creates `directory`, which must not exist, and its identity files, without synchronizing them.
+/// A private key that is zero is not written.
+[[nodiscard]] Result<void> create_state_directory(const std::filesystem::path& directory,
+                                                  const DeviceIdentity& identity);
+[[nodiscard]] Result<void> create_state_directory(const std::filesystem::path& directory,
+                                                  const ServerIdentity& identity);
+
+}  // namespace roamlink
