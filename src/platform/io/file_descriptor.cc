@@ -1,0 +1,51 @@
+#include "platform/io/file_descriptor.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace roamlink {
+namespace {
+
+ErrorCode to_error_code(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+    case ENODEV:
+      return ErrorCode::kNotFound;
+    case EEXIST:
+    case EADDRINUSE:
+      return ErrorCode::kAlreadyExists;
+    case EACCES:
+    case EPERM:
+      return ErrorCode::kPermissionDenied;
+    case EMFILE:
+    case ENFILE:
+      return ErrorCode::kLimitExceeded;
+    case EADDRNOTAVAIL:
+    case EAFNOSUPPORT:
+    case ENETUNREACH:
+      return ErrorCode::kUnavailable;
+    default:
+      return ErrorCode::kIo;
+  }
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (is_valid()) close(descriptor_);
+}
+
+tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {
+  return make_error(
+      to_error_code(error_number),
+      fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+}
+
+FileDescriptor require_descriptor(int descriptor, const char* operation) {
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), operation);
+  return FileDescriptor(descriptor);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cerrno>
+#include <string_view>
+#include <utility>
+
+#include "roamlink/error.h"
+
+namespace roamlink {
+
+/// Owns a file descriptor and closes it on destruction.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  /// A negative `descriptor`, as returned by a failed system call, gives an invalid object.
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  [[nodiscard]] bool is_valid() const { return descriptor_ >= 0; }
+  [[nodiscard]] int release() { return std::exchange(descriptor_, -1); }
+
+ private:
+  int descriptor_ = -1;
+};
+
+/// Returns the error "`operation`: <description of `error_number`>" with the closest ErrorCode.
+[[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation,
+                                                      int error_number = errno);
+
+/// Takes ownership of the result of `operation`. Throws std::system_error if it is negative.
+[[nodiscard]] FileDescriptor require_descriptor(int descriptor, const char* operation);
+
+}  // namespace roamlink

@@ -1,0 +1,68 @@
+#include "platform/io/native_address.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "platform/io/file_descriptor.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::array<std::uint8_t, 12> kIpv4MappedPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+}  // namespace
+
+NativeAddress to_native_address(const SocketAddress& address, AddressFamily socket_family) {
+  NativeAddress native{};
+  const ByteView ip = address.get_ip();
+  if (address.get_family() == AddressFamily::kIpv4 && socket_family == AddressFamily::kIpv4) {
+    native.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.get_port())};
+    std::memcpy(&native.ipv4.sin_addr, ip.data(), sizeof(in_addr));
+  } else {
+    native.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.get_port())};
+    const MutableByteView output(native.ipv6.sin6_addr.s6_addr);
+    std::ranges::copy(kIpv4MappedPrefix, output.begin());
+    std::ranges::copy(ip, output.last(ip.size()).begin());
+  }
+  return native;
+}
+
+SocketAddress to_socket_address(const in_addr& ip, std::uint16_t port) {
+  return {std::bit_cast<std::array<std::uint8_t, sizeof(in_addr)>>(ip), port};
+}
+
+SocketAddress to_socket_address(const in6_addr& ip, std::uint16_t port) {
+  const ByteView bytes(ip.s6_addr);
+  return {IN6_IS_ADDR_V4MAPPED(&ip) ? bytes.last(sizeof(in_addr)) : bytes, port};
+}
+
+SocketAddress to_socket_address(const sockaddr& address) {
+  if (address.sa_family == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address);
+    return to_socket_address(ipv4.sin_addr, ntohs(ipv4.sin_port));
+  }
+  const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address);
+  return to_socket_address(ipv6.sin6_addr, ntohs(ipv6.sin6_port));
+}
+
+SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port) {
+  return family == AddressFamily::kIpv4 ? to_socket_address(in_addr{}, port)
+                                        : to_socket_address(in6addr_any, port);
+}
+
+bool is_wildcard_address(const SocketAddress& address) {
+  return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
+}
+
+Result<SocketAddress> read_local_address(int descriptor) {
+  NativeAddress native{};
+  socklen_t size = sizeof(native);
+  if (getsockname(descriptor, &native.generic, &size) != 0) return make_system_error("getsockname");
+  if (native.generic.sa_family != AF_INET && native.generic.sa_family != AF_INET6) {
+    return make_error(ErrorCode::kInvalidArgument, "the socket's family is neither IPv4 nor IPv6");
+  }
+  return to_socket_address(native.generic);
+}
+
+}  // namespace roamlink
