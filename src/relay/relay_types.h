@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "roamlink/environment.h"
+
+namespace roamlink {
+
+/// The two ends of a datagram on the relay port.
+struct RelayRoute {
+  SocketAddress remote;
+  /// The server's own address, from which datagrams to `remote` must leave. Opaque to the relay.
+  SocketAddress local;
+
+  friend bool operator==(const RelayRoute&, const RelayRoute&) = default;
+};
+
+struct RelayOutput {
+  RelayRoute route;
+  TrafficClass traffic_class{};
+  ByteView payload;
+};
+
+struct RelayStats {
+  std::uint64_t device_count = 0;
+  std::uint64_t binding_count = 0;
+
+  // Totals since the start.
+  std::uint64_t received_count = 0;
+  std::uint64_t sent_count = 0;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t proof_count = 0;
+  std::uint64_t stun_request_count = 0;
+
+  // Dropped datagrams since the start, by cause.
+  std::uint64_t malformed_count = 0;
+  std::uint64_t unauthenticated_count = 0;  ///< A bad tag or a revoked sender.
+  std::uint64_t replayed_count = 0;
+  std::uint64_t undeliverable_count = 0;  ///< The destination is unknown or its proof is too old.
+  std::uint64_t expired_count = 0;        ///< Too long in the send queue.
+  std::uint64_t overflow_count = 0;       ///< A queue or the binding table was full.
+};
+
+}  // namespace roamlink
