@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "crypto/primitives.h"
+
+// The keys that a device shares with every server of its pool. Any server derives them from the
+// pool secret with no state; each derivation is one HChaCha20 block. They are the same after every
+// handshake and every restart, so use them only with a MAC or with random nonces.
+
+namespace roamlink {
+
+/// What the pool key handshake gives to a device.
+struct PoolKeys {
+  /// Proves that the holder has the certificate with one serial.
+  SymmetricKey forwarding_key{};
+  /// Prove the serial and the DeviceId together: to the relay, and to the registry.
+  SymmetricKey binding_key{};
+  SymmetricKey registry_key{};
+};
+
+[[nodiscard]] SymmetricKey derive_forwarding_key(const SymmetricKey& pool_secret,
+                                                 std::uint32_t serial);
+[[nodiscard]] SymmetricKey derive_binding_key(const SymmetricKey& pool_secret, std::uint32_t serial,
+                                              DeviceId device);
+[[nodiscard]] SymmetricKey derive_registry_key(const SymmetricKey& pool_secret,
+                                               std::uint32_t serial, DeviceId device);
+[[nodiscard]] PoolKeys derive_pool_keys(const SymmetricKey& pool_secret, std::uint32_t serial,
+                                        DeviceId device);
+
+}  // namespace roamlink

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "crypto/identity.h"
+#include "registry/registry_server.h"
+
+namespace roamlink {
+
+struct RegistryServiceConfig {
+  std::shared_ptr<const ServerIdentity> identity;
+  /// Created if it does not exist. A corrupt database in it is renamed, and recovered from peers.
+  std::filesystem::path data_directory;
+  /// The local addresses to bind, at most one per address family. Their ports are ignored.
+  std::vector<SocketAddress> bind_addresses;
+  RegistryOptions options;
+  /// Called on the registry thread with each map that is newer than the one in `identity`.
+  std::function<void(std::shared_ptr<const PoolMap>)> handle_pool_map;
+};
+
+/// Runs a RegistryServer on its own thread, sockets and database, until it is destroyed.
+class RegistryService {
+ public:
+  /// Fails if a port is in use or the database cannot be opened.
+  [[nodiscard]] static Result<std::unique_ptr<RegistryService>> start(RegistryServiceConfig config);
+  virtual ~RegistryService() = default;
+
+  /// Thread-safe. The result is at most 100 ms old.
+  [[nodiscard]] virtual RegistryStatus get_status() const = 0;
+};
+
+}  // namespace roamlink
