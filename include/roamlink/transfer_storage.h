@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "roamlink/error.h"
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+enum class FileType : std::uint8_t { kRegular, kDirectory, kOther };
+
+struct FileInfo {
+  FileType type{};
+  std::uint64_t size = 0;
+  std::uint64_t inode = 0;
+  /// The modification time, which applications can set. Only compared for equality.
+  std::uint64_t modification_stamp = 0;
+  /// The status change time, which applications cannot set. Only compared for equality.
+  std::uint64_t change_stamp = 0;
+  /// The time since the last modification.
+  Duration age{};
+};
+
+/// An open file. Writes are durable only after `sync`.
+class File {
+ public:
+  virtual ~File() = default;
+  /// Fills `output` unless the file ends first. Returns the number of bytes read.
+  virtual Result<std::size_t> read(std::uint64_t offset, MutableByteView output) = 0;
+  virtual Result<void> write(std::uint64_t offset, ByteView data) = 0;
+  virtual Result<void> truncate(std::uint64_t size) = 0;
+  virtual Result<void> sync() = 0;
+  virtual Result<FileInfo> get_info() = 0;
+};
+
+enum class OpenMode : std::uint8_t {
+  kRead,   ///< Follows symbolic links.
+  kWrite,  ///< Also permits reads. Creates a missing file and does not follow a symbolic link.
+};
+
+/// Blocking file operations. A change to a directory is durable only after `sync_directory`.
+/// Errors: kNotFound, kAlreadyExists, kLimitExceeded for a full disk, and any other code.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+  /// Does not follow a symbolic link in the last component.
+  virtual Result<FileInfo> get_info(const std::string& path) = 0;
+  /// Returns the sorted names of the entries.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Result<void> create_directory(const std::string& path) = 0;
+  virtual Result<void> sync_directory(const std::string& path) = 0;
+  /// Fails with kAlreadyExists instead of replacing `target`.
+  virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
+  virtual Result<void> remove_file(const std::string& path) = 0;
+  virtual Result<std::uint64_t> get_free_bytes(const std::string& directory) = 0;
+};
+
+/// Runs on the protocol thread after its task.
+using StorageCallback = std::function<void(TimePoint now)>;
+/// Runs where blocking is allowed, so it must not access protocol state.
+using StorageTask = std::function<StorageCallback(FileSystem& file_system)>;
+
+/// Runs the disk work of transfers off the protocol thread, so that it never delays a frame.
+/// When a task finishes, the driver must call EndpointCore::advance.
+class TransferStorage {
+ public:
+  virtual ~TransferStorage() = default;
+
+  /// Queues `task`. Tasks run one at a time, in submission order.
+  virtual void submit_task(StorageTask task, TimePoint now) = 0;
+  /// Returns the callback of the oldest finished task.
+  [[nodiscard]] virtual std::optional<StorageCallback> poll_callback(TimePoint now) = 0;
+  /// Returns when the next task finishes, or `kNever` if the storage wakes the driver by itself.
+  [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
+  /// For loading stored transfers at start. Precondition: no task is queued or running.
+  [[nodiscard]] virtual FileSystem& get_file_system() = 0;
+};
+
+}  // namespace roamlink

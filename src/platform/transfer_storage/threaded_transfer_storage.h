@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "roamlink/transfer_storage.h"
+
+namespace roamlink {
+
+/// Returns a storage that runs tasks on a worker thread against the POSIX file system. The worker
+/// calls `wake_driver` when a callback is ready. The destructor waits for the queued tasks.
+[[nodiscard]] std::unique_ptr<TransferStorage> create_threaded_transfer_storage(
+    std::function<void()> wake_driver);
+
+}  // namespace roamlink

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "roamlink/environment.h"
+#include "roamlink/transfer_storage.h"
+#include "roamlink/transfer_types.h"
+#include "roamlink/tuning.h"
+#include "transfer/peer_channel.h"
+
+namespace roamlink {
+
+/// All transfers of one Endpoint. Performs no I/O and reads no clock. Not thread-safe.
+///
+/// Only `advance` and `handle_packet` send packets, and only `advance` calls the PeerConnector.
+class TransferManager {
+ public:
+  /// Loads the stored transfers, which blocks. The references must outlive this object.
+  TransferManager(const TransferSettings& settings, const Tuning& tuning, PeerConnector& connector,
+                  TransferStorage& storage, RandomSource& random, TimePoint now);
+  ~TransferManager();
+
+  /// Sends the file at `path`, which should be absolute, or creates a directory of the same name
+  /// if `path` is a directory. If a stored transfer has the same peer, path and name, resumes that
+  /// one, returns its id and repeats its TransferStartedEvent.
+  [[nodiscard]] Result<TransferId> send_file(std::string_view peer, std::string_view path,
+                                             const SendOptions& options, TimePoint now);
+
+  /// Opens an outgoing stream, or returns the stored one with the same peer and name. A
+  /// StreamWritableEvent follows.
+  [[nodiscard]] Result<TransferId> open_stream(std::string_view peer, std::string_view name,
+                                               TimePoint now);
+  /// Appends a prefix of `data` and returns its size, which is 0 while the buffer is full.
+  /// `offset` must equal the number of bytes written before.
+  [[nodiscard]] Result<std::size_t> write_stream(TransferId id, std::uint64_t offset, ByteView data,
+                                                 TimePoint now);
+  Result<void> finish_stream(TransferId id, TimePoint now);
+  /// Requests up to `max_size` bytes at `offset` of an incoming stream. One StreamDataEvent follows
+  /// when they are durable. The sender stays within a fixed distance of `offset`.
+  Result<void> read_stream(TransferId id, std::uint64_t offset, std::size_t max_size,
+                           TimePoint now);
+
+  /// Ends an unfinished transfer in either direction and deletes its partial data.
+  Result<void> cancel_transfer(TransferId id, TimePoint now);
+  /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
+  /// end of an incoming stream.
+  Result<void> confirm_transfer(TransferId id, TimePoint now);
+
+  /// Returns the unfinished and the unconfirmed transfers.
+  [[nodiscard]] std::vector<TransferStatus> list_transfers(TimePoint now) const;
+  [[nodiscard]] Result<TransferStatus> get_transfer_status(TransferId id, TimePoint now) const;
+
+  /// `channel` must stay valid until `handle_peer_closed` or the next call for the same peer.
+  void handle_peer_connected(DeviceId peer, PeerChannel& channel, TimePoint now);
+  /// Reports that the connection closed or could not be opened.
+  void handle_peer_closed(DeviceId peer, CloseReason reason, TimePoint now);
+  /// Reports that the result of PeerChannel::get_file_paths may have changed.
+  void handle_paths_changed(DeviceId peer, TimePoint now);
+  /// Returns false if `packet` is malformed.
+  bool handle_packet(DeviceId peer, const TransferPacket& packet, TimePoint now);
+
+  /// Runs storage callbacks and due timers, and sends. Takes constant time when nothing is due.
+  void advance(TimePoint now);
+  /// Includes the storage's timeout. May be in the past after any other call than `advance`.
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::optional<TransferEvent> poll_event();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace roamlink

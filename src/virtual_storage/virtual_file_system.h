@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "roamlink/transfer_storage.h"
+#include "virtual_storage/synthetic_content.h"
+
+namespace roamlink {
+
+/// A deterministic in-memory file system that models what a power loss keeps. Paths are compared
+/// as strings; "/" and "." exist.
+class VirtualFileSystem final : public FileSystem {
+ public:
+  struct Node {
+    FileInfo info;  ///< Without the size and the age.
+    TimePoint modification_time;
+    SparseContent content;
+    SparseContent durable_content;
+  };
+  /// The durable state of a disk.
+  using Snapshot = std::map<std::string, Node>;
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Result<FileInfo> get_info(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<void> create_directory(const std::string& path) override;
+  Result<void> sync_directory(const std::string& path) override;
+  Result<void> rename_file(const std::string& source, const std::string& target) override;
+  Result<void> remove_file(const std::string& path) override;
+  Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
+
+  /// Durably creates or overwrites a file and its parent directories.
+  void put_file(const std::string& path, SparseContent content);
+  /// Returns the file at `path`, or null.
+  [[nodiscard]] const Node* find_node(const std::string& path) const;
+  /// Returns how many leading bytes of `path` equal the synthetic content of `seed` and would
+  /// survive a power loss, or 0 if the file would not survive it.
+  [[nodiscard]] std::uint64_t get_durable_matching_size(const std::string& path,
+                                                        std::uint64_t seed) const;
+
+  /// Keeps, drops or tears each unsynced change, depending on `seed`. Seed 0 drops all of them.
+  void lose_power(std::uint64_t seed);
+  [[nodiscard]] Snapshot take_snapshot() const;
+  void restore_snapshot(const Snapshot& snapshot);
+
+  void set_time(TimePoint now) { now_ = now; }
+  void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  /// Makes every modification and sync fail once `get_operation_count()` equals `limit`.
+  void set_operation_limit(std::optional<std::uint64_t> limit) { operation_limit_ = limit; }
+  /// Returns whether an operation failed because of the limit.
+  [[nodiscard]] bool is_halted() const {
+    return operation_limit_ && operation_count_ > *operation_limit_;
+  }
+  /// Counts modifications and syncs.
+  [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
+  [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
+
+ private:
+  class OpenFile;
+  using Entries = std::map<std::string, std::shared_ptr<Node>>;
+
+  Result<void> begin_operation();
+  Result<void> check_new_entry(const std::string& path) const;
+  std::shared_ptr<Node> create_node(FileType type);
+  void mark_modified(Node& node);
+  [[nodiscard]] FileInfo describe_node(const Node& node) const;
+
+  Entries entries_;
+  Entries durable_entries_;
+  TimePoint now_;
+  std::optional<std::uint64_t> capacity_bytes_;
+  std::optional<std::uint64_t> operation_limit_;
+  std::uint64_t operation_count_ = 0;
+  std::uint64_t sync_count_ = 0;
+  std::uint64_t next_stamp_ = 1;
+};
+
+}  // namespace roamlink
