@@ -27,6 +27,8 @@ struct CallOptions {
 struct FrameOptions {
   /// Marks the last frame of a talkspurt. If it is never set, the end is inferred from the cadence.
   bool ends_talkspurt = false;
+  /// The time that the frame waited before `send_frame`. It counts against the deadline.
+  Duration age{};
 };
 
 struct ReceivedFrame {
