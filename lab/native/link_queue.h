@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <random>
+
+#include "lab/native/system.h"
+
+namespace roamlink::lab {
+
+/// Conditions of one direction of a link.
+struct LinkConditions {
+  double delay_ms = 0;
+  double jitter_ms = 0;      ///< Upper bound of a uniform extra delay. It never reorders packets.
+  double loss_ratio = 0;     ///< In [0, 1).
+  double loss_burst_ms = 0;  ///< Upper bound of a loss period; 0 for independent loss.
+  double rate_mbit_s = 0;    ///< 0 for no limit.
+  double queue_ms = 0;       ///< Drop-tail limit of the wait behind the rate limit.
+  std::size_t mtu = 0;       ///< Larger IP packets are dropped without ICMP.
+  bool is_failed = false;
+  bool is_udp_blocked = false;
+};
+
+/// Decides the fate of the packets of one direction of a link. Performs no I/O.
+class LinkQueue {
+ public:
+  explicit LinkQueue(std::uint64_t seed) : random_(seed) {}
+
+  void set_conditions(const LinkConditions& conditions);
+  [[nodiscard]] bool is_failed() const { return conditions_.is_failed; }
+  /// Returns when a packet that enters at `now` leaves, or `std::nullopt` if it is dropped.
+  [[nodiscard]] std::optional<TimePoint> schedule_packet(std::size_t size, bool is_udp,
+                                                         TimePoint now);
+
+ private:
+  bool draw_loss(TimePoint now);
+  double draw_uniform(double upper_bound);
+
+  LinkConditions conditions_;
+  std::mt19937_64 random_;
+  TimePoint transmission_end_;
+  TimePoint last_departure_;
+  TimePoint loss_start_;
+  std::optional<TimePoint> loss_end_;  // Of the current or next loss period.
+};
+
+}  // namespace roamlink::lab

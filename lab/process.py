@@ -1,0 +1,160 @@
+"""Programs that run inside a lab, and their JSON events."""
+
+import contextlib
+import json
+import shlex
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+
+from lab.errors import LabError
+
+Event = dict[str, Any]
+Value = TypeVar("Value")
+
+DEFAULT_TIMEOUT_S = 20.0
+"""Long enough for a machine with two busy cores."""
+POLL_INTERVAL_S = 0.01
+MAX_ERROR_OUTPUT_LENGTH = 2000
+
+
+def wait_until(
+    get_value: Callable[[], Value | None], description: str, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> Value:
+    """Return the first truthy result of `get_value`, or raise `LabError` after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise LabError(f"timed out after {timeout_s} s waiting for {description}")
+        time.sleep(POLL_INTERVAL_S)
+    return value
+
+
+class Process:
+    """A running program. Each JSON object on its stdout becomes an event.
+
+    An event gets `lab_time`, the true time at which the lab read it. Output is also kept in
+    `stdout_path` and `stderr_path`.
+    """
+
+    def __init__(self, wrapper: Sequence[str], arguments: Sequence[str], log_stem: Path) -> None:
+        """Run `arguments` as the only child of the command `wrapper`."""
+        self.command_line = shlex.join(arguments)
+        self.stdout_path = Path(f"{log_stem}.out")
+        self.stderr_path = Path(f"{log_stem}.err")
+        self.events: list[Event] = []
+        with self.stderr_path.open("wb") as stderr:
+            self._wrapper = subprocess.Popen(
+                [*wrapper, *arguments],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=stderr,
+                # Keeps Ctrl-C away. If the lab is killed while the program is paused, the kernel
+                # sends SIGHUP and SIGCONT to the orphaned group, which ends the wrapper.
+                process_group=0,
+            )
+        self._reader = threading.Thread(target=self._read_events, daemon=True)
+        self._reader.start()
+
+    @property
+    def is_running(self) -> bool:
+        return self._wrapper.poll() is None
+
+    def get_events(self, name: str) -> list[Event]:
+        return [event for event in self.events if event.get("event") == name]
+
+    def wait_for_event(
+        self, name: str, *, since: float = 0, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Event:
+        """Return the first event `name` read after the time `since`. Raises if the program exits."""
+
+        def find_event() -> Event | None:
+            has_finished = not self._reader.is_alive()
+            for event in self.get_events(name):
+                if event["lab_time"] >= since:
+                    return event
+            if has_finished:
+                raise LabError(f"exit status {self._wrapper.wait()} before event {name!r}")
+            return None
+
+        try:
+            return wait_until(find_event, f"event {name!r}", timeout_s)
+        except LabError as error:
+            raise LabError(f"{error}: {self._describe()}") from None
+
+    def wait_for_exit(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> int:
+        """Return the exit status, or the negated number of the signal that ended the program."""
+        try:
+            status = self._wrapper.wait(timeout_s)
+        except subprocess.TimeoutExpired:
+            raise LabError(f"no exit within {timeout_s} s: {self._describe()}") from None
+        self._reader.join(timeout_s)
+        return status
+
+    def wait_for_success(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        if (status := self.wait_for_exit(timeout_s)) != 0:
+            raise LabError(f"exit status {status}: {self._describe()}")
+
+    def write_stdin(self, data: bytes) -> None:
+        assert self._wrapper.stdin is not None
+        self._wrapper.stdin.write(data)
+        self._wrapper.stdin.flush()
+
+    def get_system_process(self) -> psutil.Process:
+        """Return the program's process, for its CPU time and memory. Raises after its exit."""
+
+        def find_children() -> list[psutil.Process]:
+            if not self.is_running:
+                raise psutil.NoSuchProcess(self._wrapper.pid, self.command_line)
+            return psutil.Process(self._wrapper.pid).children()
+
+        return wait_until(find_children, f"the start of {self.command_line}")[0]
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        """Signal the program. Does nothing if it has exited."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            self.get_system_process().send_signal(signal_number)
+
+    def terminate(self) -> int:
+        """Send SIGTERM and return the exit status."""
+        self.send_signal(signal.SIGTERM)
+        return self.wait_for_exit()
+
+    def kill(self) -> None:
+        """Send SIGKILL and wait for the exit."""
+        self.send_signal(signal.SIGKILL)
+        self._wrapper.send_signal(signal.SIGCONT)
+        self.wait_for_exit()
+
+    def pause(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        # nsenter stops itself when its child stops, and continues the child when it continues.
+        wrapper = psutil.Process(self._wrapper.pid)
+        wait_until(lambda: wrapper.status() == psutil.STATUS_STOPPED, "the process to stop")
+
+    def resume(self) -> None:
+        self._wrapper.send_signal(signal.SIGCONT)
+
+    def close_stdin(self) -> None:
+        assert self._wrapper.stdin is not None
+        with contextlib.suppress(BrokenPipeError):
+            self._wrapper.stdin.close()
+
+    def _read_events(self) -> None:
+        assert self._wrapper.stdout is not None
+        with self._wrapper.stdout as stdout, self.stdout_path.open("wb", buffering=0) as log:
+            for line in stdout:
+                log.write(line)
+                if line.startswith(b"{"):
+                    with contextlib.suppress(ValueError):
+                        self.events.append({**json.loads(line), "lab_time": time.monotonic()})
+
+    def _describe(self) -> str:
+        stderr = self.stderr_path.read_text(errors="replace")[-MAX_ERROR_OUTPUT_LENGTH:]
+        return f"{self.command_line}\nlast events: {self.events[-3:]}\n{self.stderr_path}:\n{stderr}"
