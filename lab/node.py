@@ -154,11 +154,16 @@ class Link:
     def flap(self, *, down_s: float, up_s: float, count: int, is_signalled: bool = False) -> float:
         """Fail and restore the link `count` times. Blocks meanwhile."""
         start_time = time.monotonic()
-        fail, restore = (self.set_down, self.set_up) if is_signalled else (self.fail, self.restore)
         for _ in range(count):
-            fail()
+            if is_signalled:
+                self.set_down()
+            else:
+                self.fail()
             time.sleep(down_s)
-            restore()
+            if is_signalled:
+                self.set_up()
+            else:
+                self.restore()
             time.sleep(up_s)
         return start_time
 
