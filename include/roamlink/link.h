@@ -26,12 +26,17 @@ enum class LinkKind : std::uint8_t { kWifi, kCellular, kMesh, kWired };
 struct LinkConfig {
   std::string name;
   LinkKind kind = LinkKind::kWired;
-  /// The local address and port of each socket; at most one per address family.
+  /// The local address and port of each socket; at most one per address family. A wildcard IP
+  /// address stands for a socket that can send to its family but has no host candidate.
   std::vector<SocketAddress> addresses;
   /// File data avoids a metered link, at either end, while another link works.
   bool is_metered = false;
   /// The interface's MTU, an upper bound for path MTU probing.
   std::uint16_t mtu = 1500;
+  /// The link runs over another link, as a VPN does, so it is never an independent standby.
+  bool is_tunnel = false;
+  /// The link reaches only the pool's servers, over TCP, so it has only relay candidates and paths.
+  bool is_relay_only = false;
 
   friend bool operator==(const LinkConfig&, const LinkConfig&) = default;
 };

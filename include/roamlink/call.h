@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "roamlink/call_types.h"
+#include "roamlink/error.h"
+
+namespace roamlink {
+
+class EndpointDriver;
+
+/// A received frame that owns its payload.
+struct Frame {
+  /// Counts the frames that the peer submitted, from 0. A skipped value is a lost frame.
+  std::uint64_t sequence = 0;
+  /// The estimated time since the peer submitted the frame.
+  Duration age{};
+  Bytes payload;
+};
+
+/// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it
+/// may outlive its Endpoint, after which its methods fail with kClosed.
+class Call {
+ public:
+  [[nodiscard]] CallId get_id() const { return id_; }
+
+  /// Submits a frame of at most `kMaxFrameSize` bytes. It is encrypted and written to the sockets
+  /// on the calling thread, which never waits for the network or the disk.
+  Result<void> send_frame(ByteView payload, FrameOptions options = {}) const;
+  /// Returns the next frame whose deadline has not passed, waiting up to `timeout` for one.
+  /// Returns `std::nullopt` after the timeout, and at once if the call is closed.
+  [[nodiscard]] std::optional<Frame> receive_frame(Duration timeout = {}) const;
+
+  /// Changes the longest time from `send_frame` to delivery.
+  Result<void> set_deadline(Duration deadline) const;
+  [[nodiscard]] Result<CallStats> get_stats() const;
+  /// Ends or declines the call. A CallClosedEvent follows.
+  void close() const;
+
+ private:
+  friend class Endpoint;
+  Call(std::shared_ptr<EndpointDriver> driver, CallId id) : driver_(std::move(driver)), id_(id) {}
+
+  std::shared_ptr<EndpointDriver> driver_;
+  CallId id_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "roamlink/error.h"
+#include "roamlink/link.h"
+#include "roamlink/transfer_types.h"
+#include "roamlink/tuning.h"
+
+namespace roamlink {
+
+enum class LogLevel : std::uint8_t { kInfo, kWarning };
+
+/// Receives diagnostics, one at a time, on a background thread that carries no media.
+using LogFunction = std::function<void(LogLevel level, std::string_view message)>;
+
+struct NetworkOptions {
+  /// Follows the system's interfaces through netlink. If false, the only links are those of
+  /// Endpoint::add_link, and the Endpoint uses neither netlink nor device binding.
+  bool discovers_links = true;
+  /// Overrides the kind of an interface by its name, and makes it a link even if it is a bridge.
+  std::map<std::string, LinkKind> link_kinds;
+  /// Shell patterns, such as "lte*", of the interfaces that file data avoids.
+  std::vector<std::string> metered_links;
+  /// Shell patterns of the interfaces that are neither advertised nor used.
+  std::vector<std::string> excluded_links;
+  /// The UDP port of every discovered link. With 0, the kernel selects free ports.
+  std::uint16_t port = 0;
+};
+
+struct EndpointOptions {
+  /// The directory from `roamlink fleet enroll`. If empty, `find_default_state_directory()`.
+  std::filesystem::path state_directory;
+  /// A relative `record_directory` is relative to the state directory.
+  TransferSettings transfer;
+  NetworkOptions network;
+  Tuning tuning;
+  LogFunction log;
+};
+
+/// Returns $ROAMLINK_STATE_DIR, else $XDG_STATE_HOME/roamlink, else $HOME/.local/state/roamlink.
+[[nodiscard]] Result<std::filesystem::path> find_default_state_directory();
+
+}  // namespace roamlink
