@@ -26,6 +26,12 @@ inline constexpr std::string_view kPoolMapFileName = "pool-map";
 [[nodiscard]] Result<void> store_pool_map(const std::filesystem::path& directory,
                                           const PoolMap& pool_map);
 
+/// Returns the key pair in `directory`. If there is none, creates the directory and a key durably.
+[[nodiscard]] Result<KeyPair> load_or_create_key_pair(const std::filesystem::path& directory,
+                                                      RandomSource& random);
+/// Returns the certificate of a device or a server. Needs no private key.
+[[nodiscard]] Result<Certificate> load_certificate(const std::filesystem::path& directory);
+
 /// Creates `directory`, which must not exist, and its identity files, without synchronizing them.
 /// A private key that is zero is not written.
 [[nodiscard]] Result<void> create_state_directory(const std::filesystem::path& directory,

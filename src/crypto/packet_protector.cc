@@ -1,0 +1,131 @@
+#include "crypto/packet_protector.h"
+
+namespace roamlink {
+namespace {
+
+// A 16-bit packet number is ambiguous after 64,512 consecutive losses. After a silence of this
+// length the receiver also tries later ranges; 8 of them cover 36 s at 14,000 packets per second.
+constexpr Duration kSilenceBeforeRangeSearch = 1s;
+constexpr unsigned kMaxSearchedRangeCount = 8;
+
+SymmetricKey derive_next_key(const SymmetricKey& key) {
+  return derive_key(key, "roamlink key update");
+}
+
+bool get_key_phase(std::uint32_t generation) { return generation % 2 == 1; }
+
+// Returns the lowest number with the low bits `truncated` that is not older than the window.
+std::uint64_t expand_packet_number(std::uint32_t truncated, std::uint64_t range,
+                                   const ReplayWindow& window) {
+  const std::uint64_t next_expected = window.get_next_expected();
+  const std::uint64_t oldest = next_expected - std::min(next_expected, ReplayWindow::kSize);
+  return oldest + ((truncated - oldest) & (range - 1));
+}
+
+}  // namespace
+
+PacketProtector::PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id)
+    : send_key_(keys.send_key),
+      receive_key_(keys.receive_key),
+      peer_connection_id_(peer_connection_id) {}
+
+std::uint64_t PacketProtector::get_next_packet_number(PacketSpace space) const {
+  return get_space(space).next_packet_number;
+}
+
+MutableByteView PacketProtector::seal_packet(PacketSpace space, bool has_media,
+                                             MutableByteView buffer, std::size_t payload_size,
+                                             TimePoint now) {
+  if (key_update_time_ == kNever) key_update_time_ = now + kKeyUpdateInterval;
+  if (now >= key_update_time_ && send_generation_ == receive_generation_) advance_send_key(now);
+
+  const std::uint64_t packet_number = get_or_create_space(space).next_packet_number++;
+  ByteWriter writer(buffer);
+  encode_packet_header({.has_media = has_media,
+                        .key_phase = get_key_phase(send_generation_),
+                        .space = space,
+                        .connection_id = peer_connection_id_,
+                        .truncated_packet_number = static_cast<std::uint32_t>(packet_number)},
+                       writer);
+  const ByteView header = writer.get_written();
+  seal_in_place(send_key_, {to_underlying(space), packet_number}, header,
+                buffer.subspan(header.size(), payload_size + kAeadTagSize));
+  return buffer.first(header.size() + payload_size + kAeadTagSize);
+}
+
+tl::expected<OpenedPacket, OpenError> PacketProtector::open_packet(const PacketHeader& header,
+                                                                   MutableByteView packet,
+                                                                   TimePoint now) {
+  const std::size_t header_size = get_packet_header_size(header.space);
+  if (packet.size() < header_size + kAeadTagSize) return tl::unexpected(OpenError::kMalformed);
+
+  const SpaceState& space = get_space(header.space);
+  const std::uint64_t range = std::uint64_t{1} << (8 * get_packet_number_size(header.space));
+  const bool may_have_wrapped = header.space == PacketSpace::kRealtime &&
+                                now - space.last_open_time >= kSilenceBeforeRangeSearch;
+  const unsigned range_count = may_have_wrapped ? kMaxSearchedRangeCount : 1;
+  const std::uint64_t first_number =
+      expand_packet_number(header.truncated_packet_number, range, space.replay_window);
+
+  for (unsigned range_index = 0; range_index < range_count; ++range_index) {
+    const std::uint64_t number = first_number + range_index * range;
+    if (!space.replay_window.is_fresh(number) || !decrypt_packet(header, number, packet, now)) {
+      continue;
+    }
+    SpaceState& updated_space = get_or_create_space(header.space);
+    updated_space.replay_window.record_number(number);
+    updated_space.last_open_time = now;
+    return OpenedPacket{number,
+                        packet.subspan(header_size, packet.size() - header_size - kAeadTagSize)};
+  }
+  return tl::unexpected(space.replay_window.is_fresh(first_number) ? OpenError::kUnauthenticated
+                                                                   : OpenError::kReplayed);
+}
+
+const PacketProtector::SpaceState& PacketProtector::get_space(PacketSpace space) const {
+  static constexpr SpaceState kUnusedSpace{};
+  if (space == PacketSpace::kRealtime) return realtime_space_;
+  return transfer_spaces_ ? (*transfer_spaces_)[to_underlying(space) - 1] : kUnusedSpace;
+}
+
+PacketProtector::SpaceState& PacketProtector::get_or_create_space(PacketSpace space) {
+  if (space == PacketSpace::kRealtime) return realtime_space_;
+  if (!transfer_spaces_) transfer_spaces_ = std::make_unique<TransferSpaces>();
+  return (*transfer_spaces_)[to_underlying(space) - 1];
+}
+
+void PacketProtector::advance_send_key(TimePoint now) {
+  send_key_ = derive_next_key(send_key_);
+  ++send_generation_;
+  key_update_time_ = now + kKeyUpdateInterval;
+}
+
+bool PacketProtector::decrypt_packet(const PacketHeader& header, std::uint64_t packet_number,
+                                     MutableByteView packet, TimePoint now) {
+  const auto try_key = [&](const SymmetricKey& key) {
+    const std::size_t header_size = get_packet_header_size(header.space);
+    return open_in_place(key, {to_underlying(header.space), packet_number},
+                         packet.first(header_size), packet.subspan(header_size))
+        .has_value();
+  };
+
+  const bool has_current_phase = header.key_phase == get_key_phase(receive_generation_);
+  if (has_current_phase && try_key(receive_key_)) return true;
+  if (!has_current_phase && receive_generation_ > 0 && try_key(previous_receive_key_)) return true;
+
+  // The peer is at most one generation ahead of what it has received from this side.
+  const std::uint32_t generation = receive_generation_ + (has_current_phase ? 2 : 1);
+  if (generation > send_generation_ + 1) return false;
+  const SymmetricKey preceding_key =
+      has_current_phase ? derive_next_key(receive_key_) : receive_key_;
+  const SymmetricKey key = derive_next_key(preceding_key);
+  if (!try_key(key)) return false;
+
+  previous_receive_key_ = preceding_key;
+  receive_key_ = key;
+  receive_generation_ = generation;
+  if (send_generation_ < generation) advance_send_key(now);
+  return true;
+}
+
+}  // namespace roamlink

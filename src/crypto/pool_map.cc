@@ -1,0 +1,112 @@
+#include "crypto/pool_map.h"
+
+#include <algorithm>
+
+#include "crypto/pool_map_codec.h"
+#include "crypto/random_sources.h"
+
+namespace roamlink {
+namespace {
+
+Digest compute_signed_digest(ByteView encoded_contents) {
+  return compute_hash({as_byte_view("roamlink pool map"), encoded_contents});
+}
+
+}  // namespace
+
+std::optional<SocketAddress> ServerInfo::find_address(AddressFamily family, ServerPort port) const {
+  const auto address = std::ranges::find(addresses, family, &SocketAddress::get_family);
+  if (address == addresses.end()) return std::nullopt;
+  return address->with_port(get_port(port));
+}
+
+Result<std::shared_ptr<const PoolMap>> PoolMap::sign(const PoolMapContents& contents,
+                                                     const SigningKey& key) {
+  if (auto result = validate_pool_map_contents(contents); !result) {
+    return tl::unexpected(result.error());
+  }
+  Bytes encoded = encode_pool_map_contents(contents);
+  const Signature signature = key.sign_message(compute_signed_digest(encoded));
+  encoded.insert(encoded.end(), signature.begin(), signature.end());
+  return std::shared_ptr<const PoolMap>(new PoolMap(contents, std::move(encoded)));
+}
+
+Result<std::shared_ptr<const PoolMap>> PoolMap::decode(ByteView encoded, const AuthorityKey& key) {
+  ByteReader reader(encoded);
+  const ByteView encoded_contents = reader.read_bytes(encoded.size() - sizeof(Signature));
+  const Signature signature = reader.read_array<sizeof(Signature)>();
+  if (!reader.is_valid() || encoded.size() > kMaxPoolMapSize ||
+      !verify_signature(key, compute_signed_digest(encoded_contents), signature)) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the pool map is corrupt or is signed by another fleet's authority");
+  }
+  return decode_pool_map_contents(encoded_contents).map([&](PoolMapContents&& contents) {
+    return std::shared_ptr<const PoolMap>(
+        new PoolMap(std::move(contents), Bytes(encoded.begin(), encoded.end())));
+  });
+}
+
+PoolMap::PoolMap(PoolMapContents contents, Bytes encoded)
+    : contents_(std::move(contents)), encoded_(std::move(encoded)) {
+  const std::vector<ServerInfo>& servers = contents_.servers;
+  for (auto server = servers.begin(); server != servers.end(); ++server) {
+    const auto first_in_zone =
+        server->zone.empty() ? server : std::ranges::find(servers, server->zone, &ServerInfo::zone);
+    placements_.push_back(
+        {.seed = mix_bits(to_underlying(server->id) + 1U),
+         .id = server->id,
+         .zone_index = static_cast<std::uint16_t>(first_in_zone - servers.begin()),
+         .state = server->state});
+  }
+}
+
+const ServerInfo* PoolMap::find_server(ServerId id) const {
+  const auto server = std::ranges::lower_bound(contents_.servers, id, {}, &ServerInfo::id);
+  return server != contents_.servers.end() && server->id == id ? &*server : nullptr;
+}
+
+const ServerInfo* PoolMap::find_server(std::string_view name) const {
+  const auto server = std::ranges::find(contents_.servers, name, &ServerInfo::name);
+  return server != contents_.servers.end() ? &*server : nullptr;
+}
+
+bool PoolMap::is_revoked(std::uint32_t serial) const {
+  return std::ranges::binary_search(contents_.revoked_serials, serial);
+}
+
+HomeServers PoolMap::get_home_servers(DeviceId device) const {
+  return select_servers(device, ServerState::kJoining);
+}
+
+HomeServers PoolMap::get_next_home_servers(DeviceId device) const {
+  return select_servers(device, ServerState::kLeaving);
+}
+
+HomeServers PoolMap::select_servers(DeviceId device, ServerState excluded_state) const {
+  // A rank has three fields, from the highest bit: the server is eligible, no server of its zone
+  // is selected, and the hash. Each round takes the highest rank.
+  constexpr std::uint64_t kEligibleBit = std::uint64_t{1} << 63;
+  constexpr std::uint64_t kUnusedZoneBit = std::uint64_t{1} << 62;
+  std::array<std::uint64_t, kMaxServerCount> storage;  // NOLINT(*-member-init): filled as needed.
+  const std::span ranks(storage.data(), placements_.size());
+  std::ranges::transform(placements_, ranks.begin(), [&](const Placement& placement) {
+    const std::uint64_t hash = mix_bits(to_underlying(device) ^ placement.seed);
+    return placement.state == excluded_state ? 0 : hash | kEligibleBit | kUnusedZoneBit;
+  });
+
+  HomeServers selected;
+  while (selected.size() < kHomeServerCount) {
+    const auto best = std::ranges::max_element(ranks);
+    if (*best == 0) break;
+    *best = 0;
+    const Placement& placement = placements_[best - ranks.begin()];
+    selected.push_back(placement.id);
+    for (std::size_t index = 0; index < ranks.size(); ++index) {
+      ranks[index] &=
+          placements_[index].zone_index == placement.zone_index ? ~kUnusedZoneBit : ~0UL;
+    }
+  }
+  return selected;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,167 @@
+#include "crypto/pool_map_codec.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+
+namespace roamlink {
+namespace {
+
+constexpr std::uint8_t kPoolMapVersion = 1;
+constexpr std::size_t kMaxHostSize = 253;  // RFC 1035.
+constexpr std::size_t kMaxHeaderSize = 32;
+constexpr std::size_t kMaxEncodedServerSize = 600;
+constexpr std::size_t kMaxEncodedSerialSize = 4;
+static_assert(kMaxHeaderSize + kMaxServerCount * kMaxEncodedServerSize +
+                  kMaxRevokedSerialCount * kMaxEncodedSerialSize + sizeof(Signature) <=
+              kMaxPoolMapSize);
+
+template <typename... Arguments>
+tl::unexpected<Error> make_invalid_error(fmt::format_string<Arguments...> format,
+                                         Arguments&&... arguments) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+Result<void> validate_server(const ServerInfo& server) {
+  if (auto result = validate_name(server.name, "server"); !result) return result;
+  if (!server.zone.empty()) {
+    if (auto result = validate_name(server.zone, "zone"); !result) return result;
+  }
+  constexpr unsigned kMaxBasePort = UINT16_MAX - (kServerPortCount - 1);
+  if (server.addresses.empty() || server.addresses.size() > kMaxServerAddressCount ||
+      server.host.size() > kMaxHostSize || server.state > ServerState::kLeaving) {
+    return make_invalid_error(
+        "server '{}' needs 1 to {} addresses, a host of at most {} bytes and a known state",
+        server.name, kMaxServerAddressCount, kMaxHostSize);
+  }
+  const auto has_base_port = [&](const SocketAddress& address) {
+    return address.get_port() == server.base_port;
+  };
+  if (server.base_port == 0 || server.base_port > kMaxBasePort ||
+      !std::ranges::all_of(server.addresses, has_base_port)) {
+    return make_invalid_error(
+        "server '{}' has port {}: it uses {} consecutive ports, so PORT must be from 1 to {}",
+        server.name, server.base_port, kServerPortCount, kMaxBasePort);
+  }
+  return {};
+}
+
+Result<void> validate_servers(const std::vector<ServerInfo>& servers) {
+  std::set<std::string_view> names;
+  std::map<SocketAddress, std::string_view> port_owners;
+  for (const ServerInfo& server : servers) {
+    if (auto result = validate_server(server); !result) return result;
+    if (!names.insert(server.name).second) {
+      return make_invalid_error("server name '{}' is used twice", server.name);
+    }
+    for (const SocketAddress& address : server.addresses) {
+      for (std::uint16_t offset = 0; offset < kServerPortCount; ++offset) {
+        const SocketAddress service = address.with_port(server.base_port + offset);
+        if (const auto [owner, is_new] = port_owners.emplace(service, server.name); !is_new) {
+          return make_invalid_error(
+              "servers '{}' and '{}' both use {}: each uses {} consecutive ports from its PORT",
+              owner->second, server.name, service.to_string(), kServerPortCount);
+        }
+      }
+    }
+  }
+  return {};
+}
+
+void encode_server(const ServerInfo& server, ByteWriter& writer) {
+  writer.write(server.id);
+  writer.write(server.state);
+  writer.write_sized_bytes(as_byte_view(server.name));
+  writer.write_sized_bytes(as_byte_view(server.zone));
+  writer.write_sized_bytes(as_byte_view(server.host));
+  writer.write_bytes(server.public_key);
+  writer.write(server.base_port);
+  writer.write(server.addresses.size(), 1);
+  for (const SocketAddress& address : server.addresses) writer.write_address(address);
+}
+
+ServerInfo decode_server(ByteReader& reader) {
+  ServerInfo server;
+  server.id = reader.read<ServerId>();
+  server.state = reader.read<ServerState>();
+  server.name = as_string_view(reader.read_sized_bytes(kMaxNameSize));
+  server.zone = as_string_view(reader.read_sized_bytes(kMaxNameSize));
+  server.host = as_string_view(reader.read_sized_bytes(kMaxHostSize));
+  server.public_key = reader.read_array<sizeof(PublicKey)>();
+  server.base_port = reader.read<std::uint16_t>();
+  server.addresses.resize(reader.read<std::uint8_t>());
+  for (SocketAddress& address : server.addresses) address = reader.read_address();
+  return server;
+}
+
+}  // namespace
+
+Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
+  const std::vector<ServerInfo>& servers = contents.servers;
+  if (servers.empty() || servers.size() > kMaxServerCount) {
+    return make_invalid_error("a pool has 1 to {} servers, not {}", kMaxServerCount,
+                              servers.size());
+  }
+  if (contents.revoked_serials.size() > kMaxRevokedSerialCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("a pool map holds at most {} revocations, not {}",
+                                  kMaxRevokedSerialCount, contents.revoked_serials.size()));
+  }
+  if (std::ranges::adjacent_find(servers, std::greater_equal(), &ServerInfo::id) != servers.end() ||
+      servers.back().id >= contents.next_server_id ||
+      std::ranges::adjacent_find(contents.revoked_serials, std::greater_equal()) !=
+          contents.revoked_serials.end()) {
+    return make_invalid_error("server ids and revoked serials must be strictly ascending");
+  }
+  for (const ServerState state : {ServerState::kJoining, ServerState::kLeaving}) {
+    if (std::ranges::count(servers, state, &ServerInfo::state) == std::ssize(servers)) {
+      return make_invalid_error("a pool needs a server before and after a membership change");
+    }
+  }
+  return validate_servers(servers);
+}
+
+Bytes encode_pool_map_contents(const PoolMapContents& contents) {
+  Bytes encoded(kMaxHeaderSize + contents.servers.size() * kMaxEncodedServerSize +
+                contents.revoked_serials.size() * kMaxEncodedSerialSize);
+  ByteWriter writer(encoded);
+  writer.write(kPoolMapVersion);
+  writer.write(contents.epoch);
+  writer.write(contents.next_server_id);
+  writer.write(contents.servers.size(), 2);
+  for (const ServerInfo& server : contents.servers) encode_server(server, writer);
+  writer.write(contents.revoked_serials.size(), 4);
+  for (const std::uint32_t serial : contents.revoked_serials) writer.write(serial);
+  encoded.resize(writer.get_size());
+  return encoded;
+}
+
+Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
+  ByteReader reader(encoded);
+  if (const auto version = reader.read<std::uint8_t>(); version != kPoolMapVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      fmt::format("the pool map has format version {}, but this release reads "
+                                  "version {}; upgrade Roamlink",
+                                  version, kPoolMapVersion));
+  }
+  PoolMapContents contents;
+  contents.epoch = reader.read<std::uint64_t>();
+  contents.next_server_id = reader.read<ServerId>();
+  for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
+    contents.servers.push_back(decode_server(reader));
+  }
+  for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
+    contents.revoked_serials.push_back(reader.read<std::uint32_t>());
+  }
+  if (!reader.is_complete()) return make_error(ErrorCode::kCorruptData, "malformed pool map");
+  if (const auto result = validate_pool_map_contents(contents); !result) {
+    return make_error(ErrorCode::kCorruptData, "invalid pool map: " + result.error().message);
+  }
+  return contents;
+}
+
+}  // namespace roamlink

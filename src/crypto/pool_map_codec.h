@@ -1,0 +1,16 @@
+#pragma once
+
+#include "crypto/pool_map.h"
+
+// The encoding of a pool map without its signature. Use `PoolMap` instead of these functions.
+
+namespace roamlink {
+
+/// Checks the limits, the ordering, and that no two servers share a name or a port.
+[[nodiscard]] Result<void> validate_pool_map_contents(const PoolMapContents& contents);
+/// Precondition: `contents` is valid.
+[[nodiscard]] Bytes encode_pool_map_contents(const PoolMapContents& contents);
+/// Decodes and validates.
+[[nodiscard]] Result<PoolMapContents> decode_pool_map_contents(ByteView encoded);
+
+}  // namespace roamlink
