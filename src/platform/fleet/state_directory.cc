@@ -41,15 +41,7 @@ Result<Membership> load_membership(const std::filesystem::path& directory) {
 }
 
 Result<KeyPair> load_key_pair(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kPrivateKeyFileName;
-  return read_tagged_file(path, kPrivateKeyFormat)
-      .and_then([&](const Bytes& body) -> Result<KeyPair> {
-        if (body.size() != sizeof(PrivateKey)) {
-          return make_corrupt_file_error(path, kPrivateKeyFormat);
-        }
-        const PrivateKey key = ByteReader(body).read_array<sizeof(PrivateKey)>();
-        return KeyPair{key, derive_public_key(key)};
-      });
+  return read_key_file(directory / kPrivateKeyFileName, kPrivateKeyFormat).map([](const PrivateKey& key) { return KeyPair{key, derive_public_key(key)}; });
 }
 
 Result<Membership> load_membership_with_role(const std::filesystem::path& directory,

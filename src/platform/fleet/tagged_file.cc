@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "crypto/primitives.h"
 #include "platform/fleet/file_io.h"
 #include "wire/byte_io.h"
 
@@ -50,6 +49,13 @@ Result<Bytes> read_tagged_file(const std::filesystem::path& path, const TaggedFo
   }
   const ByteView body = contents.subspan(tag.size());
   return Bytes(body.begin(), body.end());
+}
+
+Result<SymmetricKey> read_key_file(const std::filesystem::path& path, const TaggedFormat& format) {
+  return read_tagged_file(path, format).and_then([&](const Bytes& body) -> Result<SymmetricKey> {
+    if (body.size() != sizeof(SymmetricKey)) return make_corrupt_file_error(path, format);
+    return ByteReader(body).read_array<sizeof(SymmetricKey)>();
+  });
 }
 
 tl::unexpected<Error> make_corrupt_file_error(const std::filesystem::path& path,

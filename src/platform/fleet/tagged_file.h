@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string_view>
 
+#include "crypto/primitives.h"
 #include "roamlink/error.h"
 #include "roamlink/types.h"
 
@@ -21,6 +22,8 @@ struct TaggedFormat {
 /// Returns the body. Fails with `kUnsupportedVersion`, `kCorruptData` or an error of `read_file`.
 [[nodiscard]] Result<Bytes> read_tagged_file(const std::filesystem::path& path,
                                              const TaggedFormat& format);
+/// Reads a tagged file whose body is one 32-byte key.
+[[nodiscard]] Result<SymmetricKey> read_key_file(const std::filesystem::path& path, const TaggedFormat& format);
 [[nodiscard]] tl::unexpected<Error> make_corrupt_file_error(const std::filesystem::path& path,
                                                             const TaggedFormat& format);
 

@@ -1,0 +1,276 @@
+#include "platform/fleet/fleet_directory.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "platform/fleet/fleet_files.h"
+#include "platform/fleet/state_directory.h"
+
+// A change has three steps. New state directories are written under staging/ and synchronized.
+// Replacing the certificates file (for devices) or the pool map (for servers) commits them. They
+// are then renamed into devices/ or servers/, which `open` repeats after a crash.
+
+namespace roamlink {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kServersDirectoryName = "servers";
+constexpr std::string_view kDevicesDirectoryName = "devices";
+constexpr std::string_view kStagingDirectoryName = "staging";
+constexpr std::string_view kLockFileName = "lock";
+
+bool path_exists(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(path, ignored));
+}
+
+Result<void> check_holds_no_fleet(const fs::path& directory) {
+  for (const std::string_view name : {kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
+                                      kServersDirectoryName, kDevicesDirectoryName}) {
+    if (!path_exists(directory / name)) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      fmt::format("'{}' already holds a fleet ('{}' exists) and was not changed; "
+                                  "choose another directory",
+                                  directory.string(), name));
+  }
+  return {};
+}
+
+Result<FleetAuthority> restore_authority(const fs::path& directory, std::uint32_t next_serial) {
+  const Result<SymmetricKey> root_secret = load_root_secret(directory);
+  if (!root_secret) return tl::unexpected(root_secret.error());
+  const fs::path path = directory / kPoolMapFileName;
+  return read_file(path, kMaxPoolMapSize).and_then([&](const Bytes& encoded) {
+    return FleetAuthority::restore(*root_secret, next_serial, encoded).map_error([&](Error error) {
+      error.message = fmt::format("cannot load '{}': {}", path.string(), error.message);
+      return error;
+    });
+  });
+}
+
+tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound,
+                    fmt::format("device '{}' is not enrolled, so nothing was changed; 'roamlink "
+                                "fleet list' shows the enrolled names",
+                                name));
+}
+
+}  // namespace
+
+fs::path get_server_directory(const fs::path& fleet_directory, std::string_view name) {
+  return fleet_directory / kServersDirectoryName / name;
+}
+
+fs::path get_device_directory(const fs::path& fleet_directory, std::string_view name) {
+  return fleet_directory / kDevicesDirectoryName / name;
+}
+
+Result<FleetAuthority> load_fleet_authority(const fs::path& directory) {
+  return restore_authority(directory, 0);
+}
+
+FleetDirectory::FleetDirectory(fs::path directory, FileDescriptor lock, FleetAuthority authority,
+                               std::map<std::string, Certificate> certificates)
+    : directory_(std::move(directory)),
+      lock_(std::move(lock)),
+      authority_(std::move(authority)),
+      certificates_(std::move(certificates)) {}
+
+Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
+                                              std::span<const ServerSpec> servers,
+                                              RandomSource& random) {
+  const Result<FleetAuthority> authority = FleetAuthority::create(servers, random);
+  if (!authority) return tl::unexpected(authority.error());
+  Result<FileDescriptor> lock = create_private_directories(directory).and_then(
+      [&] { return lock_file(directory / kLockFileName, LockMode::kWait); });
+  if (!lock) return tl::unexpected(lock.error());
+  FleetDirectory fleet(directory, *std::move(lock), *authority, {});
+  return check_holds_no_fleet(directory)
+      .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
+      .and_then([&] { return store_certificates(directory, {}); })
+      .and_then([&] { return fleet.commit_pool_map(nullptr); })
+      .map([&] { return std::move(fleet); });
+}
+
+Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
+  // The first check avoids creating a lock file in a directory that is not a fleet's.
+  Result<FileDescriptor> lock = load_root_secret(directory).and_then(
+      [&](const SymmetricKey&) { return lock_file(directory / kLockFileName, LockMode::kWait); });
+  if (!lock) return tl::unexpected(lock.error());
+  auto certificates = load_certificates(directory);
+  if (!certificates) return tl::unexpected(certificates.error());
+  std::uint32_t last_serial = 0;
+  for (const auto& [name, certificate] : *certificates) {
+    last_serial = std::max(last_serial, certificate.serial);
+  }
+  const Result<FleetAuthority> authority = restore_authority(directory, last_serial + 1);
+  if (!authority) return tl::unexpected(authority.error());
+  FleetDirectory fleet(directory, *std::move(lock), *authority, *std::move(certificates));
+  return fleet.install_staged_directories().map([&] { return std::move(fleet); });
+}
+
+Result<std::vector<std::string>> FleetDirectory::enroll_devices(
+    std::span<const Enrollment> enrollments, ExistingNamePolicy policy, RandomSource& random) {
+  std::vector<Enrollment> selected;
+  std::vector<std::string> names;
+  for (const Enrollment& enrollment : enrollments) {
+    if (policy == ExistingNamePolicy::kSkip && certificates_.contains(enrollment.name)) continue;
+    selected.push_back(enrollment);
+    names.push_back(enrollment.name);
+  }
+  if (selected.empty()) return names;
+  return validate_enrollments(selected, policy)
+      .and_then([&] {
+        return policy == ExistingNamePolicy::kReplace ? revoke_devices(names) : Result<void>();
+      })
+      .and_then([&] { return stage_devices(selected, random); })
+      .and_then([&] { return store_certificates(directory_, certificates_); })
+      .and_then([&] { return install_staged_directories(); })
+      .map([&] { return std::move(names); });
+}
+
+Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) {
+  const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
+  std::vector<std::uint32_t> serials;
+  for (const std::string& name : names) {
+    const auto entry = certificates_.find(name);
+    if (entry == certificates_.end()) return make_not_enrolled_error(name);
+    if (!previous_map->is_revoked(entry->second)) serials.push_back(entry->second.serial);
+  }
+  // With nothing to revoke, the commit still completes one that a crash interrupted.
+  const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
+  return result.and_then([&] { return commit_pool_map(previous_map.get()); });
+}
+
+Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
+  const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
+  for (const ServerInfo& server : contents.servers) {
+    const fs::path path = get_server_directory(directory_, server.name);
+    if (previous_map->find_server(server.id) != nullptr || !path_exists(path)) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      fmt::format("'{}' belongs to an earlier server; move it, or give the new "
+                                  "server another name",
+                                  path.string()));
+  }
+  return authority_.publish_pool_map(std::move(contents)).and_then([&] {
+    return commit_pool_map(previous_map.get());
+  });
+}
+
+Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> enrollments,
+                                                  ExistingNamePolicy policy) const {
+  const bool is_replacement = policy == ExistingNamePolicy::kReplace;
+  if (!is_replacement && certificates_.size() + enrollments.size() > kMaxDeviceCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("a fleet has at most {} devices", kMaxDeviceCount));
+  }
+  // A key identifies one certificate, so that a revoked key cannot return under any name.
+  std::map<PublicKey, std::string_view> key_owners;
+  for (const auto& [name, certificate] : certificates_) key_owners[certificate.public_key] = name;
+  std::set<std::string_view> names;
+  for (const auto& [name, public_key] : enrollments) {
+    if (auto result = validate_device_name(name); !result) return result;
+    if (!names.insert(name).second) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        fmt::format("device name '{}' is given twice", name));
+    }
+    if (is_replacement && !certificates_.contains(name)) return make_not_enrolled_error(name);
+    if (!is_replacement &&
+        (certificates_.contains(name) || path_exists(get_device_directory(directory_, name)))) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        fmt::format("device '{}' is already enrolled, so nothing was changed; use "
+                                    "--skip-enrolled to keep it, or --replace for a new phone",
+                                    name));
+    }
+    if (public_key && !key_owners.emplace(*public_key, name).second) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        fmt::format("the public key for '{}' already belongs to device '{}'; run "
+                                    "'roamlink fleet keygen' with a new state directory",
+                                    name, key_owners[*public_key]));
+    }
+  }
+  return {};
+}
+
+Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollments,
+                                           RandomSource& random) {
+  const fs::path staging_directory = directory_ / kStagingDirectoryName;
+  if (auto result = create_private_directories(staging_directory); !result) return result;
+  for (const auto& [name, public_key] : enrollments) {
+    const DeviceIdentity identity = public_key ? authority_.issue_device(name, *public_key)
+                                               : authority_.issue_device(name, random);
+    if (auto result = create_state_directory(staging_directory / name, identity); !result) {
+      return result;
+    }
+    certificates_[name] = identity.certificate;
+  }
+  return sync_file_system(directory_);
+}
+
+Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
+  const PoolMap& pool_map = *authority_.get_pool_map();
+  const fs::path staging_directory = directory_ / kStagingDirectoryName;
+  for (const ServerInfo& server : pool_map.get_servers()) {
+    if (previous_map != nullptr && previous_map->find_server(server.id) != nullptr) continue;
+    auto result = create_private_directories(staging_directory).and_then([&] {
+      return create_state_directory(staging_directory / server.name,
+                                    authority_.get_server_identity(server.id));
+    });
+    if (!result) return result;
+  }
+  Result<void> result = sync_file_system(directory_).and_then([&] {
+    return store_pool_map(directory_, pool_map);
+  });
+  for (const ServerInfo& server : pool_map.get_servers()) {
+    const fs::path path = get_server_directory(directory_, server.name);
+    if (result && path_exists(path)) result = store_pool_map(path, pool_map);
+  }
+  return result.and_then([&] { return install_staged_directories(); });
+}
+
+Result<void> FleetDirectory::install_staged_directories() const try {
+  const fs::path staging_directory = directory_ / kStagingDirectoryName;
+  if (!path_exists(staging_directory)) return {};
+  const std::vector<fs::path> staged_paths(fs::directory_iterator(staging_directory), {});
+  for (const fs::path& path : staged_paths) {
+    const Result<Certificate> certificate = load_certificate(path);
+    if (!certificate) {
+      // Only a directory that was never committed can be incomplete.
+      const ErrorCode code = certificate.error().code;
+      if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruptData) continue;
+      return tl::unexpected(certificate.error());
+    }
+    if (!is_committed(*certificate)) continue;
+    const bool is_device = certificate->role == CertificateRole::kDevice;
+    const fs::path target = is_device ? get_device_directory(directory_, certificate->name)
+                                      : get_server_directory(directory_, certificate->name);
+    if (auto result = create_private_directories(target.parent_path()); !result) return result;
+    // The directory of a replaced device may hold files that are not the fleet's, so it is kept.
+    if (path_exists(target)) {
+      const fs::path replaced_directory = directory_ / "replaced";
+      if (auto result = create_private_directories(replaced_directory); !result) return result;
+      fs::rename(target, replaced_directory / fmt::format("{}-before-{}", certificate->name,
+                                                          certificate->serial));
+    }
+    fs::rename(path, target);
+  }
+  if (auto result = sync_file_system(directory_); !result) return result;
+  fs::remove_all(staging_directory);
+  return {};
+} catch (const fs::filesystem_error& error) {
+  return make_error(ErrorCode::kIo, error.what());
+}
+
+bool FleetDirectory::is_committed(const Certificate& certificate) const {
+  if (certificate.role == CertificateRole::kServer) {
+    const ServerInfo* server = authority_.get_pool_map()->find_server(certificate.name);
+    return server != nullptr && server->public_key == certificate.public_key;
+  }
+  const auto entry = certificates_.find(certificate.name);
+  return entry != certificates_.end() && entry->second == certificate;
+}
+
+}  // namespace roamlink

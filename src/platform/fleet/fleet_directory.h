@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crypto/fleet_authority.h"
+#include "platform/fleet/file_io.h"
+
+namespace roamlink {
+
+/// The limit for the device names of one fleet, including revoked ones.
+inline constexpr std::size_t kMaxDeviceCount = 1'000'000;
+
+struct Enrollment {
+  std::string name;
+  /// A key that the device generated. If absent, a key pair is generated for the device.
+  std::optional<PublicKey> public_key;
+};
+
+/// What `enroll_devices` does with a name that was enrolled earlier, even if it is now revoked.
+enum class ExistingNamePolicy {
+  kFail,
+  kSkip,
+  kReplace,  ///< Revoke its certificate and issue a new one. Every name must have been enrolled.
+};
+
+/// Returns FLEET_DIRECTORY/servers/NAME.
+[[nodiscard]] std::filesystem::path get_server_directory(
+    const std::filesystem::path& fleet_directory, std::string_view name);
+/// Returns FLEET_DIRECTORY/devices/NAME.
+[[nodiscard]] std::filesystem::path get_device_directory(
+    const std::filesystem::path& fleet_directory, std::string_view name);
+
+/// Reads the root secret and the current pool map, without a lock. The result must not issue device
+/// certificates that outlive the process, because their serials are not recorded.
+[[nodiscard]] Result<FleetAuthority> load_fleet_authority(const std::filesystem::path& directory);
+
+/// The operator's directory of a fleet, locked against other writers while this object exists.
+/// Each change is durable when its method returns. After an I/O error, open the directory again.
+class FleetDirectory {
+ public:
+  /// Creates a fleet. Refuses a directory that holds any part of one.
+  [[nodiscard]] static Result<FleetDirectory> create(const std::filesystem::path& directory,
+                                                     std::span<const ServerSpec> servers,
+                                                     RandomSource& random);
+  /// Waits for the lock, and completes or discards a change that a crash interrupted.
+  [[nodiscard]] static Result<FleetDirectory> open(const std::filesystem::path& directory);
+
+  [[nodiscard]] const FleetAuthority& get_authority() const { return authority_; }
+  /// Returns the newest certificate of each device, by name.
+  [[nodiscard]] const std::map<std::string, Certificate>& get_certificates() const {
+    return certificates_;
+  }
+
+  /// Enrolls all of the devices or none, and returns the names that were not skipped.
+  [[nodiscard]] Result<std::vector<std::string>> enroll_devices(
+      std::span<const Enrollment> enrollments, ExistingNamePolicy policy, RandomSource& random);
+  /// Revokes all of the devices or none. The epoch is unchanged if all were already revoked.
+  [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
+  /// Signs `contents` under the next epoch, creates the state directories of new servers, and
+  /// writes the map to the fleet directory and to each server's state directory within it.
+  [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);
+
+ private:
+  FleetDirectory(std::filesystem::path directory, FileDescriptor lock, FleetAuthority authority,
+                 std::map<std::string, Certificate> certificates);
+
+  [[nodiscard]] Result<void> validate_enrollments(std::span<const Enrollment> enrollments,
+                                                  ExistingNamePolicy policy) const;
+  [[nodiscard]] Result<void> stage_devices(std::span<const Enrollment> enrollments,
+                                           RandomSource& random);
+  /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
+  [[nodiscard]] Result<void> commit_pool_map(const PoolMap* previous_map);
+  /// Moves each staged state directory whose certificate is committed, and deletes the others.
+  [[nodiscard]] Result<void> install_staged_directories() const;
+  [[nodiscard]] bool is_committed(const Certificate& certificate) const;
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+  FleetAuthority authority_;
+  std::map<std::string, Certificate> certificates_;
+};
+
+}  // namespace roamlink

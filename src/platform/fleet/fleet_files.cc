@@ -1,0 +1,55 @@
+#include "platform/fleet/fleet_files.h"
+
+#include <fmt/format.h>
+
+#include "platform/fleet/fleet_directory.h"
+#include "platform/fleet/tagged_file.h"
+
+namespace roamlink {
+namespace {
+
+constexpr TaggedFormat kAuthorityFormat{"authority", 1, sizeof(SymmetricKey)};
+constexpr TaggedFormat kCertificatesFormat{"certificates", 1, kMaxDeviceCount* kMaxCertificateSize};
+
+}  // namespace
+
+Result<SymmetricKey> load_root_secret(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kAuthorityFileName;
+  Result<SymmetricKey> secret = read_key_file(path, kAuthorityFormat);
+  if (secret || secret.error().code != ErrorCode::kNotFound) return secret;
+  return make_error(ErrorCode::kNotFound,
+                    fmt::format("'{}' is not a fleet directory (it has no '{}' file); create a "
+                                "fleet with 'roamlink fleet init'",
+                                directory.string(), kAuthorityFileName));
+}
+
+Result<void> store_root_secret(const std::filesystem::path& directory,
+                               const SymmetricKey& root_secret) {
+  return write_file_atomically(directory / kAuthorityFileName,
+                               encode_tagged_file(kAuthorityFormat, root_secret));
+}
+
+Result<std::map<std::string, Certificate>> load_certificates(
+    const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kCertificatesFileName;
+  const Result<Bytes> body = read_tagged_file(path, kCertificatesFormat);
+  if (!body) return tl::unexpected(body.error());
+  std::map<std::string, Certificate> certificates;
+  for (ByteReader reader(*body); !reader.is_complete();) {
+    const std::optional<Certificate> certificate = decode_certificate(reader);
+    if (!certificate) return make_corrupt_file_error(path, kCertificatesFormat);
+    certificates.emplace_hint(certificates.end(), certificate->name, *certificate);
+  }
+  return certificates;
+}
+
+Result<void> store_certificates(const std::filesystem::path& directory,
+                                const std::map<std::string, Certificate>& certificates) {
+  Bytes body(certificates.size() * kMaxCertificateSize);
+  ByteWriter writer(body);
+  for (const auto& [name, certificate] : certificates) encode_certificate(certificate, writer);
+  return write_file_atomically(directory / kCertificatesFileName,
+                               encode_tagged_file(kCertificatesFormat, writer.get_written()));
+}
+
+}  // namespace roamlink

@@ -1,0 +1,94 @@
+#include "platform/fleet/server_spec.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <memory>
+#include <regex>
+#include <set>
+
+namespace roamlink {
+namespace {
+
+// Above the sum of the limits of the fields. It also bounds the recursion of std::regex.
+constexpr std::size_t kMaxSpecSize = 512;
+
+tl::unexpected<Error> make_spec_error(std::string_view text, std::string_view cause) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    fmt::format("invalid server '{}': {}", text.substr(0, kMaxSpecSize), cause));
+}
+
+Result<std::vector<SocketAddress>> resolve_host_name(const std::string& host, std::uint16_t port) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &first); status != 0) {
+    return make_error(ErrorCode::kNotFound,
+                      fmt::format("cannot resolve host '{}': {}; correct the name or give an IP "
+                                  "address",
+                                  host, gai_strerror(status)));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
+  std::set<SocketAddress> unique_addresses;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    const auto add_ip = [&](const auto& ip) {
+      unique_addresses.emplace(ByteView(reinterpret_cast<const std::uint8_t*>(&ip), sizeof(ip)),
+                               port);
+    };
+    if (entry->ai_family == AF_INET) {
+      add_ip(reinterpret_cast<const sockaddr_in*>(entry->ai_addr)->sin_addr);
+    } else {
+      add_ip(reinterpret_cast<const sockaddr_in6*>(entry->ai_addr)->sin6_addr);
+    }
+  }
+  std::vector<SocketAddress> addresses(unique_addresses.begin(), unique_addresses.end());
+  std::ranges::stable_sort(addresses, {}, &SocketAddress::get_family);
+  addresses.resize(std::min(addresses.size(), kMaxServerAddressCount));
+  return addresses;
+}
+
+Result<std::vector<SocketAddress>> resolve_host(const std::string& host, std::uint16_t port) {
+  // getaddrinfo would accept abbreviations such as "10.1", which are more likely to be mistakes.
+  if (!host.starts_with('[') && host.find_first_not_of("0123456789.") != std::string::npos) {
+    return resolve_host_name(host, port);
+  }
+  return SocketAddress::parse(fmt::format("{}:{}", host, port)).map([](SocketAddress address) {
+    return std::vector{address};
+  });
+}
+
+bool is_unicast(const SocketAddress& address) {
+  return address.get_scope() != AddressScope::kMulticast &&
+         std::ranges::any_of(address.get_ip(), [](std::uint8_t byte) { return byte != 0; });
+}
+
+}  // namespace
+
+Result<ServerSpec> resolve_server_spec(std::string_view text) {
+  const std::regex pattern(R"(([^=]*)=(\[[^\]]+\]|[\w.-]+):(\d+)(?:,zone=(.+))?)");
+  std::match_results<std::string_view::const_iterator> fields;
+  if (text.size() > kMaxSpecSize || !std::regex_match(text.begin(), text.end(), fields, pattern)) {
+    return make_spec_error(text,
+                           "expected NAME=HOST:PORT[,zone=ZONE], such as a=192.0.2.1:7400 or "
+                           "b=[2001:db8::1]:7400,zone=east");
+  }
+  ServerSpec spec{.name = fields[1], .zone = fields[4], .host = fields[2]};
+  if (auto result = validate_name(spec.name, "server"); !result) {
+    return tl::unexpected(result.error());
+  }
+  std::uint16_t port = 0;
+  if (std::from_chars(fields[3].first, fields[3].second, port).ec != std::errc() || port == 0) {
+    return make_spec_error(text, "PORT is out of range");
+  }
+  Result<std::vector<SocketAddress>> addresses = resolve_host(spec.host, port);
+  if (!addresses) return tl::unexpected(addresses.error());
+  if (!std::ranges::all_of(*addresses, is_unicast)) {
+    return make_spec_error(text, "HOST must be a unicast address at which devices reach the server");
+  }
+  spec.addresses = *std::move(addresses);
+  if (spec.host.starts_with('[')) spec.host = spec.host.substr(1, spec.host.size() - 2);
+  return spec;
+}
+
+}  // namespace roamlink
