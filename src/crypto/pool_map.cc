@@ -56,7 +56,7 @@ PoolMap::PoolMap(PoolMapContents contents, Bytes encoded)
         {.seed = mix_bits(to_underlying(server->id) + 1U),
          .id = server->id,
          .zone_index = static_cast<std::uint16_t>(first_in_zone - servers.begin()),
-         .state = server->state});
+         .state = server->state == ServerState::kLost ? ServerState::kLeaving : server->state});
   }
 }
 

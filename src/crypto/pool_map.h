@@ -26,8 +26,9 @@ inline constexpr std::size_t kMaxPoolMapSize = 1 << 20;
 enum class ServerPort : std::uint8_t { kRegistry, kRelay, kReplication, kMetrics };
 inline constexpr std::uint16_t kServerPortCount = 4;
 
-/// A map with a joining or leaving server describes a membership change in progress.
-enum class ServerState : std::uint8_t { kActive, kJoining, kLeaving };
+/// A map with a joining, leaving or lost server describes a membership change in progress. A lost
+/// server is placed like a leaving one, but the operator has declared that it will not return.
+enum class ServerState : std::uint8_t { kActive, kJoining, kLeaving, kLost };
 
 struct ServerInfo {
   ServerId id{};
@@ -89,7 +90,7 @@ class PoolMap {
     return is_revoked(certificate.serial);
   }
 
-  /// Selects among the active and leaving servers by rendezvous hashing, in distinct zones as far
+  /// Selects among the servers that are not joining, by rendezvous hashing, in distinct zones as far
   /// as the pool has them. Takes time linear in the server count and does not allocate.
   [[nodiscard]] HomeServers get_home_servers(DeviceId device) const;
   /// Selects among the active and joining servers: the result after the membership change.

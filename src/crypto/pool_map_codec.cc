@@ -33,7 +33,7 @@ Result<void> validate_server(const ServerInfo& server) {
   }
   constexpr unsigned kMaxBasePort = UINT16_MAX - (kServerPortCount - 1);
   if (server.addresses.empty() || server.addresses.size() > kMaxServerAddressCount ||
-      server.host.size() > kMaxHostSize || server.state > ServerState::kLeaving) {
+      server.host.size() > kMaxHostSize || server.state > ServerState::kLost) {
     return make_invalid_error(
         "server '{}' needs 1 to {} addresses, a host of at most {} bytes and a known state",
         server.name, kMaxServerAddressCount, kMaxHostSize);
@@ -117,10 +117,10 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
           contents.revoked_serials.end()) {
     return make_invalid_error("server ids and revoked serials must be strictly ascending");
   }
-  for (const ServerState state : {ServerState::kJoining, ServerState::kLeaving}) {
-    if (std::ranges::count(servers, state, &ServerInfo::state) == std::ssize(servers)) {
-      return make_invalid_error("a pool needs a server before and after a membership change");
-    }
+  const auto count_servers = [&](ServerState state) { return std::ranges::count(servers, state, &ServerInfo::state); };
+  if (count_servers(ServerState::kJoining) == std::ssize(servers) ||
+      count_servers(ServerState::kActive) + count_servers(ServerState::kJoining) == 0) {
+    return make_invalid_error("a pool needs a server before and after a membership change");
   }
   return validate_servers(servers);
 }

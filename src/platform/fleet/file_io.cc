@@ -58,15 +58,6 @@ Result<void> synchronize_directory(const std::filesystem::path& path, int (*sync
 
 }  // namespace
 
-FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
-  const FileDescriptor previous(std::exchange(descriptor_, other.release()));
-  return *this;
-}
-
-FileDescriptor::~FileDescriptor() {
-  if (is_open()) close(descriptor_);
-}
-
 tl::unexpected<Error> make_file_error(std::string_view operation,
                                       const std::filesystem::path& path) {
   const int error_number = errno;
@@ -78,7 +69,7 @@ tl::unexpected<Error> make_file_error(std::string_view operation,
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode) {
   FileDescriptor file(
       static_cast<int>(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode))));
-  if (!file.is_open()) return make_file_error((flags & O_CREAT) != 0 ? "create" : "open", path);
+  if (!file.is_valid()) return make_file_error((flags & O_CREAT) != 0 ? "create" : "open", path);
   return file;
 }
 
@@ -110,7 +101,7 @@ Result<void> write_file_atomically(const std::filesystem::path& path, ByteView c
                                    mode_t mode) {
   std::string temporary_path = path.string() + ".tmp-XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.is_open()) return make_file_error("write", path);
+  if (!file.is_valid()) return make_file_error("write", path);
   if (fchmod(file.get(), mode) != 0 || !write_all(file, contents) || fsync(file.get()) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     auto error = make_file_error("write", path);

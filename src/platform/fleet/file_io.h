@@ -5,8 +5,8 @@
 #include <cstddef>
 #include <filesystem>
 #include <string_view>
-#include <utility>
 
+#include "platform/io/file_descriptor.h"
 #include "roamlink/error.h"
 #include "roamlink/types.h"
 
@@ -16,23 +16,6 @@ namespace roamlink {
 
 inline constexpr mode_t kPrivateFileMode = 0600;
 inline constexpr mode_t kPublicFileMode = 0644;
-
-/// Owns a file descriptor, or none if the value is negative.
-class FileDescriptor {
- public:
-  FileDescriptor() = default;
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
-  FileDescriptor& operator=(FileDescriptor&& other) noexcept;
-  ~FileDescriptor();
-
-  [[nodiscard]] int get() const { return descriptor_; }
-  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
-  [[nodiscard]] int release() { return std::exchange(descriptor_, -1); }
-
- private:
-  int descriptor_ = -1;
-};
 
 /// Returns "cannot `operation` 'PATH': CAUSE" with the code that corresponds to `errno`.
 [[nodiscard]] tl::unexpected<Error> make_file_error(std::string_view operation,
