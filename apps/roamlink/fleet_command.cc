@@ -43,15 +43,14 @@ Result<void> run_init(const FleetOptions& options) {
                  fmt::format("Created server {} at {} in {}", server.name, address, path));
   }
   const bool tolerates_crash = servers.size() >= kHomeServerCount;
-  print_record(options.is_json,
-               {{"event", "fleet_created"},
-                {"server_count", servers.size()},
-                {"tolerates_crash", tolerates_crash}},
-               fmt::format("Created the fleet in {}. Back it up and keep it private.{}",
-                           options.fleet_directory,
-                           tolerates_crash
-                               ? ""
-                               : " A pool of fewer than 3 servers tolerates no crash."));
+  print_record(
+      options.is_json,
+      {{"event", "fleet_created"},
+       {"server_count", servers.size()},
+       {"tolerates_crash", tolerates_crash}},
+      fmt::format("Created the fleet in {}. Back it up and keep it private.{}",
+                  options.fleet_directory,
+                  tolerates_crash ? "" : " A pool of fewer than 3 servers tolerates no crash."));
   return {};
 }
 
@@ -69,7 +68,8 @@ Result<void> run_enroll(const FleetOptions& options) {
   if (!names) return tl::unexpected(names.error());
   for (const std::string& name : *names) {
     const std::string path = get_device_directory(options.fleet_directory, name);
-    print_record(options.is_json, {{"event", "device_enrolled"}, {"name", name}, {"state_dir", path}},
+    print_record(options.is_json,
+                 {{"event", "device_enrolled"}, {"name", name}, {"state_dir", path}},
                  fmt::format("Enrolled {} in {}", name, path));
   }
   return {};
@@ -91,9 +91,10 @@ CLI::App& add_fleet_subcommand(CLI::App& parent, const CommandHelp& help,
 
 void add_fleet_command(CLI::App& app) {
   const auto options = std::make_shared<FleetOptions>();
-  CLI::App& fleet = add_command(app, {"fleet", "Create a fleet and manage its devices.",
-                                      "roamlink fleet init --fleet-dir fleet --server a=127.0.0.1:7400\n"
-                                      "roamlink fleet enroll --fleet-dir fleet alice bob"});
+  CLI::App& fleet =
+      add_command(app, {"fleet", "Create a fleet and manage its devices.",
+                        "roamlink fleet init --fleet-dir fleet --server a=127.0.0.1:7400\n"
+                        "roamlink fleet enroll --fleet-dir fleet alice bob"});
 
   CLI::App& init = add_fleet_subcommand(
       fleet,

@@ -8,5 +8,5 @@ int main(int argument_count, char** arguments) {
           "roamlink up --state-dir fleet/devices/bob --receive-dir inbox\n"
           "roamlink send --state-dir fleet/devices/alice bob map.pdf"};
   return roamlink::run_program(help, argument_count, arguments,
-                               []([[maybe_unused]] CLI::App& app) {});
+                               [](CLI::App& app) { roamlink::add_fleet_command(app); });
 }

@@ -90,8 +90,8 @@ class PoolMap {
     return is_revoked(certificate.serial);
   }
 
-  /// Selects among the servers that are not joining, by rendezvous hashing, in distinct zones as far
-  /// as the pool has them. Takes time linear in the server count and does not allocate.
+  /// Selects among the servers that are not joining, by rendezvous hashing, in distinct zones as
+  /// far as the pool has them. Takes time linear in the server count and does not allocate.
   [[nodiscard]] HomeServers get_home_servers(DeviceId device) const;
   /// Selects among the active and joining servers: the result after the membership change.
   [[nodiscard]] HomeServers get_next_home_servers(DeviceId device) const;

@@ -117,7 +117,9 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
           contents.revoked_serials.end()) {
     return make_invalid_error("server ids and revoked serials must be strictly ascending");
   }
-  const auto count_servers = [&](ServerState state) { return std::ranges::count(servers, state, &ServerInfo::state); };
+  const auto count_servers = [&](ServerState state) {
+    return std::ranges::count(servers, state, &ServerInfo::state);
+  };
   if (count_servers(ServerState::kJoining) == std::ssize(servers) ||
       count_servers(ServerState::kActive) + count_servers(ServerState::kJoining) == 0) {
     return make_invalid_error("a pool needs a server before and after a membership change");

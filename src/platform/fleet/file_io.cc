@@ -17,25 +17,6 @@ namespace {
 constexpr mode_t kPrivateDirectoryMode = 0700;
 constexpr std::size_t kReadSize = std::size_t{64} * 1024;
 
-ErrorCode classify_error_number(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-    case ENOTDIR:
-      return ErrorCode::kNotFound;
-    case EEXIST:
-    case ENOTEMPTY:
-      return ErrorCode::kAlreadyExists;
-    case EACCES:
-    case EPERM:
-    case EROFS:
-      return ErrorCode::kPermissionDenied;
-    case EWOULDBLOCK:
-      return ErrorCode::kUnavailable;
-    default:
-      return ErrorCode::kIo;
-  }
-}
-
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
@@ -61,9 +42,7 @@ Result<void> synchronize_directory(const std::filesystem::path& path, int (*sync
 tl::unexpected<Error> make_file_error(std::string_view operation,
                                       const std::filesystem::path& path) {
   const int error_number = errno;
-  return make_error(classify_error_number(error_number),
-                    fmt::format("cannot {} '{}': {}", operation, path.string(),
-                                std::generic_category().message(error_number)));
+  return make_system_error(fmt::format("cannot {} '{}'", operation, path.string()), error_number);
 }
 
 Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode) {

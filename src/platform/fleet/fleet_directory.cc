@@ -221,9 +221,8 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
     });
     if (!result) return result;
   }
-  Result<void> result = sync_file_system(directory_).and_then([&] {
-    return store_pool_map(directory_, pool_map);
-  });
+  Result<void> result =
+      sync_file_system(directory_).and_then([&] { return store_pool_map(directory_, pool_map); });
   for (const ServerInfo& server : pool_map.get_servers()) {
     const fs::path path = get_server_directory(directory_, server.name);
     if (result && path_exists(path)) result = store_pool_map(path, pool_map);
@@ -252,8 +251,8 @@ Result<void> FleetDirectory::install_staged_directories() const try {
     if (path_exists(target)) {
       const fs::path replaced_directory = directory_ / "replaced";
       if (auto result = create_private_directories(replaced_directory); !result) return result;
-      fs::rename(target, replaced_directory / fmt::format("{}-before-{}", certificate->name,
-                                                          certificate->serial));
+      fs::rename(target, replaced_directory /
+                             fmt::format("{}-before-{}", certificate->name, certificate->serial));
     }
     fs::rename(path, target);
   }

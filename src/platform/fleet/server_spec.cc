@@ -84,7 +84,8 @@ Result<ServerSpec> resolve_server_spec(std::string_view text) {
   Result<std::vector<SocketAddress>> addresses = resolve_host(spec.host, port);
   if (!addresses) return tl::unexpected(addresses.error());
   if (!std::ranges::all_of(*addresses, is_unicast)) {
-    return make_spec_error(text, "HOST must be a unicast address at which devices reach the server");
+    return make_spec_error(text,
+                           "HOST must be a unicast address at which devices reach the server");
   }
   spec.addresses = *std::move(addresses);
   if (spec.host.starts_with('[')) spec.host = spec.host.substr(1, spec.host.size() - 2);

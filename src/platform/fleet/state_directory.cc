@@ -41,7 +41,10 @@ Result<Membership> load_membership(const std::filesystem::path& directory) {
 }
 
 Result<KeyPair> load_key_pair(const std::filesystem::path& directory) {
-  return read_key_file(directory / kPrivateKeyFileName, kPrivateKeyFormat).map([](const PrivateKey& key) { return KeyPair{key, derive_public_key(key)}; });
+  return read_key_file(directory / kPrivateKeyFileName, kPrivateKeyFormat)
+      .map([](const PrivateKey& key) {
+        return KeyPair{key, derive_public_key(key)};
+      });
 }
 
 Result<Membership> load_membership_with_role(const std::filesystem::path& directory,

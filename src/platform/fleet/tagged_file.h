@@ -23,7 +23,8 @@ struct TaggedFormat {
 [[nodiscard]] Result<Bytes> read_tagged_file(const std::filesystem::path& path,
                                              const TaggedFormat& format);
 /// Reads a tagged file whose body is one 32-byte key.
-[[nodiscard]] Result<SymmetricKey> read_key_file(const std::filesystem::path& path, const TaggedFormat& format);
+[[nodiscard]] Result<SymmetricKey> read_key_file(const std::filesystem::path& path,
+                                                 const TaggedFormat& format);
 [[nodiscard]] tl::unexpected<Error> make_corrupt_file_error(const std::filesystem::path& path,
                                                             const TaggedFormat& format);
 

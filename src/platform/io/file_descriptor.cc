@@ -12,6 +12,7 @@ ErrorCode to_error_code(int error_number) {
   switch (error_number) {
     case ENOENT:
     case ENODEV:
+    case ENOTDIR:
       return ErrorCode::kNotFound;
     case EEXIST:
     case EADDRINUSE:
@@ -22,6 +23,7 @@ ErrorCode to_error_code(int error_number) {
     case EMFILE:
     case ENFILE:
       return ErrorCode::kLimitExceeded;
+    case EAGAIN:
     case EADDRNOTAVAIL:
     case EAFNOSUPPORT:
     case ENETUNREACH:
