@@ -44,11 +44,15 @@ class StreamReport:
     """Deliveries that the peer never sent: another stream's frames, or altered ones."""
 
     @property
-    def gap_ms(self) -> int:
-        """The longest run of frames not delivered within the deadline."""
+    def gaps(self) -> list[list[FrameOutcome]]:
+        """The runs of frames not delivered within the deadline."""
         runs = itertools.groupby(self.frames, key=lambda frame: frame.is_on_time)
-        lengths = (len(list(run)) for is_on_time, run in runs if not is_on_time)
-        return max(lengths, default=0) * FRAME_INTERVAL_MS
+        return [list(run) for is_on_time, run in runs if not is_on_time]
+
+    @property
+    def gap_ms(self) -> int:
+        """The length of the longest gap."""
+        return max(map(len, self.gaps), default=0) * FRAME_INTERVAL_MS
 
     @property
     def on_time_ratio(self) -> float:
