@@ -1,0 +1,127 @@
+#include "roamlink/endpoint.h"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "platform/driver/endpoint_driver.h"
+#include "transfer/transfer_manager.h"
+
+namespace roamlink {
+
+Result<std::filesystem::path> find_default_state_directory() {
+  const auto read_variable = [](const char* name) {
+    const char* const value = secure_getenv(name);
+    return std::filesystem::path(value == nullptr ? "" : value);
+  };
+  if (auto path = read_variable("ROAMLINK_STATE_DIR"); !path.empty()) return path;
+  if (auto path = read_variable("XDG_STATE_HOME"); path.is_absolute()) return path / "roamlink";
+  if (auto path = read_variable("HOME"); !path.empty()) return path / ".local/state/roamlink";
+  return make_error(ErrorCode::kInvalidArgument,
+                    "no state directory was given, and none of ROAMLINK_STATE_DIR, XDG_STATE_HOME "
+                    "and HOME is set");
+}
+
+Result<Endpoint> Endpoint::open(const EndpointOptions& options) {
+  return EndpointDriver::open(options).map(
+      [](std::shared_ptr<EndpointDriver> driver) { return Endpoint(std::move(driver)); });
+}
+
+Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
+  if (this != &other) {
+    close();
+    driver_ = std::move(other.driver_);
+  }
+  return *this;
+}
+
+Endpoint::~Endpoint() { close(); }
+
+void Endpoint::close() {
+  if (driver_) driver_->close();
+}
+
+Result<Call> Endpoint::open_call(std::string_view peer, const CallOptions& options) {
+  return driver_
+      ->update_core(
+          [&](EndpointCore& core, TimePoint now) { return core.open_call(peer, options, now); })
+      .map([this](CallId id) { return get_call(id); });
+}
+
+Result<Transfer> Endpoint::send_file(std::string_view peer, const std::filesystem::path& path,
+                                     const SendOptions& options) {
+  std::error_code error;
+  const std::string absolute_path = std::filesystem::absolute(path, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("invalid path {:?}: {}", path.string(), error.message()));
+  }
+  return driver_
+      ->update_core([&](EndpointCore& core, TimePoint now) {
+        return core.get_transfers().send_file(peer, absolute_path, options, now);
+      })
+      .map([this](TransferId id) { return get_transfer(id); });
+}
+
+Result<Transfer> Endpoint::open_stream(std::string_view peer, std::string_view name) {
+  return driver_
+      ->update_core([&](EndpointCore& core, TimePoint now) {
+        return core.get_transfers().open_stream(peer, name, now);
+      })
+      .map([this](TransferId id) { return get_transfer(id); });
+}
+
+std::vector<TransferStatus> Endpoint::list_transfers() const {
+  return driver_
+      ->read_core([](EndpointCore& core, TimePoint now) -> Result<std::vector<TransferStatus>> {
+        return core.get_transfers().list_transfers(now);
+      })
+      .value_or(std::vector<TransferStatus>());
+}
+
+Result<LookupId> Endpoint::start_lookup(std::string_view peer) {
+  return driver_->update_core(
+      [&](EndpointCore& core, TimePoint now) { return core.start_lookup(peer, now); });
+}
+
+std::optional<Event> Endpoint::poll_event() { return wait_event({}); }
+
+std::optional<Event> Endpoint::wait_event(Duration timeout) {
+  return driver_->get_events().pop_event(timeout);
+}
+
+int Endpoint::get_event_descriptor() const { return driver_->get_events().get_descriptor(); }
+
+Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int> sockets) {
+  return open_application_link(config, sockets).and_then([this](OpenLink link) {
+    return driver_->add_application_link(std::move(link));
+  });
+}
+
+Result<void> Endpoint::remove_link(LinkId id) { return driver_->remove_application_link(id); }
+
+Result<void> Endpoint::add_peer_candidate(std::string_view peer, const SocketAddress& address) {
+  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+    return core.add_peer_candidate(peer, address, now);
+  });
+}
+
+const std::string& Endpoint::get_name() const { return driver_->get_name(); }
+
+EndpointStatus Endpoint::get_status() const {
+  return driver_
+      ->read_core([](EndpointCore& core, TimePoint now) -> Result<EndpointStatus> {
+        return core.get_status(now);
+      })
+      .value_or(EndpointStatus{.name = get_name()});
+}
+
+std::optional<PeerStatus> Endpoint::get_peer_status(std::string_view peer) const {
+  return driver_
+      ->read_core([&](EndpointCore& core, TimePoint now) -> Result<std::optional<PeerStatus>> {
+        return core.get_peer_status(peer, now);
+      })
+      .value_or(std::nullopt);
+}
+
+}  // namespace roamlink

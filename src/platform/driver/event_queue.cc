@@ -1,0 +1,79 @@
+#include "platform/driver/event_queue.h"
+
+namespace roamlink {
+namespace {
+
+TransferId get_transfer_id(const TransferEvent& event) {
+  return std::visit([](const auto& alternative) { return alternative.transfer; }, event);
+}
+
+TransferProgressEvent* find_progress(Event& event) {
+  return std::get_if<TransferProgressEvent>(std::get_if<TransferEvent>(&event));
+}
+
+}  // namespace
+
+void EventQueue::push_event(Event event) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (coalesce_event(event)) return;
+    if (events_.size() == kMaxEventCount) take_oldest_event();
+    if (events_.empty() && uses_notification_) notification_.set();
+    if (TransferProgressEvent* progress = find_progress(events_.emplace_back(std::move(event)))) {
+      progress_events_[progress->transfer] = progress;
+    }
+  }
+  has_event_.notify_one();
+}
+
+bool EventQueue::coalesce_event(const Event& event) {
+  if (const auto* frame_event = std::get_if<FrameReadyEvent>(&event)) {
+    return !calls_with_frame_event_.insert(frame_event->call).second;
+  }
+  const auto* const transfer_event = std::get_if<TransferEvent>(&event);
+  if (transfer_event == nullptr) return false;
+  const auto queued = progress_events_.find(get_transfer_id(*transfer_event));
+  if (queued == progress_events_.end()) return false;
+  if (const auto* progress = std::get_if<TransferProgressEvent>(transfer_event)) {
+    *queued->second = *progress;
+    return true;
+  }
+  progress_events_.erase(queued);  // Later progress must not overtake this event.
+  return false;
+}
+
+std::optional<Event> EventQueue::pop_event(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  wait_with_timeout(has_event_, lock, timeout, [this] { return !events_.empty() || is_closed_; });
+  if (events_.empty()) return std::nullopt;
+  if (events_.size() == 1 && uses_notification_) notification_.clear();
+  return take_oldest_event();
+}
+
+Event EventQueue::take_oldest_event() {
+  if (const auto* frame_event = std::get_if<FrameReadyEvent>(&events_.front())) {
+    calls_with_frame_event_.erase(frame_event->call);
+  } else if (const TransferProgressEvent* progress = find_progress(events_.front())) {
+    const auto queued = progress_events_.find(progress->transfer);
+    if (queued != progress_events_.end() && queued->second == progress) {
+      progress_events_.erase(queued);
+    }
+  }
+  Event event = std::move(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+void EventQueue::close() {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = true;
+  has_event_.notify_all();
+}
+
+int EventQueue::get_descriptor() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(uses_notification_, true) && !events_.empty()) notification_.set();
+  return notification_.get_descriptor();
+}
+
+}  // namespace roamlink

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "platform/io/event_loop.h"
+#include "roamlink/endpoint_options.h"
+#include "roamlink/environment.h"
+
+namespace roamlink {
+
+/// A StateCache in memory, with one file per key that is written in the background. Thread-safe.
+class FileStateCache final : public StateCache {
+ public:
+  /// Further keys are not cached. It exceeds one certificate per device of a fleet.
+  static constexpr std::size_t kMaxValueCount = 100'000;
+
+  /// Reads the files of `directory`, which blocks, and skips those that are unreadable. Writes run
+  /// on `disk_loop`, which must stop before this object is destroyed.
+  FileStateCache(std::filesystem::path directory, EventLoop& disk_loop, LogFunction log);
+
+  [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
+  void store_value(std::string_view key, ByteView value) override;
+
+ private:
+  void write_value(const std::string& key);
+
+  std::filesystem::path directory_;
+  EventLoop& disk_loop_;
+  LogFunction log_;
+  bool has_write_error_ = false;  // Used only on `disk_loop_`.
+  std::mutex mutex_;
+  std::map<std::string, Bytes, std::less<>> values_;
+  std::set<std::string> unwritten_keys_;
+};
+
+}  // namespace roamlink

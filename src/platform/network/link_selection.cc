@@ -1,0 +1,156 @@
+#include "platform/network/link_selection.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+#include <tuple>
+
+namespace roamlink {
+namespace {
+
+struct KindRule {
+  std::string_view text;
+  LinkKind kind;
+};
+
+constexpr std::array kSystemTypeRules{
+    KindRule{"wlan", LinkKind::kWifi}, KindRule{"wwan", LinkKind::kCellular},
+    KindRule{"rmnet", LinkKind::kCellular}, KindRule{"batadv", LinkKind::kMesh}};
+
+constexpr std::array kNamePrefixRules{
+    KindRule{"wl", LinkKind::kWifi},        KindRule{"wifi", LinkKind::kWifi},
+    KindRule{"lte", LinkKind::kCellular},   KindRule{"ww", LinkKind::kCellular},
+    KindRule{"rmnet", LinkKind::kCellular}, KindRule{"ccmni", LinkKind::kCellular},
+    KindRule{"cell", LinkKind::kCellular},  KindRule{"mesh", LinkKind::kMesh},
+    KindRule{"bat", LinkKind::kMesh},       KindRule{"eth", LinkKind::kWired},
+    KindRule{"en", LinkKind::kWired}};
+
+constexpr std::array<std::string_view, 16> kTunnelDriverKinds{
+    "tun",    "wireguard", "ipip", "sit",  "gre",  "gretap", "ip6gre",   "ip6gretap",
+    "ip6tnl", "vxlan",     "vti",  "vti6", "xfrm", "geneve", "ovpn-dco", "ovpn"};
+
+enum class Usefulness : std::uint8_t { kPhysical, kTunnel, kUnroutedVirtual, kContainerBridge };
+
+bool matches_any_pattern(const std::string& name, const std::vector<std::string>& patterns) {
+  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  });
+}
+
+bool is_loopback_address(const SocketAddress& address) {
+  return address.get_scope() == AddressScope::kLoopback;
+}
+
+bool has_any_in_subnet(const InterfaceAddress& address, std::span<const SocketAddress> others) {
+  return std::ranges::any_of(
+      others, [&](const SocketAddress& other) { return address.has_in_subnet(other); });
+}
+
+std::optional<LinkKind> find_link_kind(const NetworkInterface& interface,
+                                       const NetworkOptions& options) {
+  if (options.link_kinds.contains(interface.name)) return options.link_kinds.at(interface.name);
+  const auto* const name_rule = std::ranges::find_if(kNamePrefixRules, [&](const KindRule& rule) {
+    return interface.name.starts_with(rule.text);
+  });
+  const std::optional<LinkKind> kind_by_name =
+      name_rule == kNamePrefixRules.end() ? std::nullopt : std::optional(name_rule->kind);
+  // The system reports an 802.11s mesh interface as "wlan".
+  if (kind_by_name == LinkKind::kMesh) return kind_by_name;
+  for (const KindRule& rule : kSystemTypeRules) {
+    if (rule.text == interface.device_type || rule.text == interface.driver_kind) return rule.kind;
+  }
+  return kind_by_name;
+}
+
+std::optional<SocketAddress> select_address(const NetworkInterface& interface, AddressFamily family,
+                                            std::span<const SocketAddress> server_addresses) {
+  const auto get_rank = [&](const InterfaceAddress& entry) {
+    return std::tuple(entry.address.get_scope() == AddressScope::kLinkLocal, entry.is_deprecated,
+                      !has_any_in_subnet(entry, server_addresses),
+                      !has_any_in_subnet(entry, interface.gateways),
+                      entry.address.get_scope() != AddressScope::kGlobal);
+  };
+  const InterfaceAddress* best = nullptr;
+  for (const InterfaceAddress& entry : interface.addresses) {
+    if (entry.address.get_family() != family) continue;
+    if (interface.is_loopback && !has_any_in_subnet(entry, server_addresses)) continue;
+    if (best == nullptr || get_rank(entry) < get_rank(*best)) best = &entry;
+  }
+  return best == nullptr ? std::nullopt : std::optional(best->address);
+}
+
+std::vector<SocketAddress> select_addresses(const NetworkInterface& interface,
+                                            std::span<const SocketAddress> server_addresses) {
+  std::vector<SocketAddress> addresses;
+  for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
+    const std::optional<SocketAddress> address =
+        select_address(interface, family, server_addresses);
+    // Every interface has a link-local IPv6 address, which adds nothing to an IPv4 address.
+    if (address && (addresses.empty() || address->get_scope() != AddressScope::kLinkLocal)) {
+      addresses.push_back(*address);
+    }
+  }
+  return addresses;
+}
+
+/// Classifies an interface whose kind neither the system, its name nor the options tell.
+Usefulness classify_interface(const NetworkInterface& interface,
+                              std::span<const NetworkInterface> interfaces,
+                              std::span<const SocketAddress> server_addresses) {
+  if (std::ranges::count(kTunnelDriverKinds, interface.driver_kind) > 0) return Usefulness::kTunnel;
+  const bool has_physical_port = std::ranges::any_of(interfaces, [&](const NetworkInterface& port) {
+    return port.master_index == interface.index && port.driver_kind.empty();
+  });
+  const bool has_server = std::ranges::any_of(interface.addresses, [&](const auto& entry) {
+    return has_any_in_subnet(entry, server_addresses);
+  });
+  if (interface.driver_kind.empty() || !interface.gateways.empty() || has_physical_port ||
+      has_server) {
+    return Usefulness::kPhysical;
+  }
+  const bool has_only_link_local = std::ranges::all_of(interface.addresses, [](const auto& entry) {
+    return entry.address.get_scope() == AddressScope::kLinkLocal;
+  });
+  return interface.driver_kind == "bridge" || has_only_link_local ? Usefulness::kContainerBridge
+                                                                  : Usefulness::kUnroutedVirtual;
+}
+
+}  // namespace
+
+std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfaces,
+                                       const NetworkOptions& options,
+                                       std::span<const SocketAddress> server_addresses) {
+  const bool is_pool_on_loopback = std::ranges::all_of(server_addresses, is_loopback_address);
+  std::multimap<Usefulness, SelectedLink> ranked_links;
+  for (const NetworkInterface& interface : interfaces) {
+    if (!interface.is_up || (is_pool_on_loopback && !interface.is_loopback) ||
+        matches_any_pattern(interface.name, options.excluded_links)) {
+      continue;
+    }
+    const std::optional<LinkKind> kind = find_link_kind(interface, options);
+    const Usefulness usefulness =
+        kind ? Usefulness::kPhysical : classify_interface(interface, interfaces, server_addresses);
+    LinkConfig config{
+        .name = interface.name,
+        .kind = kind.value_or(LinkKind::kWired),
+        .addresses = select_addresses(interface, server_addresses),
+        .is_metered = matches_any_pattern(interface.name, options.metered_links),
+        .mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(interface.mtu, UINT16_MAX)),
+        .is_tunnel = usefulness == Usefulness::kTunnel};
+    if (config.addresses.empty()) continue;
+    ranked_links.emplace(usefulness,
+                         SelectedLink{interface.index, std::move(config), interface.gateways});
+  }
+  std::vector<SelectedLink> links;
+  for (auto& [usefulness, link] : ranked_links) {
+    const bool is_redundant = usefulness == Usefulness::kContainerBridge &&
+                              ranked_links.begin()->first != Usefulness::kContainerBridge;
+    if (is_redundant || links.size() == kMaxDiscoveredLinkCount) break;
+    links.push_back(std::move(link));
+  }
+  return links;
+}
+
+}  // namespace roamlink

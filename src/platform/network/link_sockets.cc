@@ -1,0 +1,92 @@
+#include "platform/network/link_sockets.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "wire/beacon.h"
+
+namespace roamlink {
+namespace {
+
+// Absorbs a pause of 20 ms in a transfer of 1.6 Gbit/s.
+constexpr int kSocketBufferSize = 4 << 20;
+constexpr std::size_t kMaxLinkNameSize = 64;
+
+std::shared_ptr<UdpSocket> share_socket(UdpSocket socket) {
+  return std::make_shared<UdpSocket>(std::move(socket));
+}
+
+Result<UdpSocket> duplicate_socket(int descriptor) {
+  FileDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  if (!duplicate.is_valid()) return make_system_error("cannot duplicate the socket descriptor");
+  return UdpSocket::adopt(std::move(duplicate));
+}
+
+SocketAddress select_advertised_address(const SocketAddress& bound_address,
+                                        const LinkConfig& config) {
+  const auto address =
+      std::ranges::find(config.addresses, bound_address.get_family(), &SocketAddress::get_family);
+  return is_wildcard_address(bound_address) && address != config.addresses.end()
+             ? address->with_port(bound_address.get_port())
+             : bound_address;
+}
+
+Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const int> descriptors) {
+  if (config.name.empty() || config.name.size() > kMaxLinkNameSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("the name must have 1 to {} bytes", kMaxLinkNameSize));
+  }
+  const std::size_t socket_count =
+      descriptors.empty() ? config.addresses.size() : descriptors.size();
+  if (socket_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "it has neither an address nor a socket");
+  }
+  OpenLink link{.config = config};
+  link.config.addresses.clear();
+  for (std::size_t index = 0; index < socket_count; ++index) {
+    Result<UdpSocket> socket = descriptors.empty()
+                                   ? UdpSocket::open({.address = config.addresses[index],
+                                                      .buffer_size = kSocketBufferSize})
+                                   : duplicate_socket(descriptors[index]);
+    if (!socket) return tl::unexpected(socket.error());
+    const SocketAddress address = select_advertised_address(socket->get_local_address(), config);
+    if (std::ranges::count(link.config.addresses, address.get_family(),
+                           &SocketAddress::get_family) > 0) {
+      return make_error(ErrorCode::kInvalidArgument, "it has two sockets of one address family");
+    }
+    link.config.addresses.push_back(address);
+    link.sockets.push_back({.unicast = share_socket(std::move(*socket))});
+  }
+  return link;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<UdpSocket>> open_interface_socket(int interface_index, AddressFamily family,
+                                                         std::uint16_t port) {
+  return UdpSocket::open({.address = make_wildcard_address(family, port),
+                          .interface_index = interface_index,
+                          .buffer_size = kSocketBufferSize})
+      .map(share_socket);
+}
+
+Result<std::shared_ptr<UdpSocket>> open_beacon_socket(int interface_index, AddressFamily family) {
+  const SocketAddress group = get_beacon_group(family);
+  return UdpSocket::open(
+             {.address = group, .interface_index = interface_index, .shares_port = true})
+      .and_then([&](UdpSocket socket) {
+        return socket.join_multicast_group(group, interface_index).map([&] {
+          return share_socket(std::move(socket));
+        });
+      });
+}
+
+Result<OpenLink> open_application_link(const LinkConfig& config, std::span<const int> descriptors) {
+  return open_supplied_sockets(config, descriptors).map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("cannot add link {:?}: {}", config.name, error.message)};
+  });
+}
+
+}  // namespace roamlink

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "platform/io/udp_socket.h"
+#include "roamlink/link.h"
+
+// Opening and closing these sockets takes the kernel's network configuration lock, which may be
+// held for hundreds of milliseconds, so neither may happen on the media thread.
+
+namespace roamlink {
+
+/// The sockets of one link for one address family.
+struct LinkSockets {
+  std::shared_ptr<UdpSocket> unicast;
+  /// Receives beacons. Null if the link has none.
+  std::shared_ptr<UdpSocket> multicast;
+
+  friend bool operator==(const LinkSockets&, const LinkSockets&) = default;
+};
+
+struct OpenLink {
+  LinkConfig config;
+  /// One entry for each of `config.addresses`.
+  std::vector<LinkSockets> sockets;
+  /// The interface to which the sockets are bound, or 0 for a link of the application.
+  int interface_index = 0;
+  std::vector<SocketAddress> gateways;
+
+  friend bool operator==(const OpenLink&, const OpenLink&) = default;
+};
+
+/// Opens a wildcard socket that is bound to the interface, so that it survives address changes.
+/// `port` may be 0.
+[[nodiscard]] Result<std::shared_ptr<UdpSocket>> open_interface_socket(int interface_index,
+                                                                       AddressFamily family,
+                                                                       std::uint16_t port);
+/// Opens a socket that receives the beacons of the interface. Several devices can share a host.
+[[nodiscard]] Result<std::shared_ptr<UdpSocket>> open_beacon_socket(int interface_index,
+                                                                    AddressFamily family);
+
+/// Validates the arguments of Endpoint::add_link, and opens or duplicates the sockets.
+[[nodiscard]] Result<OpenLink> open_application_link(const LinkConfig& config,
+                                                     std::span<const int> descriptors);
+
+}  // namespace roamlink

@@ -1,0 +1,60 @@
+#include "platform/network/link_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/ids.h"
+
+namespace roamlink {
+
+Result<LinkId> LinkTable::set_link(OpenLink link) {
+  std::pair key(link.config.name, link.interface_index);
+  Slot& slot = *std::ranges::min_element(slots_, {}, [&](const Slot& candidate) {
+    return std::tuple(candidate.key != key, candidate.link.has_value(), candidate.removal_sequence);
+  });
+  if (slot.key != key && slot.link) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("cannot add link {:?}: the limit is {} links", link.config.name,
+                                  kMaxLinkCount));
+  }
+  slot.key = std::move(key);
+  slot.link.emplace(std::move(link), log_);
+  return static_cast<LinkId>(&slot - slots_.data());
+}
+
+void LinkTable::remove_link(LinkId id) {
+  Slot& slot = slots_.at(to_underlying(id));
+  slot.link.reset();
+  slot.removal_sequence = ++removal_count_;
+}
+
+const OpenLink* LinkTable::find_link(LinkId id) const {
+  if (to_underlying(id) >= slots_.size()) return nullptr;
+  const Slot& slot = slots_.at(to_underlying(id));
+  return slot.link ? &slot.link->get_link() : nullptr;
+}
+
+std::vector<LinkId> LinkTable::get_link_ids() const {
+  std::vector<LinkId> ids;
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_.at(index).link) ids.push_back(static_cast<LinkId>(index));
+  }
+  return ids;
+}
+
+void LinkTable::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
+  Slot& slot = slots_.at(to_underlying(route.link));
+  if (slot.link) slot.link->queue_datagram(route.remote, traffic_class, payload);
+}
+
+TimePoint LinkTable::flush(TimePoint now) {
+  TimePoint retry_time = kNever;
+  for (Slot& slot : slots_) {
+    if (slot.link) retry_time = std::min(retry_time, slot.link->flush(now));
+  }
+  return retry_time;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/network/udp_link.h"
+
+namespace roamlink {
+
+/// Assigns link ids and routes outgoing datagrams to their link. Not thread-safe.
+class LinkTable final : public DatagramSink {
+ public:
+  /// `log` must not block.
+  explicit LinkTable(LogFunction log) : log_(std::move(log)) {}
+
+  /// Adds the link, or replaces the one with the same name and interface index. A link that returns
+  /// gets its earlier id if that is free; other ids are reused as late as possible.
+  Result<LinkId> set_link(OpenLink link);
+  void remove_link(LinkId id);
+  /// Returns null if there is no such link.
+  [[nodiscard]] const OpenLink* find_link(LinkId id) const;
+  [[nodiscard]] std::vector<LinkId> get_link_ids() const;
+
+  void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
+  /// Writes the queued datagrams. Returns the time at which it must run again, or `kNever`.
+  TimePoint flush(TimePoint now);
+
+ private:
+  struct Slot {
+    std::optional<UdpLink> link;
+    /// Identifies the current or the last link of this slot.
+    std::pair<std::string, int> key;
+    std::uint64_t removal_sequence = 0;
+  };
+
+  LogFunction log_;
+  std::array<Slot, kMaxLinkCount> slots_;
+  std::uint64_t removal_count_ = 0;
+};
+
+}  // namespace roamlink

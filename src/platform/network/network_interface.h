@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "roamlink/address.h"
+
+namespace roamlink {
+
+struct InterfaceAddress {
+  SocketAddress address;  ///< The port is 0.
+  std::uint8_t prefix_length = 0;
+  bool is_deprecated = false;
+
+  /// Returns whether `other` is in the subnet of this address.
+  [[nodiscard]] bool has_in_subnet(const SocketAddress& other) const;
+};
+
+/// What the kernel reports about one interface.
+struct NetworkInterface {
+  int index = 0;
+  std::string name;
+  /// The type of a virtual interface, as `ip link` names it: "bridge", "tun", "wireguard".
+  std::string driver_kind;
+  /// The DEVTYPE in sysfs: "wlan", "wwan" or other.
+  std::string device_type;
+  /// The index of the bridge that this interface is a port of, or 0.
+  int master_index = 0;
+  std::uint32_t mtu = 0;
+  bool is_loopback = false;
+  /// Administratively up, with a carrier.
+  bool is_up = false;
+  /// Addresses that can be a source, in the kernel's order of preference.
+  std::vector<InterfaceAddress> addresses;
+  /// The distinct next hops of the routes through this interface, in any table. A default route
+  /// without a next hop appears as a wildcard address.
+  std::vector<SocketAddress> gateways;
+};
+
+}  // namespace roamlink
