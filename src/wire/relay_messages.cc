@@ -86,6 +86,7 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
   writer.write(response.status);
   writer.write(response.cookie, kAddressCookieSize);
   writer.write_address(response.observed_address);
+  writer.write_varint(response.pool_map_epoch);
 }
 
 BindResponse decode_bind_response(ByteReader& reader) {
@@ -93,7 +94,8 @@ BindResponse decode_bind_response(ByteReader& reader) {
                               .sequence = reader.read<std::uint16_t>(),
                               .status = reader.read<BindStatus>(),
                               .cookie = reader.read<AddressCookie>(kAddressCookieSize),
-                              .observed_address = reader.read_address()};
+                              .observed_address = reader.read_address(),
+                              .pool_map_epoch = reader.read_varint()};
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;
 }

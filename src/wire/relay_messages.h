@@ -54,6 +54,7 @@ struct BindResponse {
   BindStatus status{};
   AddressCookie cookie{};
   SocketAddress observed_address;
+  std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
 };
 
 /// Tells a device that packets wait for a new proof of its binding.

@@ -1,0 +1,191 @@
+#include "directory/directory_client.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "directory/beacon_client.h"
+#include "directory/burst_timer.h"
+#include "directory/registry_client.h"
+#include "directory/relay_client.h"
+#include "wire/datagram_type.h"
+
+namespace roamlink {
+
+class DirectoryClient::Implementation {
+ public:
+  Implementation(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
+                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                 DropCounters& drop_counters, TimePoint now)
+      : registry_(identity, sink, random, cache, tuning, drop_counters, now),
+        context_(identity, sink, random, drop_counters,
+                 [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
+        relays_(context_),
+        beacons_(context_),
+        burst_timer_(random, now) {
+    if (const PoolKeys* keys = registry_.get_pool_keys()) relays_.set_pool_keys(*keys, now);
+    finish_input(now);
+  }
+
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+    switch (datagram.empty() ? DatagramProtocol::kStun : classify_datagram(datagram.front())) {
+      case DatagramProtocol::kRegistry:
+        registry_.handle_datagram(route, datagram, now);
+        // The link may have returned while its bindings back off.
+        if (!relays_.has_answering_relay(route.link)) relays_.refresh_bindings(route.link, now);
+        break;
+      case DatagramProtocol::kRelay:
+        relays_.handle_datagram(route, datagram, now);
+        report_link_health(route.link, now);
+        registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
+        break;
+      case DatagramProtocol::kLocal:
+        beacons_.handle_datagram(route, datagram, now);
+        break;
+      default:
+        ++context_.get_drop_counters().malformed_count;
+    }
+    finish_input(now);
+  }
+
+  void advance(TimePoint now) {
+    if (now < next_timeout_) return;
+    if (now >= relays_.get_next_timeout()) {
+      relays_.advance(now);
+      for (std::size_t index = 0; index < kMaxLinkCount; ++index) {
+        report_link_health(static_cast<LinkId>(index), now);
+      }
+    }
+    if (burst_timer_.poll_burst(now)) {
+      relays_.send_burst(now);
+      beacons_.send_burst(now);
+    }
+    beacons_.advance(now);
+    registry_.advance(now);
+    finish_input(now);
+  }
+
+  void report_link_health(LinkId link, TimePoint now) {
+    const LinkReachability& reachability = relays_.get_reachability(link);
+    if (reachability.server_rtt) {
+      registry_.set_link_health(link, reachability.server_rtt, reachability.is_responsive, now);
+    }
+  }
+
+  /// Routes the registry client's events and updates the timeout. Follows every change of state.
+  void finish_input(TimePoint now) {
+    while (std::optional<RegistryEvent> event = registry_.poll_event()) {
+      std::visit(Overloaded{[&](registry_event::PoolKeysAcquired) {
+                              relays_.set_pool_keys(*registry_.get_pool_keys(), now);
+                            },
+                            [&](directory_event::PoolMapChanged changed) {
+                              relays_.handle_pool_map_change(now);
+                              context_.raise_event(changed);
+                            },
+                            [&](auto other) { context_.raise_event(std::move(other)); }},
+                 std::move(*event));
+    }
+    next_timeout_ = std::min({registry_.get_next_timeout(), relays_.get_next_timeout(),
+                              beacons_.get_next_timeout(), burst_timer_.get_next_timeout()});
+    next_timeout_ = std::max(next_timeout_, now);
+  }
+
+ private:
+  friend class DirectoryClient;
+
+  RegistryClient registry_;
+  DirectoryContext context_;
+  RelayClient relays_;
+  BeaconClient beacons_;
+  BurstTimer burst_timer_;
+  TimePoint next_timeout_ = kNever;
+};
+
+DirectoryClient::DirectoryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+                                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                                 DropCounters& drop_counters, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(identity), sink, random, cache,
+                                                       tuning, drop_counters, now)) {}
+
+DirectoryClient::~DirectoryClient() = default;
+
+void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
+  implementation_->relays_.add_link(link, config, now);
+  implementation_->registry_.add_link(link, config, now);
+  implementation_->beacons_.add_link(link, config, now);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::remove_link(LinkId link, TimePoint now) {
+  implementation_->relays_.remove_link(link);
+  implementation_->registry_.remove_link(link);
+  implementation_->beacons_.remove_link(link);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::set_has_sessions(bool has_sessions, TimePoint now) {
+  implementation_->burst_timer_.set_has_sessions(has_sessions);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::refresh_bindings(LinkId link, TimePoint now) {
+  implementation_->relays_.refresh_bindings(link, now);
+  implementation_->finish_input(now);
+}
+
+const LinkReachability& DirectoryClient::get_reachability(LinkId link) const {
+  return implementation_->relays_.get_reachability(link);
+}
+
+void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
+  implementation_->registry_.publish_record(content, has_path, now);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::start_lookup(DeviceId peer, TimePoint now) {
+  implementation_->registry_.start_lookup(peer, now);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::request_certificate(DeviceId peer, TimePoint now) {
+  implementation_->relays_.request_certificate(peer);
+  implementation_->beacons_.send_query(peer, now);
+}
+
+bool DirectoryClient::send_to_binding(LinkId link, const RelayBinding& binding,
+                                      TrafficClass traffic_class, ByteView packet,
+                                      TimePoint /*now*/) {
+  return implementation_->relays_.send_to_binding(link, binding, traffic_class, packet);
+}
+
+bool DirectoryClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
+                                     TrafficClass traffic_class, ByteView packet,
+                                     TimePoint /*now*/) {
+  return implementation_->relays_.send_to_device(link, peer, home_index, traffic_class, packet);
+}
+
+std::optional<ServerId> DirectoryClient::find_relay(const SocketAddress& address) const {
+  return implementation_->relays_.find_relay(address);
+}
+
+std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
+                                                                 ServerId server) const {
+  return implementation_->relays_.find_relay_address(link, server);
+}
+
+const PoolMap& DirectoryClient::get_pool_map() const {
+  return implementation_->registry_.get_pool_map();
+}
+
+void DirectoryClient::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+  implementation_->handle_datagram(route, datagram, now);
+}
+
+void DirectoryClient::advance(TimePoint now) { implementation_->advance(now); }
+
+TimePoint DirectoryClient::get_next_timeout() const { return implementation_->next_timeout_; }
+
+std::optional<DirectoryEvent> DirectoryClient::poll_event() {
+  return implementation_->context_.poll_event();
+}
+
+}  // namespace roamlink

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "directory/directory_client.h"
+
+namespace roamlink {
+
+/// What the relay client and the beacon client share with the DirectoryClient that composes them.
+class DirectoryContext {
+ public:
+  /// References must outlive the context.
+  DirectoryContext(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+                   RandomSource& random, DropCounters& drop_counters,
+                   std::function<const PoolMap&()> get_pool_map);
+
+  [[nodiscard]] const DeviceIdentity& get_identity() const { return *identity_; }
+  [[nodiscard]] ByteView get_encoded_certificate() const { return encoded_certificate_; }
+  [[nodiscard]] const PoolMap& get_pool_map() const { return get_pool_map_(); }
+  [[nodiscard]] DatagramSink& get_sink() const { return sink_; }
+  [[nodiscard]] RandomSource& get_random() const { return random_; }
+  [[nodiscard]] DropCounters& get_drop_counters() const { return drop_counters_; }
+
+  /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
+  [[nodiscard]] std::optional<Certificate> verify_device_certificate(ByteView encoded);
+
+  void raise_event(DirectoryEvent event) { events_.push_back(std::move(event)); }
+  [[nodiscard]] std::optional<DirectoryEvent> poll_event();
+
+ private:
+  /// Covers a crew, whose members are heard on several links.
+  static constexpr std::size_t kVerifiedDigestCount = 16;
+
+  std::shared_ptr<const DeviceIdentity> identity_;
+  Bytes encoded_certificate_;
+  DatagramSink& sink_;
+  RandomSource& random_;
+  DropCounters& drop_counters_;
+  std::function<const PoolMap&()> get_pool_map_;
+  /// The hashes of the last certificates whose signature was valid, oldest first.
+  std::vector<Digest> verified_digests_;
+  std::deque<DirectoryEvent> events_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,375 @@
+#include "directory/link_bindings.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "crypto/relay_authentication.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::size_t kBindingsPerLink = 2;
+
+// Longer than a burst of loss (40 ms), so that a request and its duplicate are lost independently.
+constexpr Duration kHedgeDelay = 45ms;
+constexpr Duration kInitialTimeout = 200ms;
+constexpr Duration kMinTimeout = 120ms;
+constexpr Duration kMaxTimeout = 3s;
+
+// Thresholds for consecutive timeouts. The requests leave at 0, 1, 2, 4, 8 and 16 timeouts.
+constexpr unsigned kUnresponsiveFailureCount = 3;
+constexpr unsigned kWithdrawalFailureCount = 4;
+constexpr unsigned kMaxRetryCount = 5;
+constexpr unsigned kIsolatedRetryCount = 2;
+// A NAT that changes its mapping for every datagram must not cause a request per round trip.
+constexpr unsigned kMaxIncompleteCount = 4;
+constexpr unsigned kMaxInitialProbeCount = 4;
+
+constexpr Duration kIsolatedBurstInterval = 60s;
+// Matches the check interval of a held connection.
+constexpr double kRefreshesPerSecond = 2;
+constexpr double kRefreshBurstCount = 3;
+
+// A challenge that reports an IPv6 address is this much larger than an unpadded request.
+constexpr std::size_t kIpv6PaddingSize = 8;
+
+AddressFamily get_other_family(AddressFamily family) {
+  return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
+}
+
+}  // namespace
+
+LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& context,
+                           PoolAccess& pool, TimePoint now)
+    : link_(link),
+      config_(std::move(config)),
+      context_(context),
+      pool_(pool),
+      burst_time_(now),
+      refresh_budget_(kRefreshesPerSecond, kRefreshBurstCount) {
+  restart_bindings(AddressFamily::kIpv4, now);
+}
+
+void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
+  const AddressFamily other_family = get_other_family(family_);
+  const std::optional<SocketAddress> bound_address = find_local_address(family_);
+  const std::optional<SocketAddress> other_address = find_local_address(other_family);
+  config_ = config;
+  if (find_local_address(family_) != bound_address ||
+      (find_local_address(other_family) != other_address && !has_answering_relay())) {
+    restart_bindings(AddressFamily::kIpv4, now);
+  } else if (find_local_address(other_family) != other_address) {
+    probed_address_.reset();
+    probe_count_ = 0;
+    send_probe(now);
+    update_reachability();
+  }
+}
+
+void LinkBindings::handle_pool_change(TimePoint now) {
+  std::erase_if(slots_, [&](const Slot& slot) {
+    return std::ranges::count(pool_.home_servers, slot.state.get_binding().server) == 0;
+  });
+  for (Slot& slot : slots_) {
+    if (slot.state.is_proven()) continue;
+    slot.state.reset_failure_count();
+    start_request(slot, now);
+  }
+  fill_slots(now);
+  if (!probed_address_) send_probe(now);
+  update_reachability();
+}
+
+std::optional<SocketAddress> LinkBindings::find_local_address(AddressFamily family) const {
+  const auto address = std::ranges::find(config_.addresses, family, &SocketAddress::get_family);
+  return address == config_.addresses.end() ? std::nullopt : std::optional(*address);
+}
+
+std::optional<SocketAddress> LinkBindings::find_relay_address(
+    ServerId server, AddressFamily preferred_family) const {
+  const ServerInfo* info = context_.get_pool_map().find_server(server);
+  if (info == nullptr) return std::nullopt;
+  for (const AddressFamily family : {preferred_family, get_other_family(preferred_family)}) {
+    const std::optional<SocketAddress> local = find_local_address(family);
+    const std::optional<SocketAddress> relay = info->find_address(family, ServerPort::kRelay);
+    if (local && relay &&
+        (local->get_scope() != AddressScope::kLinkLocal ||
+         relay->get_scope() == AddressScope::kLinkLocal)) {
+      return relay;
+    }
+  }
+  return std::nullopt;
+}
+
+LinkBindings::Slot* LinkBindings::find_slot(BindingId id) {
+  const auto slot =
+      std::ranges::find(slots_, id, [](const Slot& each) { return each.state.get_binding().id; });
+  return slot == slots_.end() ? nullptr : &*slot;
+}
+
+bool LinkBindings::has_answering_relay() const {
+  return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.state.is_answering(); });
+}
+
+bool LinkBindings::is_isolated() const {
+  return config_.kind == LinkKind::kMesh && !reachability_.server_rtt;
+}
+
+Duration LinkBindings::get_request_timeout(unsigned failure_count) const {
+  const Duration base = reachability_.server_rtt
+                            ? std::max(*reachability_.server_rtt + 4 * rtt_variation_, kMinTimeout)
+                            : kInitialTimeout;
+  const unsigned doubling_count =
+      failure_count > kMaxRetryCount ? 0 : std::max(failure_count, 1U) - 1;
+  return std::min(base * (1 << doubling_count), kMaxTimeout);
+}
+
+void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
+  family_ = find_local_address(family) ? family : get_other_family(family);
+  slots_.clear();
+  probe_.reset();
+  probed_address_.reset();
+  probe_count_ = 0;
+  lone_probe_answer_count_ = 0;
+  reachability_.server_rtt.reset();
+  reachability_.reflexive_addresses.clear();
+  reachability_.has_symmetric_nat = false;
+  fill_slots(now);
+  send_probe(now);
+  update_reachability();
+}
+
+void LinkBindings::fill_slots(TimePoint now) {
+  while (slots_.size() < kBindingsPerLink && add_slot(!is_isolated(), now)) {
+  }
+}
+
+bool LinkBindings::add_slot(bool is_speculative, TimePoint now) {
+  std::optional<ServerId> chosen;
+  for (const ServerId server : pool_.home_servers) {
+    const bool is_bound = std::ranges::any_of(
+        slots_, [&](const Slot& slot) { return slot.state.get_binding().server == server; });
+    if (is_bound || !find_relay_address(server)) continue;
+    if (!chosen || chosen == pool_.failed_server) chosen = server;
+  }
+  if (!chosen) return false;
+  slots_.push_back({BindingState(*chosen, context_.get_identity().device_id, context_.get_random()),
+                    is_speculative});
+  start_request(slots_.back(), now);
+  return true;
+}
+
+void LinkBindings::remove_surplus_slot() {
+  const auto is_working = [](const Slot& slot) {
+    return slot.state.is_proven() && slot.state.is_answering();
+  };
+  if (slots_.size() <= kBindingsPerLink ||
+      std::ranges::count_if(slots_, is_working) < std::ssize(slots_) - 1) {
+    return;
+  }
+  const auto surplus = std::min(std::ranges::find_if_not(slots_, is_working), slots_.end() - 1);
+  if (surplus->state.get_failure_count() > 0) {
+    pool_.failed_server = surplus->state.get_binding().server;
+  }
+  slots_.erase(surplus);
+}
+
+void LinkBindings::start_request(Slot& slot, TimePoint now) {
+  BindingState& state = slot.state;
+  // One binding is enough for peers to reach a new address, so only the first is hedged.
+  const bool is_hedged = &slot == &slots_.front() && slot.is_speculative && !state.is_proven() &&
+                         state.get_failure_count() == 0;
+  state.set_timers(now + get_request_timeout(state.get_failure_count()),
+                   is_hedged ? now + kHedgeDelay : kNever);
+  if (const auto relay = find_relay_address(state.get_binding().server)) {
+    send_request(state, *relay, now);
+  }
+}
+
+void LinkBindings::send_request(BindingState& state, const SocketAddress& relay, TimePoint now) {
+  if (!pool_.keys) return;
+  BindRequest request = state.create_request(now);
+  request.link = link_;
+  request.serial = context_.get_identity().certificate.serial;
+  request.device = context_.get_identity().device_id;
+  if (state.needs_certificate()) {
+    request.certificate = context_.get_encoded_certificate();
+  } else if (relay.get_family() == AddressFamily::kIpv6) {
+    request.padding_size = kIpv6PaddingSize;
+  }
+  DatagramBuffer buffer;
+  context_.get_sink().send_datagram({link_, relay}, TrafficClass::kCheck,
+                                    seal_relay_message(request, pool_.keys->binding_key, buffer));
+}
+
+void LinkBindings::send_probe(TimePoint now) {
+  if (!pool_.keys || pool_.home_servers.empty() || is_isolated()) return;
+  const ServerId server = pool_.home_servers[probe_count_++ % pool_.home_servers.size()];
+  const std::optional<SocketAddress> relay = find_relay_address(server, get_other_family(family_));
+  if (!relay || relay == find_relay_address(server)) return;
+  probe_.emplace(server, context_.get_identity().device_id, context_.get_random());
+  send_request(*probe_, *relay, now);
+}
+
+void LinkBindings::send_burst(TimePoint now) {
+  if (is_isolated() && now - burst_time_ < kIsolatedBurstInterval) return;
+  burst_time_ = now;
+  for (Slot& slot : slots_) {
+    if (slot.state.get_next_timeout() == kNever) start_request(slot, now);
+  }
+  // Only a translated address can change without a link event.
+  const bool needs_probe = probed_address_
+                               ? probed_address_ != find_local_address(get_other_family(family_))
+                               : probe_count_ < kMaxInitialProbeCount;
+  if (needs_probe || !has_answering_relay()) send_probe(now);
+}
+
+void LinkBindings::refresh_bindings(TimePoint now) {
+  const auto needs_request = [&](const Slot& slot) {
+    return now - slot.state.get_send_time() > kHedgeDelay &&
+           (slot.state.get_next_timeout() == kNever || slot.state.get_failure_count() > 1);
+  };
+  if (is_isolated() || std::ranges::none_of(slots_, needs_request) ||
+      !refresh_budget_.try_consume(1, now)) {
+    return;
+  }
+  for (Slot& slot : slots_) {
+    if (needs_request(slot)) start_request(slot, now);
+  }
+}
+
+void LinkBindings::handle_proof_request(BindingId id, TimePoint now) {
+  Slot* slot = find_slot(id);
+  if (slot != nullptr && now - slot->state.get_send_time() > kMinTimeout) start_request(*slot, now);
+}
+
+bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
+  if (probe_ && probe_->get_binding().id == response.binding) {
+    handle_probe_response(response, now);
+    return true;
+  }
+  Slot* slot = find_slot(response.binding);
+  if (slot == nullptr) return false;
+  const auto answer = slot->state.handle_response(response, context_.get_random(), now);
+  if (!answer) return false;
+  const bool was_unreachable = !reachability_.server_rtt || !reachability_.is_responsive;
+  record_rtt(answer->rtt);
+  lone_probe_answer_count_ = 0;
+  const bool is_replaced = answer->outcome == BindingState::Outcome::kReplaced;
+  if (is_replaced) slot->is_speculative = true;
+  const unsigned incomplete_count = slot->state.get_incomplete_count();
+  if (incomplete_count > 0 && incomplete_count <= kMaxIncompleteCount) start_request(*slot, now);
+
+  for (Slot& other : slots_) {
+    if (&other == slot) continue;
+    // A NAT that changed one mapping, or a link that has just returned, affects every binding.
+    const bool is_affected = is_replaced && other.state.is_proven();
+    if (is_affected) other.state.invalidate_observation();
+    if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
+        now - other.state.get_send_time() > answer->rtt + kHedgeDelay) {
+      start_request(other, now);
+    }
+  }
+  remove_surplus_slot();
+  update_reachability();
+  return true;
+}
+
+void LinkBindings::handle_probe_response(const BindResponse& response, TimePoint now) {
+  probe_.reset();
+  probed_address_ = response.observed_address;
+  // One answer may only have overtaken those of the bindings.
+  if (!has_answering_relay() && ++lone_probe_answer_count_ > 1) {
+    restart_bindings(get_other_family(family_), now);
+    return;
+  }
+  update_reachability();
+}
+
+void LinkBindings::record_rtt(Duration rtt) {
+  // RFC 6298, section 2.
+  std::optional<Duration>& smoothed = reachability_.server_rtt;
+  rtt_variation_ =
+      smoothed ? (3 * rtt_variation_ + std::chrono::abs(*smoothed - rtt)) / 4 : rtt / 4;
+  smoothed = smoothed ? (7 * *smoothed + rtt) / 8 : rtt;
+}
+
+void LinkBindings::advance(TimePoint now) {
+  bool has_failure = false;
+  for (Slot& slot : slots_) {
+    if (slot.state.poll_timeout(now)) {
+      has_failure = true;
+      if (slot.state.get_failure_count() <=
+          (is_isolated() ? kIsolatedRetryCount : kMaxRetryCount)) {
+        start_request(slot, now);
+      }
+    } else if (slot.state.poll_hedge(now)) {
+      if (const auto relay = find_relay_address(slot.state.get_binding().server)) {
+        send_request(slot.state, *relay, now);
+      }
+    }
+  }
+  if (has_failure) handle_failures(now);
+}
+
+void LinkBindings::handle_failures(TimePoint now) {
+  unsigned failure_count = 0;
+  for (const Slot& slot : slots_) {
+    failure_count = std::max(failure_count, slot.state.get_failure_count());
+  }
+  // If nothing answers, the link is more probably at fault than two servers are.
+  const bool is_link_working = has_answering_relay();
+  if (pool_.keys &&
+      failure_count >= (is_link_working ? kUnresponsiveFailureCount : kWithdrawalFailureCount)) {
+    add_slot(/*is_speculative=*/false, now);
+  }
+  if (!is_link_working && failure_count <= kUnresponsiveFailureCount) send_probe(now);
+  update_reachability();
+}
+
+bool LinkBindings::is_advertised(const Slot& slot) const {
+  const bool is_failing = slot.state.get_failure_count() >= kWithdrawalFailureCount;
+  // The bindings of a link that is down stay, since it may return with the same addresses.
+  if (slot.state.is_proven()) return !is_failing || !has_answering_relay();
+  return slot.is_speculative && !is_failing;
+}
+
+void LinkBindings::update_reachability() {
+  LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
+                           .server_rtt = reachability_.server_rtt};
+  std::optional<SocketAddress> observed;
+  for (const Slot& slot : slots_) {
+    if (is_advertised(slot)) updated.bindings.push_back(slot.state.get_binding());
+    const std::optional<SocketAddress> address = slot.state.get_observed_address();
+    if (!address) continue;
+    if (observed && observed->get_family() == address->get_family()) {
+      updated.has_symmetric_nat = observed != address;
+    }
+    if (!observed) observed = address;
+  }
+  if (observed) updated.reflexive_addresses.push_back(*observed);
+  if (probed_address_ && (!observed || observed->get_family() != probed_address_->get_family())) {
+    updated.reflexive_addresses.push_back(*probed_address_);
+  }
+  // A slot that was added during the outage has fewer failures than the others.
+  updated.is_responsive = !updated.server_rtt || has_answering_relay() ||
+                          std::ranges::none_of(slots_, [](const Slot& slot) {
+                            return slot.state.get_failure_count() >= kUnresponsiveFailureCount;
+                          });
+
+  const auto get_fields = [](const LinkReachability& value) {
+    return std::tie(value.reflexive_addresses, value.has_symmetric_nat, value.bindings,
+                    value.is_responsive);
+  };
+  if (get_fields(updated) == get_fields(reachability_)) return;
+  reachability_ = std::move(updated);
+  context_.raise_event(directory_event::ReachabilityChanged{link_});
+}
+
+TimePoint LinkBindings::get_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const Slot& slot : slots_) timeout = std::min(timeout, slot.state.get_next_timeout());
+  return timeout;
+}
+
+}  // namespace roamlink

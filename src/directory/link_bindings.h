@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "crypto/pool_key.h"
+#include "directory/binding_state.h"
+#include "directory/directory_context.h"
+
+namespace roamlink {
+
+/// What the links of a device share about its pool.
+struct PoolAccess {
+  std::optional<PoolKeys> keys;
+  HomeServers home_servers;
+  /// The home server that last stopped answering. New links try it last.
+  std::optional<ServerId> failed_server;
+};
+
+/// Keeps one link bound to two home servers, and learns its reflexive addresses.
+///
+/// All bindings use one address family. A probe, which is a binding that is never proven, learns
+/// the reflexive address of the other family, and takes over if only it is answered.
+class LinkBindings {
+ public:
+  /// Sends the first requests. References must outlive this object.
+  LinkBindings(LinkId link, LinkConfig config, DirectoryContext& context, PoolAccess& pool,
+               TimePoint now);
+
+  void set_config(const LinkConfig& config, TimePoint now);
+  /// Applies a change of the pool keys or of the home servers.
+  void handle_pool_change(TimePoint now);
+  /// Sends the periodic proofs.
+  void send_burst(TimePoint now);
+  /// Proves the bindings at once, within a rate limit.
+  void refresh_bindings(TimePoint now);
+
+  /// The messages must be authentic. Returns false if the link awaits no such response.
+  bool handle_response(const BindResponse& response, TimePoint now);
+  void handle_proof_request(BindingId id, TimePoint now);
+
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  [[nodiscard]] const LinkReachability& get_reachability() const { return reachability_; }
+  /// Returns whether some relay answered the last request that it was sent on this link.
+  [[nodiscard]] bool has_answering_relay() const;
+  [[nodiscard]] std::optional<SocketAddress> find_relay_address(ServerId server) const {
+    return find_relay_address(server, family_);
+  }
+
+ private:
+  struct Slot {
+    BindingState state;
+    /// Announced before its proof, since it will probably succeed and peers are waiting.
+    bool is_speculative = false;
+  };
+
+  /// Returns the relay's address in `preferred_family` if possible, else in the other family.
+  [[nodiscard]] std::optional<SocketAddress> find_relay_address(
+      ServerId server, AddressFamily preferred_family) const;
+  [[nodiscard]] std::optional<SocketAddress> find_local_address(AddressFamily family) const;
+  [[nodiscard]] Slot* find_slot(BindingId id);
+  [[nodiscard]] Duration get_request_timeout(unsigned failure_count) const;
+  /// Returns whether the link probably has no route to the pool.
+  [[nodiscard]] bool is_isolated() const;
+  [[nodiscard]] bool is_advertised(const Slot& slot) const;
+
+  void restart_bindings(AddressFamily family, TimePoint now);
+  void fill_slots(TimePoint now);
+  /// Binds to one more home server. Returns false if the link can reach no other.
+  bool add_slot(bool is_speculative, TimePoint now);
+  void remove_surplus_slot();
+  void start_request(Slot& slot, TimePoint now);
+  void send_request(BindingState& state, const SocketAddress& relay, TimePoint now);
+  void send_probe(TimePoint now);
+  void handle_probe_response(const BindResponse& response, TimePoint now);
+  void handle_failures(TimePoint now);
+  void record_rtt(Duration rtt);
+  void update_reachability();
+
+  LinkId link_;
+  LinkConfig config_;
+  DirectoryContext& context_;
+  PoolAccess& pool_;
+  AddressFamily family_ = AddressFamily::kIpv4;
+  std::vector<Slot> slots_;  ///< Two, and a third while one of them fails.
+
+  std::optional<BindingState> probe_;
+  std::optional<SocketAddress> probed_address_;
+  unsigned probe_count_ = 0;
+  /// The probe's answers since the last answer to a binding.
+  unsigned lone_probe_answer_count_ = 0;
+
+  Duration rtt_variation_{};
+  TimePoint burst_time_;
+  TokenBucket refresh_budget_;
+  LinkReachability reachability_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "directory/link_bindings.h"
+
+namespace roamlink {
+
+/// A device's client of the relays: bindings on every link, forwarding and certificate requests.
+/// Methods without a comment are those of DirectoryClient.
+class RelayClient {
+ public:
+  /// `context` must outlive the client.
+  explicit RelayClient(DirectoryContext& context);
+
+  /// Nothing is sent before this call.
+  void set_pool_keys(const PoolKeys& keys, TimePoint now);
+  void handle_pool_map_change(TimePoint now);
+  /// Returns the highest pool map epoch that a relay has reported.
+  [[nodiscard]] std::uint64_t get_reported_epoch() const { return reported_epoch_; }
+
+  void add_link(LinkId link, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId link);
+  /// Sends the periodic proofs of all links.
+  void send_burst(TimePoint now);
+  void refresh_bindings(LinkId link, TimePoint now);
+  [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
+  /// Returns whether some relay answered the last request that it was sent on `link`.
+  [[nodiscard]] bool has_answering_relay(LinkId link) const;
+
+  void request_certificate(DeviceId peer);
+  bool send_to_binding(LinkId link, const RelayBinding& binding, TrafficClass traffic_class,
+                       ByteView packet);
+  bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
+                      TrafficClass traffic_class, ByteView packet);
+  [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
+  [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+
+  /// Processes a datagram of DatagramProtocol::kRelay.
+  void handle_datagram(const Route& route, ByteView datagram, TimePoint now);
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  /// Returns null if the link was not added.
+  [[nodiscard]] LinkBindings* find_link(LinkId link) const {
+    return links_.at(to_underlying(link)).get();
+  }
+  /// Sends `message` under the forwarding key.
+  bool send_message(LinkId link, ServerId server, TrafficClass traffic_class,
+                    const RelayMessage& message);
+  void handle_message(const RelayMessage& message, const Route& route, TimePoint now);
+
+  DirectoryContext& context_;
+  PoolAccess pool_;
+  std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
+  std::size_t certificate_request_count_ = 0;
+  std::uint64_t reported_epoch_ = 0;
+};
+
+}  // namespace roamlink
