@@ -32,7 +32,7 @@ BeaconClient::Link* BeaconClient::find_link(LinkId id) {
 }
 
 void BeaconClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
-  const bool is_usable = has_beacons(config.kind) && !config.addresses.empty();
+  const bool is_usable = has_beacons(config.kind) && !config.is_relay_only && !config.addresses.empty();
   const Link* existing = find_link(link);
   if (is_usable && existing != nullptr && existing->addresses == config.addresses) return;
   remove_link(link);

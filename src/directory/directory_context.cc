@@ -38,6 +38,8 @@ std::optional<Certificate> DirectoryContext::verify_device_certificate(ByteView 
   return certificate;
 }
 
+void DirectoryContext::raise_event(DirectoryEvent event) { events_.push_back(std::move(event)); }
+
 std::optional<DirectoryEvent> DirectoryContext::poll_event() {
   if (events_.empty()) return std::nullopt;
   DirectoryEvent event = std::move(events_.front());

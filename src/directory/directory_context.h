@@ -26,7 +26,7 @@ class DirectoryContext {
   /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
   [[nodiscard]] std::optional<Certificate> verify_device_certificate(ByteView encoded);
 
-  void raise_event(DirectoryEvent event) { events_.push_back(std::move(event)); }
+  void raise_event(DirectoryEvent event);
   [[nodiscard]] std::optional<DirectoryEvent> poll_event();
 
  private:

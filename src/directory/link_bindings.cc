@@ -63,6 +63,8 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
     probe_count_ = 0;
     send_probe(now);
     update_reachability();
+  } else if (!has_answering_relay()) {
+    handle_pool_change(now);  // The driver repeats a configuration when a route appears.
   }
 }
 
@@ -71,7 +73,7 @@ void LinkBindings::handle_pool_change(TimePoint now) {
     return std::ranges::count(pool_.home_servers, slot.state.get_binding().server) == 0;
   });
   for (Slot& slot : slots_) {
-    if (slot.state.is_proven()) continue;
+    if (slot.state.is_answering()) continue;
     slot.state.reset_failure_count();
     start_request(slot, now);
   }
@@ -203,7 +205,7 @@ void LinkBindings::send_request(BindingState& state, const SocketAddress& relay,
 }
 
 void LinkBindings::send_probe(TimePoint now) {
-  if (!pool_.keys || pool_.home_servers.empty() || is_isolated()) return;
+  if (!pool_.keys || pool_.home_servers.empty() || is_isolated() || config_.is_relay_only) return;
   const ServerId server = pool_.home_servers[probe_count_++ % pool_.home_servers.size()];
   const std::optional<SocketAddress> relay = find_relay_address(server, get_other_family(family_));
   if (!relay || relay == find_relay_address(server)) return;
@@ -350,6 +352,11 @@ void LinkBindings::update_reachability() {
   if (observed) updated.reflexive_addresses.push_back(*observed);
   if (probed_address_ && (!observed || observed->get_family() != probed_address_->get_family())) {
     updated.reflexive_addresses.push_back(*probed_address_);
+  }
+  if (config_.is_relay_only) {
+    // Servers observe the far end of a tunnel, which peers cannot use.
+    updated.reflexive_addresses.clear();
+    updated.has_symmetric_nat = false;
   }
   // A slot that was added during the outage has fewer failures than the others.
   updated.is_responsive = !updated.server_rtt || has_answering_relay() ||
