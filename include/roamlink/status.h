@@ -51,6 +51,8 @@ struct LinkStatus {
   LinkConfig config;
   /// False while nothing sent on the link is answered.
   bool is_responsive = true;
+  /// True if servers observe different addresses for the same socket.
+  bool has_symmetric_nat = false;
   std::optional<Duration> server_rtt;
   std::vector<CandidateStatus> candidates;
 };
