@@ -1,0 +1,115 @@
+#include "platform/network/link_selection.h"
+
+#include <gmock/gmock.h>
+
+#include "support/test_fleet.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+
+class LinkSelectionTest : public testing::Test {
+ protected:
+  LinkSelectionTest() { add_interface("lo", "127.0.0.1").is_loopback = true; }
+
+  static InterfaceAddress make_address(const std::string& ip) {
+    return {parse_address(ip + ":0"), static_cast<std::uint8_t>(ip.starts_with('[') ? 64 : 24)};
+  }
+
+  NetworkInterface& add_interface(const std::string& name, const std::string& ip,
+                                  const std::string& driver_kind = "") {
+    return interfaces_.emplace_back(
+        NetworkInterface{.index = static_cast<int>(interfaces_.size() + 1),
+                         .name = name,
+                         .driver_kind = driver_kind,
+                         .mtu = 1500,
+                         .is_up = true,
+                         .addresses = {make_address(ip)}});
+  }
+
+  template <typename Value>
+  [[nodiscard]] std::vector<Value> select_field(Value LinkConfig::*field) const {
+    std::vector<Value> values;
+    for (const SelectedLink& link : select_links(interfaces_, options_, servers_)) {
+      values.push_back(link.config.*field);
+    }
+    return values;
+  }
+
+  std::vector<NetworkInterface> interfaces_;
+  NetworkOptions options_;
+  std::vector<SocketAddress> servers_{parse_address("192.0.2.1:7400")};
+};
+
+TEST_F(LinkSelectionTest, TakesKindFromOverrideThenSystemThenName) {
+  add_interface("wlan0", "10.0.0.2");
+  add_interface("eth0", "10.0.1.2").device_type = "wwan";
+  add_interface("lte0", "10.0.2.2", "tun");
+  add_interface("mesh0", "10.0.3.2").device_type = "wlan";
+  add_interface("usb0", "10.0.4.2");
+  add_interface("wlan1", "10.0.5.2").device_type = "wlan";
+  options_.link_kinds["wlan1"] = LinkKind::kCellular;
+  using enum LinkKind;
+  EXPECT_THAT(select_field(&LinkConfig::kind),
+              ElementsAre(kWifi, kCellular, kCellular, kMesh, kWired, kCellular));
+  EXPECT_THAT(select_field(&LinkConfig::is_tunnel), testing::Each(false));
+}
+
+TEST_F(LinkSelectionTest, UsesLoopbackOnlyForServersOnIt) {
+  add_interface("eth0", "10.0.0.2");
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("eth0"));
+  servers_.push_back(parse_address("127.0.0.2:7400"));
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("lo", "eth0"));
+  servers_.erase(servers_.begin());
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("lo"));
+}
+
+TEST_F(LinkSelectionTest, IgnoresContainerBridgesUnlessNothingElseExists) {
+  for (int index = 0; index < 20; ++index) {
+    add_interface(fmt::format("br-{}", index), fmt::format("172.17.{}.1", index), "bridge");
+    add_interface(fmt::format("veth{}", index), "[fe80::1]", "veth");
+  }
+  EXPECT_THAT(select_field(&LinkConfig::name), testing::SizeIs(kMaxDiscoveredLinkCount));
+  add_interface("uplink", "10.0.0.2", "bridge").gateways = {parse_address("10.0.0.1:0")};
+  add_interface("pool", "192.0.2.9", "bridge");
+  add_interface("wlan0", "10.0.1.2");
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("uplink", "pool", "wlan0"));
+}
+
+TEST_F(LinkSelectionTest, MarksTunnelsAndRanksThemAfterPhysicalLinks) {
+  add_interface("office", "10.8.0.2", "wireguard");
+  add_interface("wlan0", "10.0.0.2");
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("wlan0", "office"));
+  EXPECT_THAT(select_field(&LinkConfig::is_tunnel), ElementsAre(false, true));
+}
+
+TEST_F(LinkSelectionTest, AppliesPatternsAndSkipsInterfacesThatAreDown) {
+  add_interface("wlan0", "10.0.0.2");
+  add_interface("wlan1", "10.0.1.2").is_up = false;
+  add_interface("lte0", "10.0.2.2");
+  add_interface("tun0", "10.0.3.2", "tun");
+  options_.excluded_links = {"tun*"};
+  options_.metered_links = {"lte?"};
+  EXPECT_THAT(select_field(&LinkConfig::name), ElementsAre("wlan0", "lte0"));
+  EXPECT_THAT(select_field(&LinkConfig::is_metered), ElementsAre(false, true));
+}
+
+TEST_F(LinkSelectionTest, SelectsOneRoutableAddressPerFamily) {
+  NetworkInterface& wifi = add_interface("wlan0", "10.9.0.2");
+  wifi.gateways = {parse_address("10.0.0.1:0")};
+  for (const char* ip : {"10.0.0.2", "[fe80::2]", "[2001:db8::3]", "[2001:db8::2]"}) {
+    wifi.addresses.push_back(make_address(ip));
+  }
+  wifi.addresses[3].is_deprecated = true;
+  add_interface("lte0", "10.1.0.2").addresses.push_back(make_address("[fe80::4]"));
+  add_interface("mesh0", "[fe80::5]");
+  EXPECT_THAT(
+      select_field(&LinkConfig::addresses),
+      ElementsAre(ElementsAre(parse_address("10.0.0.2:0"), parse_address("[2001:db8::2]:0")),
+                  ElementsAre(parse_address("10.1.0.2:0")),
+                  ElementsAre(parse_address("[fe80::5]:0"))));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,1 @@
+roamlink_add_test(platform_namespace roamlink_platform_network)
