@@ -58,7 +58,7 @@ class Server(Device):
         def is_listening() -> bool:
             if not self.process.is_running:
                 raise LabError(f"{self.name} exited: {self.process.stderr_path.read_text()}")
-            return bool(self.run_script(f"ss -Hlun sport = :{SERVER_PORT}"))
+            return self.is_udp_port_bound(SERVER_PORT)
 
         wait_until(is_listening, f"{self.name} to bind port {SERVER_PORT}")
 
@@ -111,6 +111,7 @@ class Phone(Device):
         self.receive_directory.mkdir(parents=True)
         self.voice_payload_path: Path | None = None
         """What this phone says in calls; see `lab.speech`."""
+        self.voice_padding_size = 0
         self._bridge_ports = itertools.count(ANSWER_BRIDGE_PORT + 2, 2)
 
     def start(self, *options: object, wait_for: str = "registered") -> None:
@@ -144,16 +145,29 @@ class Phone(Device):
                 return status
         raise LabError(f"{self.name} has no connection to {peer.name}")
 
-    def start_call(self, peer: "Phone", *options: object, is_talking: bool = True) -> Call:
+    def wait_for_path(self, peer: "Phone", *, is_relayed: bool | None = None, **fields: str) -> None:
+        """Wait for a leased path to `peer` whose `roamlink status` entry has `fields`."""
+
+        def has_path() -> bool:
+            return any(
+                path["has_lease"]
+                and fields.items() <= path.items()
+                and is_relayed in (None, path["kind"] == "relay")
+                for path in self.get_peer_status(peer)["paths"]
+            )
+
+        wait_until(has_path, f"a path from {self.name} with is_relayed={is_relayed} and {fields}")
+
+    def start_call(self, peer: "Phone", *options: object, is_talking: bool = True, timeout_s: float = DEFAULT_TIMEOUT_S) -> Call:
         """Call `peer`, with a voice probe at each end, and wait until the call is connected.
 
         A phone has one bridge for incoming calls, so it can be the callee of one call at a time.
         """
         bridge_port = next(self._bridge_ports)
-        caller = self._start_probe(bridge_port)
-        callee = peer._start_probe(ANSWER_BRIDGE_PORT)
+        caller = self.start_probe(bridge_port)
+        callee = peer.start_probe()
         process = self.start_command("call", peer.name, _format_bridge(bridge_port), *options)
-        process.wait_for_event("call_connected")
+        process.wait_for_event("call_connected", timeout_s=timeout_s)
         call = Call(process, Stream(caller, callee), Stream(callee, caller))
         if is_talking:
             call.start_talking()
@@ -163,8 +177,15 @@ class Phone(Device):
         """Start `roamlink send`. The files arrive in `peer.receive_directory`."""
         return self.start_command("send", peer.name, *paths)
 
-    def _start_probe(self, bridge_port: int) -> VoiceProbe:
-        return VoiceProbe(self, bridge_port + 1, bridge_port, payload_path=self.voice_payload_path)
+    def start_probe(self, bridge_port: int = ANSWER_BRIDGE_PORT) -> VoiceProbe:
+        """Start the application behind the UDP bridge that listens on `bridge_port`."""
+        return VoiceProbe(
+            self,
+            bridge_port + 1,
+            bridge_port,
+            payload_path=self.voice_payload_path,
+            padding_size=self.voice_padding_size,
+        )
 
 
 class Fleet:

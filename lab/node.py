@@ -67,6 +67,9 @@ class Node:
         process.wait_for_success(timeout_s)
         return process
 
+    def is_udp_port_bound(self, port: int) -> bool:
+        return bool(self.run_script(f"ss -Hlun sport = :{port}"))
+
     def create_device(self, name: str) -> Port:
         """Create the device `name`, down, as a veth pair whose other end is the emulator's."""
         _check_name(name)

@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from lab.node import Node
+from lab.node import Host
 from lab.process import DEFAULT_TIMEOUT_S, wait_until
 from lab.sandbox import find_program
 from lab.stream_report import FrameRecord, StreamReport, check_stream
@@ -22,25 +22,28 @@ _stream_ids = itertools.count(1)
 class VoiceProbe:
     """Sends an 80-byte RTP packet every 20 ms while talking, and records all that it receives.
 
-    `payload_path` holds the payloads to send in a loop; see `lab.speech`.
+    `payload_path` holds the payloads to send in a loop; see `lab.speech`. `padding_size` makes
+    frames larger, so that a packet capture can tell media from control packets.
     """
 
     def __init__(
         self,
-        node: Node,
+        host: Host,
         listen_port: int,
         target_port: int,
         *,
         target_address: str = "127.0.0.1",
         payload_path: Path | None = None,
+        padding_size: int = 0,
     ) -> None:
-        self.node = node
-        self.process = node.start_process(
+        self.host = host
+        self.process = host.start_process(
             find_program("roamlink-lab-probe"),
             f"--listen-port={listen_port}",
             f"--target-address={target_address}",
             f"--target-port={target_port}",
             f"--stream-id={next(_stream_ids)}",
+            f"--padding={padding_size}",
             *([f"--payloads={payload_path}"] if payload_path else []),
         )
         self.process.wait_for_event("ready")
@@ -72,7 +75,7 @@ class Stream:
 
     @property
     def name(self) -> str:
-        return f"{self.sender.node.name} -> {self.receiver.node.name}"
+        return f"{self.sender.host.name} -> {self.receiver.host.name}"
 
     def get_report(self, start_time: float = 0, end_time: float = math.inf) -> StreamReport:
         """Judge the frames sent from `start_time` to `end_time`, by default up to now.

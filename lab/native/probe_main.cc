@@ -31,6 +31,7 @@ struct Options {
   std::uint16_t target_port = 0;
   std::uint32_t stream_id = 0;
   std::string payload_path;
+  std::size_t padding_size = 0;
 };
 
 void print_event(std::string_view event) {
@@ -48,6 +49,7 @@ class Probe {
  public:
   explicit Probe(const Options& options)
       : stream_id_(options.stream_id),
+        padding_size_(options.padding_size),
         descriptor_(check_result(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), "socket")),
         target_{AF_INET, htons(options.target_port), {inet_addr(options.target_address.c_str())}} {
     const int enabled = 1;
@@ -96,7 +98,7 @@ class Probe {
   void send_frame() {
     const std::array header{htonl(kRtpVersionAndPayloadType | (frame_index_ & 0xffff)),
                             htonl(frame_index_ * kRtpTicksPerFrame), htonl(stream_id_)};
-    std::array<std::uint8_t, sizeof(header) + kPayloadSize> frame{};
+    std::vector<std::uint8_t> frame(sizeof(header) + kPayloadSize + padding_size_);
     std::memcpy(frame.data(), header.data(), sizeof(header));
     std::memcpy(&frame[sizeof(header)], &payloads_[frame_index_ * kPayloadSize % payloads_.size()],
                 kPayloadSize);
@@ -125,6 +127,7 @@ class Probe {
   }
 
   std::uint32_t stream_id_;
+  std::size_t padding_size_;
   int descriptor_;
   sockaddr_in target_;
   std::vector<char> payloads_;
@@ -143,6 +146,7 @@ int main(int argc, char** argv) try {
   app.add_option("--stream-id", options.stream_id, "RTP SSRC")->required();
   app.add_option("--payloads", options.payload_path, "File of 68-byte payloads, sent in a loop")
       ->check(CLI::ExistingFile);
+  app.add_option("--padding", options.padding_size, "Zero bytes to append to each frame");
   CLI11_PARSE(app, argc, argv);
   roamlink::lab::request_accurate_timers();
   roamlink::lab::Probe(options).run();
