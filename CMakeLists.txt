@@ -11,15 +11,17 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(ROAMLINK_BUILD_TESTS "Build tests and benchmarks" ON)
 
+include(cmake/sanitizers.cmake)
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
 
+set(directories src apps sim)
 if(ROAMLINK_BUILD_TESTS)
   enable_testing()
+  list(APPEND directories lab tests bench examples)
 endif()
 
-add_subdirectory(src)
-foreach(directory apps sim lab tests bench examples)
+foreach(directory ${directories})
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -16,7 +16,18 @@ function(roamlink_add_test name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${name})
+endfunction()
+
+# Defines the Google Benchmark program build/bench/<module>/<name>_bench from the .cc files of the
+# current directory, bench/<module>. The remaining arguments are its dependencies.
+function(roamlink_add_benchmark name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_bench ${sources})
+  set_target_properties(${name}_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(${name}_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_bench PRIVATE ${ARGN} benchmark::benchmark_main)
 endfunction()
 
 # Adds every subdirectory of the current directory that has a CMakeLists.txt.

@@ -1,0 +1,48 @@
+# A front end for the presets in CMakePresets.json. See docs/development.md.
+
+JOBS ?= $(shell nproc)
+# Each Python test runs several processes in real time, so it gets four cores.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Debian's python3-* packages are installed for this interpreter only.
+PYTHON := /usr/bin/python3
+INSTALL_PACKAGES := scripts/install_packages.sh
+
+.PHONY: build test test-asan test-tsan demo bench lint format configure clean
+.NOTPARALLEL:
+
+build: configure
+	cmake --build --preset release --parallel $(JOBS)
+
+configure:
+	@$(INSTALL_PACKAGES) build
+	cmake --preset release
+
+test: build
+	@$(INSTALL_PACKAGES) lab test
+	ctest --preset release --parallel $(JOBS)
+	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
+
+test-asan test-tsan: test-%:
+	@$(INSTALL_PACKAGES) build lab test
+	cmake --preset $*
+	cmake --build --preset $* --parallel $(JOBS)
+	ctest --preset $* --parallel $(JOBS)
+
+demo: build
+	@$(INSTALL_PACKAGES) lab
+	$(PYTHON) -m lab.demo
+
+bench: build
+	@$(INSTALL_PACKAGES) lab bench
+	$(PYTHON) bench/run.py $(MODULES)
+
+lint: configure
+	@$(INSTALL_PACKAGES) lab test lint
+	JOBS=$(JOBS) scripts/lint.sh
+
+format:
+	@$(INSTALL_PACKAGES) lint
+	scripts/lint.sh --fix --no-tidy
+
+clean:
+	rm -rf build build-asan build-tsan

@@ -1,0 +1,2 @@
+find_package(benchmark REQUIRED)
+roamlink_add_subdirectories()

@@ -1,0 +1,32 @@
+"""Fixtures that every Python test can use."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
+
+
+@pytest.fixture(scope="session")
+def build_directory():
+    return Path(os.environ.get("ROAMLINK_BUILD_DIR", SOURCE_DIRECTORY / "build")).resolve()
+
+
+@pytest.fixture(scope="session")
+def run_roamlink(build_directory):
+    """Returns a function that runs `roamlink` to completion and checks its exit status."""
+
+    def run(*arguments, expected_status=0, **options):
+        result = subprocess.run(
+            [build_directory / "bin" / "roamlink", *arguments],
+            capture_output=True,
+            text=True,
+            check=False,
+            **options,
+        )
+        assert result.returncode == expected_status, result.stderr
+        return result
+
+    return run
