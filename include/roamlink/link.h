@@ -37,6 +37,9 @@ struct LinkConfig {
   bool is_tunnel = false;
   /// The link reaches only the pool's servers, over TCP, so it has only relay candidates and paths.
   bool is_relay_only = false;
+  /// A public address that the link's NAT forwards to the socket, from any sender. It replaces the
+  /// reflexive candidate of its family, also behind a symmetric NAT.
+  std::optional<SocketAddress> mapped_address;
 
   friend bool operator==(const LinkConfig&, const LinkConfig&) = default;
 };
