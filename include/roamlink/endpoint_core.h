@@ -15,6 +15,7 @@
 namespace roamlink {
 
 struct DeviceIdentity;
+class PoolMap;
 class TransferManager;
 class TransferStorage;
 
@@ -71,6 +72,8 @@ class EndpointCore {
   /// Starts, lists and cancels transfers. Its events come from `poll_event` of this class.
   [[nodiscard]] TransferManager& get_transfers();
 
+  /// Returns the newest pool map. The reference is valid until the next non-const call.
+  [[nodiscard]] const PoolMap& get_pool_map() const;
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;

@@ -4,16 +4,36 @@
 
 namespace roamlink {
 
+/// How frames are sent while the active path works. Every mode rescues frames after a failure.
+/// journal/redundancy.md has the gap and the bytes of each.
 enum class RedundancyMode : std::uint8_t {
+  /// Copies frames to a standby only as often as the gap and on-time targets require.
   kAdaptive,
+  /// Sends no copies. Saves bytes but lengthens gaps; for links that are billed by the byte.
   kSinglePath,
+  /// Copies every frame. Gives the shortest gaps on idle links, but overloads a shared fallback
+  /// link; for a few calls on ample links.
   kAlwaysDuplicate,
+  /// Repeats the previous frame in each packet. Repairs single losses but not a path failure; for
+  /// one lossy link with spare capacity.
   kRepeatPrevious,
 };
 
 /// Switches for experiments. The defaults are the best measured choice.
 struct Tuning {
   RedundancyMode redundancy_mode = RedundancyMode::kAdaptive;
+  /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
+  std::uint32_t max_gap_frames = 2;
+  /// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
+  /// but floods shared links. For experiments only; see journal/check-budget.md.
+  bool checks_all_pairs = false;
+  /// Learns a peer's new addresses only from the registry. Saves announcements, but makes failover
+  /// wait for the registration storm. For experiments only; see journal/defences.md.
+  bool waits_for_registry = false;
+  /// Sends media to every announced address without a challenge. Saves one round trip, but breaks
+  /// the promise that media goes only to verified addresses. For testing checkers only; see
+  /// journal/defences.md.
+  bool skips_leases = false;
 };
 
 }  // namespace roamlink

@@ -1,0 +1,1 @@
+roamlink_add_module(endpoint roamlink_voice roamlink_transfer)

@@ -1,0 +1,147 @@
+#include "endpoint/channel.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+// Covers the time in which a phone that has lost its network usually attaches to another.
+constexpr Duration kVoiceActivityDuration = 3s;
+// A recovery that takes longer than this, plus the time for a check, is reported as a hold.
+constexpr Duration kHoldReportDelay = 700ms;
+
+}  // namespace
+
+Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake handshake,
+                 const Sessions& sessions, TimePoint now)
+    : context_(context),
+      calls_(sessions.calls),
+      local_id_(handshake.local_id),
+      peer_reset_token_(handshake.peer_reset_token),
+      peer_serial_(handshake.peer_certificate.serial),
+      protector_(std::move(handshake.protector)),
+      paths_(context, peer, protector_, std::move(handshake.paths), now),
+      frame_sender_(paths_, calls_, sessions.frames, arrivals_, sessions.events, context.tuning),
+      frame_receiver_(paths_, calls_, arrivals_, sessions.events),
+      file_channel_(sessions.peer_name, paths_, context.links, sessions.owner) {
+  if (handshake.direct_route) {
+    paths_.add_hint(handshake.direct_route->remote,
+                    context.links.find_link(handshake.direct_route->link));
+  }
+  record_voice_activity(now);
+}
+
+void Channel::record_voice_activity(TimePoint now) {
+  voice_end_time_ = now + kVoiceActivityDuration;
+}
+
+bool Channel::is_talking() const {
+  return std::ranges::any_of(calls_.get_calls(), [](const CallState& call) {
+    return call.send_cadence.is_in_talkspurt();
+  });
+}
+
+PathDemand Channel::get_demand(TimePoint now) const {
+  Duration deadline = calls_.is_empty() ? 10 * kMaxFrameDeadline : kMaxFrameDeadline;
+  for (const CallState& call : calls_.get_calls()) {
+    deadline = std::min(deadline, call.entry.options.deadline);
+  }
+  const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
+  return {.has_sessions = has_transfers_ || !calls_.is_empty(),
+          .has_transfers = has_transfers_,
+          .is_talking = is_talking(),
+          .has_voice = now < voice_end_time_,
+          .delay_limit = std::chrono::floor<std::chrono::milliseconds>(delay_limit)};
+}
+
+Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimePoint now) {
+  const std::optional<RealtimePayload> payload = decode_realtime_payload(packet.content.payload);
+  if (!payload || payload->frames.empty() == packet.header.has_media)
+    return PacketResult::kMalformed;
+  std::optional<CandidateSet> candidates;
+  std::optional<CallList> call_list;
+  if (!payload->candidate_set.empty()) candidates = decode_candidate_set(payload->candidate_set);
+  if (!payload->call_list.empty()) call_list = decode_call_list(payload->call_list);
+  if (payload->candidate_set.empty() == candidates.has_value() ||
+      payload->call_list.empty() == call_list.has_value()) {
+    return PacketResult::kMalformed;
+  }
+  if (payload->closes_connection) return PacketResult::kClosesConnection;
+
+  const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, now);
+  RealtimePayload reply;
+  if (candidates) paths_.set_peer_candidates(std::move(*candidates));
+  if (call_list) {
+    calls_.handle_peer_list(*call_list, now);
+    announce_calls(now);
+  }
+  if (candidates || call_list) {
+    reply.acknowledgement = {paths_.get_table().get_remote_set().version,
+                             calls_.get_peer_version()};
+  }
+  if (!payload->frames.empty()) record_voice_activity(now);
+  const Arrival arrival = paths_.record_arrival(packet.link, packet.source, payload->sender_link);
+  arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival, now);
+  paths_.handle_answers(*payload, send_time, now);
+  if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
+  update_selection(now);
+  frame_receiver_.handle_payload(*payload, arrival, send_time, is_talking(), reply, now);
+  paths_.send_reply(arrival, *payload, reply, now);
+  return PacketResult::kAccepted;
+}
+
+void Channel::announce_calls(TimePoint now) {
+  if (const std::optional<CallList> list = calls_.poll_changed_list()) {
+    paths_.get_announcer().set_call_list(list->version, encode_call_list(*list), now);
+  }
+}
+
+void Channel::update_selection(TimePoint now) {
+  if (!paths_.update_selection(get_demand(now), now)) return;
+  has_new_selection_ = true;
+  frame_sender_.request_review();
+}
+
+void Channel::send_frames(TimePoint now) {
+  update_selection(now);
+  frame_sender_.send_frames(frame_receiver_.get_peer_activity(), now);
+}
+
+bool Channel::advance(TimePoint now) {
+  announce_calls(now);
+  frame_sender_.handle_timeouts(now);
+  update_selection(now);
+  if (frame_receiver_.advance(now)) frame_sender_.request_review();
+  send_frames(now);
+  paths_.send_checks(now);
+  return std::exchange(has_new_selection_, false) && has_transfers_ &&
+         file_channel_.poll_path_change(now);
+}
+
+TimePoint Channel::get_hold_time() const {
+  const PathSelector& selector = paths_.get_selector();
+  if (has_confirmed_path()) return kNever;
+  const Path* active = selector.get_active();
+  const Duration rtt = active == nullptr ? Duration{} : active->estimate.get_base_rtt();
+  return selector.get_recovery_time() + kHoldReportDelay + 2 * rtt;
+}
+
+TimePoint Channel::get_next_timeout() const {
+  return std::min({paths_.get_next_timeout(), frame_sender_.get_next_timeout(),
+                   frame_receiver_.get_next_timeout()});
+}
+
+void Channel::send_close(TimePoint now) {
+  update_selection(now);
+  RealtimePayload payload{.closes_connection = true};
+  PathSelector::Paths paths = paths_.get_selector().get_standbys();
+  if (Path* active = paths_.get_selector().get_active()) paths.insert(paths.begin(), active);
+  for (Path* path : paths) paths_.get_sender().send_realtime(*path, payload, now);
+  if (!paths.empty()) return;
+  for (const LocalLink* link : context_.links.get_links()) {
+    paths_.get_sender().send_addressed_realtime(*link, payload, now);
+  }
+}
+
+}  // namespace roamlink

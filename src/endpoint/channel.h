@@ -1,0 +1,88 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "endpoint/file_channel.h"
+#include "endpoint/handshake_keys.h"
+#include "voice/frame_receiver.h"
+#include "voice/frame_sender.h"
+
+namespace roamlink {
+
+/// An authenticated packet and where it came from.
+struct IncomingPacket {
+  LocalLink& link;
+  std::optional<SocketAddress> source;  ///< Absent if the packet came through a relay.
+  PacketHeader header;
+  OpenedPacket content;
+};
+
+/// The part of a connection that lasts as long as the keys of one handshake: composes paths, voice
+/// and the channel for files.
+class Channel {
+ public:
+  /// The state of the connection that outlives the channel.
+  struct Sessions {
+    const std::string& peer_name;
+    CallTable& calls;
+    FrameQueue& frames;
+    EventQueue& events;
+    FileChannel::Owner& owner;
+  };
+
+  enum class PacketResult : std::uint8_t { kAccepted, kMalformed, kClosesConnection };
+
+  Channel(const PathContext& context, DeviceId peer, CompletedHandshake handshake,
+          const Sessions& sessions, TimePoint now);
+
+  [[nodiscard]] ConnectionId get_local_id() const { return local_id_; }
+  [[nodiscard]] const ResetToken& get_peer_reset_token() const { return peer_reset_token_; }
+  [[nodiscard]] std::uint32_t get_peer_serial() const { return peer_serial_; }
+  [[nodiscard]] PacketProtector& get_protector() { return protector_; }
+  [[nodiscard]] PathManager& get_paths() { return paths_; }
+  [[nodiscard]] FileChannel& get_file_channel() { return file_channel_; }
+  /// Returns false until a path is confirmed, and while one is being recovered.
+  [[nodiscard]] bool has_confirmed_path() const {
+    return paths_.get_selector().get_recovery_time() == kNever;
+  }
+  /// Returns when the current recovery counts as a hold, or `kNever`.
+  [[nodiscard]] TimePoint get_hold_time() const;
+
+  /// Precondition: `packet` is in PacketSpace::kRealtime.
+  [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
+  /// Notes that a call was opened or a frame submitted, which speeds up checks for a while.
+  void record_voice_activity(TimePoint now);
+  void set_has_transfers(bool has_transfers) { has_transfers_ = has_transfers; }
+  /// Tells the peer that the connection ends.
+  void send_close(TimePoint now);
+
+  void update_selection(TimePoint now);
+  /// Sends the submitted frames ahead of `advance`.
+  void send_frames(TimePoint now);
+  /// Returns whether the paths that are usable for files changed.
+  bool advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  [[nodiscard]] PathDemand get_demand(TimePoint now) const;
+  [[nodiscard]] bool is_talking() const;
+  void announce_calls(TimePoint now);
+
+  const PathContext& context_;
+  CallTable& calls_;
+  ConnectionId local_id_;
+  ResetToken peer_reset_token_;
+  std::uint32_t peer_serial_;
+  bool has_transfers_ = false;
+  bool has_new_selection_ = false;
+  TimePoint voice_end_time_ = kDistantPast;
+  PacketProtector protector_;
+  PathManager paths_;
+  ArrivalLog arrivals_;
+  FrameSender frame_sender_;
+  FrameReceiver frame_receiver_;
+  FileChannel file_channel_;
+};
+
+}  // namespace roamlink

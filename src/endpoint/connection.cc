@@ -1,0 +1,272 @@
+#include "endpoint/connection.h"
+
+#include <algorithm>
+
+#include "endpoint/connection_table.h"
+
+namespace roamlink {
+namespace {
+
+// The promised 30 s, one renewal interval, and time to recover.
+constexpr Duration kHoldDuration = 36s;
+// A connection without sessions keeps its keys this long. Timestamps wrap after twice this time.
+constexpr Duration kIdleDuration = 120s;
+// Lookups start when a handshake or a hold has lasted this long, and then back off.
+constexpr Duration kFirstLookupDelay = 500ms;
+// A name that the pool does not know may still be answered by a beacon within this time.
+constexpr Duration kUnknownPeerDelay = 2s;
+
+}  // namespace
+
+Connection::Connection(const ConnectionContext& context, std::uint32_t serial,
+                       std::string peer_name)
+    : context_(context),
+      serial_(serial),
+      peer_name_(std::move(peer_name)),
+      peer_(compute_device_id(peer_name_)),
+      calls_(serial, peer_name_, context.paths.own_id < peer_, context.events) {}
+
+Connection::~Connection() = default;
+
+std::optional<std::uint32_t> Connection::get_peer_serial() const {
+  if (channel_) return channel_->get_peer_serial();
+  return initiator_ ? initiator_->get_peer_serial() : std::nullopt;
+}
+
+PeerStatus Connection::get_status(TimePoint now) const {
+  PeerStatus status{peer_name_, ConnectionState::kConnecting, handshake_count_};
+  for (const CallState& call : calls_.get_calls()) status.calls.push_back(call.id);
+  if (!channel_) return status;
+  status.paths = channel_->get_paths().get_path_statuses(now);
+  if (channel_->get_paths().get_selector().has_confirmed_path_before()) {
+    const bool is_held = has_sessions() && now >= hold_time_;
+    status.state = is_held ? ConnectionState::kHeld : ConnectionState::kConnected;
+  }
+  return status;
+}
+
+Result<CallId> Connection::open_call(const CallOptions& options, TimePoint now) {
+  if (channel_) channel_->record_voice_activity(now);
+  return calls_.open_call(options, now);
+}
+
+Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOptions options,
+                                    TimePoint now) {
+  if (channel_) channel_->record_voice_activity(now);
+  frames_.drop_expired_frames(calls_, now);
+  return frames_.submit_frame(call, payload, options, now);
+}
+
+void Connection::set_retained(bool is_retained) {
+  is_retained_ = is_retained;
+  if (channel_) channel_->set_has_transfers(is_retained);
+}
+
+void Connection::drop_keys() {
+  if (initiator_) context_.table.remove_id(initiator_->get_local_id());
+  if (channel_) {
+    context_.table.remove_id(channel_->get_local_id());
+    context_.table.remove_reset_token(channel_->get_peer_reset_token());
+  }
+  initiator_.reset();
+  channel_.reset();
+  is_confirmed_ = false;
+  hold_time_ = kNever;
+}
+
+void Connection::release_transfers(CloseReason reason, TimePoint now) {
+  set_retained(false);
+  context_.transfers.handle_peer_closed(peer_, reason, now);
+}
+
+void Connection::close(CloseReason reason, TimePoint now) {
+  if (channel_ && reason == CloseReason::kLocalClose) channel_->send_close(now);
+  calls_.close_calls(reason);
+  handle_reset(reason, now);
+}
+
+void Connection::handle_reset(CloseReason reason, TimePoint now) {
+  calls_.restart_table(reason);
+  release_transfers(reason, now);
+  drop_keys();
+}
+
+void Connection::start_handshake(TimePoint now) {
+  const ConnectionId local_id = context_.table.generate_id();
+  context_.table.add_id(local_id, *this);
+  initiator_ =
+      std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
+  connect_time_ = now;
+  is_peer_unregistered_ = false;
+  if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
+    initiator_->set_certificate(*certificate, now);
+  }
+  for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {
+    initiator_->add_address(address, std::nullopt, now);
+  }
+}
+
+void Connection::add_address(const SocketAddress& address, std::optional<LinkId> link,
+                             TimePoint now) {
+  if (initiator_) initiator_->add_address(address, link, now);
+  if (channel_) {
+    channel_->get_paths().add_hint(address, link ? context_.paths.links.find_link(*link) : nullptr);
+  }
+}
+
+void Connection::handle_certificate(const Certificate& certificate, TimePoint now) {
+  if (initiator_ && certificate.name == peer_name_) initiator_->set_certificate(certificate, now);
+}
+
+void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint now) {
+  is_peer_unregistered_ = !record && record.error().code == ErrorCode::kNotFound;
+  std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
+  if (!set) return;
+  if (channel_ && context_.paths.tuning.waits_for_registry) {
+    channel_->get_paths().set_peer_candidates(std::move(*set));
+    return;
+  }
+  // The record may be from another start of the peer, so its addresses are only hints.
+  for (const LinkCandidates& link : set->links) {
+    for (const SocketAddress& address : link.reflexive_addresses) {
+      if (!link.has_symmetric_nat && !link.is_silent) add_address(address, std::nullopt, now);
+    }
+  }
+}
+
+void Connection::handle_candidate_change(CandidateChange change, TimePoint now) {
+  if (channel_) channel_->get_paths().handle_candidate_change(change, now);
+  if (initiator_ && change == CandidateChange::kReachability) initiator_->restart_attempts(now);
+}
+
+void Connection::handle_link_event(const LocalLink& link, TimePoint now) {
+  if (channel_) channel_->get_paths().handle_link_event(link);
+  if (initiator_) initiator_->restart_attempts(now);
+}
+
+bool Connection::handle_response(ByteView noise_message, std::optional<Route> direct_route,
+                                 TimePoint now) {
+  std::optional<CompletedHandshake> handshake =
+      initiator_ ? initiator_->handle_response(noise_message) : std::nullopt;
+  if (!handshake) return false;
+  handshake->direct_route = direct_route;
+  establish_channel(std::move(*handshake), now);
+  return true;
+}
+
+void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) {
+  context_.peers.store_certificate(peer_, handshake.peer_certificate);
+  if (channel_) calls_.restart_table(CloseReason::kPeerRestarted);
+  // The transfers may use the old channel until they learn of the new one.
+  const Channel::Sessions sessions{peer_name_, calls_, frames_, context_.events, *this};
+  auto channel =
+      std::make_unique<Channel>(context_.paths, peer_, std::move(handshake), sessions, now);
+  context_.transfers.handle_peer_connected(peer_, channel->get_file_channel(), now);
+  drop_keys();
+  frames_.forget_transmissions();
+  channel_ = std::move(channel);
+  channel_->set_has_transfers(is_retained_);
+  context_.table.add_id(channel_->get_local_id(), *this);
+  context_.table.add_reset_token(channel_->get_peer_reset_token(), *this);
+  for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {
+    add_address(address, std::nullopt, now);
+  }
+}
+
+void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
+  // After a long suspend, packets that waited in a socket must not revive the connection.
+  if (now >= get_expiry_time()) return;
+  if (!std::exchange(is_confirmed_, true)) ++handshake_count_;
+  bool is_valid = false;
+  if (packet.header.space == PacketSpace::kRealtime) {
+    const Channel::PacketResult result = channel_->handle_packet(packet, now);
+    if (result == Channel::PacketResult::kClosesConnection)
+      handle_reset(CloseReason::kPeerClose, now);
+    is_valid = result != Channel::PacketResult::kMalformed;
+  } else if (packet.header.has_media == (packet.header.space >= PacketSpace::kFirstFile)) {
+    const PathTable& table = channel_->get_paths().get_table();
+    const Path* reverse =
+        packet.source ? table.find_direct_path(packet.link, *packet.source) : nullptr;
+    is_valid = context_.transfers.handle_packet(
+        peer_,
+        {packet.header.space, packet.content.packet_number, packet.content.payload,
+         packet.link.get_id(), reverse == nullptr ? std::nullopt : std::optional(reverse->id)},
+        now);
+  }
+  if (!is_valid) ++context_.drops.malformed_count;
+}
+
+void Connection::prepare_paths(TimePoint now) {
+  if (channel_) channel_->update_selection(now);
+  context_.table.request_advance(*this);
+}
+
+TimePoint Connection::get_expiry_time() const {
+  const PathManager& paths = channel_->get_paths();
+  return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
+}
+
+TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
+  if (start_time == kNever) return kNever;
+  const auto get_due_time = [&] {
+    const Duration backoff =
+        context_.paths.tuning.waits_for_registry ? Duration{} : lookup_time_ - start_time;
+    return std::max(start_time, lookup_time_) + std::max(kFirstLookupDelay, backoff);
+  };
+  if (now >= get_due_time()) {
+    context_.peers.start_lookup(peer_, now);
+    lookup_time_ = now;
+  }
+  return get_due_time();
+}
+
+TimePoint Connection::advance_handshake(TimePoint now) {
+  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
+  const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : kConnectTimeout);
+  if (now >= failure_time) {
+    if (is_unknown) calls_.close_calls(CloseReason::kUnknownPeer);
+    release_transfers(is_unknown ? CloseReason::kUnknownPeer : CloseReason::kPeerUnreachable, now);
+    // A call that was opened later has its own timeout, and gets a new handshake.
+    drop_keys();
+    return now;
+  }
+  initiator_->advance(now);
+  return std::min(
+      {failure_time, initiator_->get_next_timeout(), repeat_lookup(connect_time_, now)});
+}
+
+TimePoint Connection::advance_channel(TimePoint now) {
+  if (now >= get_expiry_time()) {
+    handle_reset(CloseReason::kHoldExpired, now);
+    return now;
+  }
+  if (channel_->advance(now)) context_.transfers.handle_paths_changed(peer_, now);
+  // The reported state does not flap with the RTT of the paths that a recovery tries.
+  if (now < hold_time_ || channel_->has_confirmed_path()) {
+    hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
+  }
+  const TimePoint lookup_start_time = context_.paths.tuning.waits_for_registry
+                                          ? channel_->get_paths().get_selector().get_recovery_time()
+                                          : (hold_time_ == kNever ? kNever : hold_time_ + 2s);
+  return std::min({get_expiry_time(), channel_->get_next_timeout(),
+                   now < hold_time_ ? hold_time_ : kNever,
+                   has_sessions() ? repeat_lookup(lookup_start_time, now) : kNever});
+}
+
+TimePoint Connection::advance(TimePoint now) {
+  if (!channel_ && !initiator_ && has_sessions()) start_handshake(now);
+  TimePoint timeout = kNever;
+  if (channel_) {
+    timeout = advance_channel(now);
+  } else if (initiator_ && has_sessions()) {
+    timeout = advance_handshake(now);
+  } else {
+    drop_keys();
+  }
+  // A call that closes here changes the call list, which the next advance announces.
+  if (calls_.advance(channel_ && channel_->has_confirmed_path(), now >= hold_time_, now))
+    return now;
+  return std::min(timeout, calls_.get_next_timeout());
+}
+
+}  // namespace roamlink

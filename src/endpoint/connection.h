@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "endpoint/channel.h"
+#include "endpoint/handshake_initiator.h"
+#include "endpoint/peer_directory.h"
+#include "transfer/transfer_manager.h"
+
+namespace roamlink {
+
+class ConnectionTable;
+
+/// What all connections of one Endpoint share.
+struct ConnectionContext {
+  const PathContext& paths;
+  const HandshakeKeys& keys;
+  PeerDirectory& peers;
+  ConnectionTable& table;
+  TransferManager& transfers;
+  EventQueue& events;
+  DropCounters& drops;
+};
+
+/// Everything between this device and one peer: its sessions, and the handshake or the Channel
+/// that serves them. Decides when the connection is held and when it closes.
+class Connection final : private FileChannel::Owner {
+ public:
+  Connection(const ConnectionContext& context, std::uint32_t serial, std::string peer_name);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  [[nodiscard]] DeviceId get_peer() const { return peer_; }
+  [[nodiscard]] std::uint32_t get_serial() const { return serial_; }
+  [[nodiscard]] CallTable& get_calls() { return calls_; }
+  /// Returns null until a handshake has completed.
+  [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
+  [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
+  /// Returns whether the connection has no state left, so that it can be deleted.
+  [[nodiscard]] bool is_finished() const { return !channel_ && !initiator_ && !has_sessions(); }
+  /// Returns whether this end has keys from its own initiation that the peer has not used yet.
+  [[nodiscard]] bool awaits_confirmation() const { return channel_ && !is_confirmed_; }
+  /// Returns the serial of the peer's certificate, if that is known.
+  [[nodiscard]] std::optional<std::uint32_t> get_peer_serial() const;
+  [[nodiscard]] PeerStatus get_status(TimePoint now) const;
+
+  [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
+  [[nodiscard]] Result<void> send_frame(CallState& call, ByteView payload, FrameOptions options,
+                                        TimePoint now);
+  /// Sets whether transfers use the connection.
+  void set_retained(bool is_retained);
+  void close(CloseReason reason, TimePoint now);
+
+  void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
+  void handle_certificate(const Certificate& certificate, TimePoint now);
+  void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
+  void handle_candidate_change(CandidateChange change, TimePoint now);
+  /// The system reported a change of `link` that left its addresses as they were.
+  void handle_link_event(const LocalLink& link, TimePoint now);
+
+  /// Returns false if `noise_message` is not the awaited response.
+  bool handle_response(ByteView noise_message, std::optional<Route> direct_route, TimePoint now);
+  /// Replaces any earlier handshake or channel.
+  void establish_channel(CompletedHandshake handshake, TimePoint now);
+  /// Drops the keys and closes the sessions that the peer knew. Newer calls get a new handshake.
+  void handle_reset(CloseReason reason, TimePoint now);
+  /// Precondition: the channel's keys opened `packet`.
+  void handle_packet(const IncomingPacket& packet, TimePoint now);
+
+  /// Does all that is due and returns the next timeout.
+  [[nodiscard]] TimePoint advance(TimePoint now);
+
+ private:
+  void prepare_paths(TimePoint now) override;
+  void start_handshake(TimePoint now);
+  void drop_keys();
+  void release_transfers(CloseReason reason, TimePoint now);
+  [[nodiscard]] TimePoint advance_handshake(TimePoint now);
+  [[nodiscard]] TimePoint advance_channel(TimePoint now);
+  [[nodiscard]] TimePoint get_expiry_time() const;
+  [[nodiscard]] TimePoint repeat_lookup(TimePoint start_time, TimePoint now);
+
+  const ConnectionContext& context_;
+  std::uint32_t serial_;
+  std::string peer_name_;
+  DeviceId peer_;
+  bool is_retained_ = false;
+  bool is_confirmed_ = false;
+  bool is_peer_unregistered_ = false;
+  std::uint32_t handshake_count_ = 0;
+  TimePoint connect_time_;        ///< When the current handshake started.
+  TimePoint hold_time_ = kNever;  ///< From when the connection counts as held.
+  TimePoint lookup_time_ = kDistantPast;
+  CallTable calls_;
+  FrameQueue frames_;
+  std::unique_ptr<HandshakeInitiator> initiator_;
+  std::unique_ptr<Channel> channel_;
+};
+
+}  // namespace roamlink

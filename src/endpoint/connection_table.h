@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "endpoint/connection.h"
+
+namespace roamlink {
+
+/// A dispatcher has a few thousand peers.
+inline constexpr std::size_t kMaxConnectionCount = 16384;
+
+/// Owns the connections of one Endpoint, finds them by each of their keys, and advances those that
+/// have input or a due timer. Its cost per packet does not grow with their number.
+class ConnectionTable {
+ public:
+  explicit ConnectionTable(RandomSource& random) : random_(random) {}
+
+  [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
+  [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
+  /// Returns all connections, oldest first.
+  [[nodiscard]] std::vector<Connection*> list_connections() const;
+
+  /// These return null if there is no such connection.
+  [[nodiscard]] Connection* find_by_peer(DeviceId peer) const { return find_in(by_peer_, peer); }
+  [[nodiscard]] Connection* find_by_id(ConnectionId id) const { return find_in(by_id_, id); }
+  [[nodiscard]] Connection* find_by_reset_token(const ResetToken& token) const {
+    return find_in(by_reset_token_, token);
+  }
+  [[nodiscard]] Connection* find_by_call(CallId call) const;
+
+  /// Returns the connection to `peer_name`, creating it if necessary, and requests its advance.
+  [[nodiscard]] Result<Connection*> ensure_connection(const ConnectionContext& context,
+                                                      std::string_view peer_name);
+
+  /// Returns a random id that no connection has.
+  [[nodiscard]] ConnectionId generate_id();
+  void add_id(ConnectionId id, Connection& connection) { by_id_[id] = &connection; }
+  void remove_id(ConnectionId id) { by_id_.erase(id); }
+  void add_reset_token(const ResetToken& token, Connection& connection) {
+    by_reset_token_[token] = &connection;
+  }
+  void remove_reset_token(const ResetToken& token) { by_reset_token_.erase(token); }
+
+  /// Makes the next `advance` include `connection`.
+  void request_advance(const Connection& connection);
+  [[nodiscard]] bool has_requests() const { return !requested_serials_.empty(); }
+  /// Advances the requested and the due connections, and deletes those that have finished.
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return timers_.empty() ? kNever : timers_.begin()->first;
+  }
+
+ private:
+  struct Entry {
+    std::unique_ptr<Connection> connection;
+    TimePoint timeout = kNever;
+    bool is_requested = false;
+    bool has_sessions = false;
+  };
+
+  template <typename Map, typename Key>
+  static Connection* find_in(const Map& map, const Key& key) {
+    const auto entry = map.find(key);
+    return entry == map.end() ? nullptr : entry->second;
+  }
+
+  void advance_connection(std::uint32_t serial, TimePoint now);
+
+  RandomSource& random_;
+  absl::flat_hash_map<std::uint32_t, Entry> entries_;  ///< By serial.
+  absl::flat_hash_map<DeviceId, Connection*> by_peer_;
+  absl::flat_hash_map<ConnectionId, Connection*> by_id_;
+  absl::flat_hash_map<ResetToken, Connection*> by_reset_token_;
+  absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
+  std::vector<std::uint32_t> requested_serials_;
+  std::size_t session_connection_count_ = 0;
+  std::uint32_t last_serial_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,159 @@
+#include "endpoint/datagram_dispatcher.h"
+
+#include "base/overloaded.h"
+#include "base/random.h"
+
+namespace roamlink {
+
+void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView datagram,
+                                         TimePoint now) {
+  LocalLink* link = context_.paths.links.find_link(route.link);
+  if (link == nullptr || datagram.empty() || datagram.size() > kMaxDatagramSize) {
+    ++context_.drops.malformed_count;
+    return;
+  }
+  DirectoryClient& directory = context_.paths.directory;
+  const Source source{*link, route, directory.find_relay(route.remote).has_value()};
+  // Even a datagram that turns out to be a copy shows that the link receives.
+  if (source.is_relayed) context_.paths.links.record_reception(*link, now);
+  switch (classify_datagram(datagram.front())) {
+    case DatagramProtocol::kConnection:
+      return handle_packet(source, datagram, now);
+    case DatagramProtocol::kPeer:
+      return handle_peer_datagram(source, datagram, now);
+    case DatagramProtocol::kStun:
+      ++context_.drops.malformed_count;
+      return;
+    default:
+      return directory.handle_datagram(route, datagram, now);
+  }
+}
+
+void DatagramDispatcher::handle_peer_datagram(Source source, MutableByteView datagram,
+                                              TimePoint now) {
+  const std::optional<PeerDatagram> decoded = decode_peer_datagram(datagram);
+  if (!decoded) {
+    ++context_.drops.malformed_count;
+    return;
+  }
+  std::visit(
+      Overloaded{[&](const HandshakeInitiation& initiation) {
+                   handle_initiation(source, initiation, now);
+                 },
+                 [&](const HandshakeResponse& response) { handle_response(source, response, now); },
+                 [&](const StatelessReset& reset) { handle_reset(reset, now); },
+                 [&](const AddressedPacket& addressed) {
+                   source.claimed_sender = addressed.sender;
+                   handle_packet(source, datagram.last(addressed.packet.size()), now);
+                 }},
+      *decoded);
+}
+
+void DatagramDispatcher::handle_initiation(const Source& source,
+                                           const HandshakeInitiation& initiation, TimePoint now) {
+  const auto allocate_id = [this] {
+    ConnectionId id = context_.table.generate_id();
+    while (responder_.find_handshake(id) != nullptr) id = context_.table.generate_id();
+    return id;
+  };
+  // When both ends initiate and both get a response, the keys of the lower DeviceId are kept.
+  const auto has_precedence = [this](DeviceId peer) {
+    const Connection* connection = context_.table.find_by_peer(peer);
+    return context_.paths.own_id < peer && connection != nullptr &&
+           connection->awaits_confirmation();
+  };
+  responder_.handle_initiation(source.route, initiation, {allocate_id, has_precedence}, now);
+}
+
+void DatagramDispatcher::handle_response(const Source& source, const HandshakeResponse& response,
+                                         TimePoint now) {
+  Connection* connection = context_.table.find_by_id(response.initiator_connection_id);
+  if (connection != nullptr && connection->get_channel() != nullptr) {
+    ++context_.drops.replayed_count;
+    return;
+  }
+  const auto direct_route = source.is_relayed ? std::nullopt : std::optional(source.route);
+  if (connection == nullptr ||
+      !connection->handle_response(response.noise_message, direct_route, now)) {
+    ++context_.drops.unauthenticated_count;
+    return;
+  }
+  if (context_.paths.own_id < connection->get_peer()) {
+    responder_.discard_handshakes(connection->get_peer());
+  }
+  context_.table.request_advance(*connection);
+}
+
+void DatagramDispatcher::handle_reset(const StatelessReset& reset, TimePoint now) {
+  Connection* connection = context_.table.find_by_reset_token(reset.token);
+  if (connection == nullptr) {
+    ++context_.drops.unauthenticated_count;
+    return;
+  }
+  connection->handle_reset(CloseReason::kPeerRestarted, now);
+  context_.table.request_advance(*connection);
+}
+
+void DatagramDispatcher::handle_packet(const Source& source, MutableByteView packet,
+                                       TimePoint now) {
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  if (!header || packet.size() < get_packet_header_size(header->space) + kAeadTagSize) {
+    ++context_.drops.malformed_count;
+    return;
+  }
+  Connection* connection = context_.table.find_by_id(header->connection_id);
+  PacketProtector* protector = nullptr;
+  if (connection != nullptr) {
+    if (Channel* channel = connection->get_channel()) protector = &channel->get_protector();
+  } else if (CompletedHandshake* handshake = responder_.find_handshake(header->connection_id)) {
+    protector = &handshake->protector;
+  } else {
+    send_reset(source, header->connection_id, now);
+  }
+  const auto opened = protector == nullptr ? tl::unexpected(OpenError::kUnauthenticated)
+                                           : protector->open_packet(*header, packet, now);
+  if (!opened) {
+    const bool is_replay = opened.error() == OpenError::kReplayed;
+    // A relay copies an addressed packet to every link, which is no replay.
+    if (is_replay && source.claimed_sender) return;
+    ++(is_replay ? context_.drops.replayed_count : context_.drops.unauthenticated_count);
+    return;
+  }
+  if (connection == nullptr) connection = confirm_handshake(header->connection_id, now);
+  if (connection == nullptr) return;
+  context_.paths.links.record_reception(source.link, now);
+  // Transfers ask for an advance themselves, when a packet changes a path.
+  if (header->space == PacketSpace::kRealtime) context_.table.request_advance(*connection);
+  const auto direct_source = source.is_relayed ? std::nullopt : std::optional(source.route.remote);
+  connection->handle_packet({source.link, direct_source, *header, *opened}, now);
+}
+
+Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now) {
+  CompletedHandshake handshake = responder_.confirm_handshake(id);
+  if (context_.paths.directory.get_pool_map().is_revoked(handshake.peer_certificate))
+    return nullptr;
+  const Result<Connection*> connection =
+      context_.table.ensure_connection(context_, handshake.peer_certificate.name);
+  if (!connection) {
+    ++context_.drops.rate_limited_count;
+    return nullptr;
+  }
+  (*connection)->establish_channel(std::move(handshake), now);
+  return *connection;
+}
+
+void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimePoint now) {
+  if ((source.is_relayed && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
+  const Bytes reset =
+      encode_peer_datagram(StatelessReset{id, context_.keys.compute_reset_token(id)});
+  if (source.is_relayed) {
+    const auto home_index = generate_random<std::uint8_t>(context_.paths.random);
+    context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender,
+                                            select_home_index(home_index), TrafficClass::kCheck,
+                                            reset, now);
+  } else {
+    context_.paths.sink.send_datagram(source.route, TrafficClass::kCheck, reset);
+  }
+}
+
+}  // namespace roamlink

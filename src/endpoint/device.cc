@@ -1,0 +1,194 @@
+#include "endpoint/device.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace roamlink {
+
+Device::Device(std::shared_ptr<const DeviceIdentity> identity,
+               const EndpointEnvironment& environment, const EndpointSettings& settings,
+               TimePoint now)
+    : tuning_(settings.tuning),
+      keys_(identity),
+      directory_(identity, environment.sink, environment.random, environment.cache, tuning_, drops_,
+                 now),
+      path_context_{identity->device_id, tuning_,    environment.sink,
+                    environment.random,  directory_, links_},
+      peers_(*identity, directory_, environment.cache, events_),
+      connections_(environment.random),
+      transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
+                 environment.random, now) {}
+
+template <typename Function>
+void Device::update_connection(DeviceId peer, const Function& update) {
+  if (Connection* connection = connections_.find_by_peer(peer)) {
+    update(*connection);
+    connections_.request_advance(*connection);
+  }
+}
+
+template <typename Function>
+void Device::update_connections(const Function& update) {
+  for (Connection* connection : connections_.list_connections()) {
+    update(*connection);
+    connections_.request_advance(*connection);
+  }
+}
+
+Result<void> Device::validate_peer_name(std::string_view name) const {
+  if (name == keys_.get_identity().certificate.name) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("peer {:?} is this device; name another device of the fleet", name));
+  }
+  return validate_device_name(name);
+}
+
+Result<Connection*> Device::ensure_connection(std::string_view peer) {
+  return validate_peer_name(peer).and_then(
+      [&] { return connections_.ensure_connection(context_, peer); });
+}
+
+Result<void> Device::retain_peer(std::string_view peer, TimePoint /*now*/) {
+  return ensure_connection(peer).map(
+      [](Connection* connection) { connection->set_retained(true); });
+}
+
+void Device::release_peer(DeviceId peer, TimePoint /*now*/) {
+  update_connection(peer, [](Connection& connection) { connection.set_retained(false); });
+}
+
+void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  LocalLink* link = links_.find_link(id);
+  if (link != nullptr && link->config.addresses == config.addresses &&
+      link->config.kind == config.kind) {
+    links_.update_link(id, config, now);
+    // The system has seen a change on this link, such as a new route.
+    links_.probe_link(*link, now);
+    update_connections([&](Connection& connection) { connection.handle_link_event(*link, now); });
+    return;
+  }
+  if (link != nullptr) remove_link(id, now);
+  links_.add_link(id, config, now);
+  has_link_change_ = true;
+}
+
+void Device::remove_link(LinkId id, TimePoint now) {
+  const LocalLink* link = links_.find_link(id);
+  if (link == nullptr) return;
+  update_connections([link](Connection& connection) {
+    if (Channel* channel = connection.get_channel()) channel->get_paths().remove_local_link(*link);
+  });
+  links_.remove_link(id, now);
+  has_link_change_ = true;
+}
+
+void Device::close_revoked_connections(TimePoint now) {
+  update_connections([&](Connection& connection) {
+    const std::optional<std::uint32_t> serial = connection.get_peer_serial();
+    if (serial && directory_.get_pool_map().is_revoked(*serial)) {
+      connection.close(CloseReason::kRevoked, now);
+    }
+  });
+}
+
+bool Device::process_directory_events(TimePoint now) {
+  using namespace directory_event;  // NOLINT(google-build-using-namespace)
+  const Overloaded visitor{
+      [&](const ReachabilityChanged&) { links_.handle_reachability_change(); },
+      [&](const RecordAcknowledged& event) {
+        events_.emplace_back(RegisteredEvent{event.version});
+      },
+      [&](const LookupCompleted& event) {
+        peers_.handle_lookup(event);
+        update_connection(event.peer, [&](Connection& connection) {
+          connection.handle_record(event.record, now);
+        });
+      },
+      [&](const CertificateFound& event) {
+        update_connection(compute_device_id(event.certificate.name), [&](Connection& connection) {
+          connection.handle_certificate(event.certificate, now);
+          if (const auto& route = event.local_route)
+            connection.add_address(route->remote, route->link, now);
+        });
+      },
+      // The event does not name the peer, and the peer announces its new bindings anyway.
+      [&](const BindingEnded&) {}, [&](const PoolMapChanged&) { close_revoked_connections(now); }};
+  bool has_event = false;
+  while (const std::optional<DirectoryEvent> event = directory_.poll_event()) {
+    std::visit(visitor, *event);
+    has_event = true;
+  }
+  return has_event;
+}
+
+void Device::process_candidate_change(TimePoint now) {
+  const CandidateChange change = links_.advance(now);
+  const bool has_link_change = std::exchange(has_link_change_, false);
+  if (change == CandidateChange::kNone) return;
+  publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
+                                     now);
+  update_connections(
+      [&](Connection& connection) { connection.handle_candidate_change(change, now); });
+}
+
+void Device::advance(TimePoint now) {
+  directory_.advance(now);
+  dispatcher_.advance(now);
+  process_directory_events(now);
+  do {
+    process_candidate_change(now);
+    connections_.advance(now);
+    publisher_.advance(now);
+    transfers_.advance(now);
+    if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {
+      directory_.set_has_sessions(has_sessions_, now);
+    }
+    if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
+      links_.set_connection_count(connection_count_, now);
+    }
+    if (connections_.has_requests()) connections_.advance(now);
+  } while (process_directory_events(now));
+}
+
+TimePoint Device::get_next_timeout() const {
+  return std::min({directory_.get_next_timeout(), dispatcher_.get_next_timeout(),
+                   links_.get_next_timeout(), connections_.get_next_timeout(),
+                   publisher_.get_next_timeout(), transfers_.get_next_timeout()});
+}
+
+std::optional<Event> Device::poll_event() {
+  if (events_.empty()) return transfers_.poll_event();
+  std::optional<Event> event = std::move(events_.front());
+  events_.pop_front();
+  if (const auto* ready = std::get_if<FrameReadyEvent>(&*event)) {
+    Connection* connection = connections_.find_by_call(ready->call);
+    CallState* call =
+        connection == nullptr ? nullptr : connection->get_calls().find_call(ready->call);
+    if (call != nullptr) call->has_frame_event = false;
+  }
+  return event;
+}
+
+EndpointStatus Device::get_status(TimePoint now) const {
+  EndpointStatus status{.name = keys_.get_identity().certificate.name, .dropped_datagrams = drops_};
+  for (const LocalLink* link : links_.get_links()) {
+    status.links.push_back(
+        {.id = link->get_id(),
+         .config = link->config,
+         .is_responsive = !link->is_silent(),
+         .has_symmetric_nat = directory_.get_reachability(link->get_id()).has_symmetric_nat,
+         .server_rtt = directory_.get_reachability(link->get_id()).server_rtt,
+         .candidates = list_candidates(link->candidates, directory_.get_pool_map())});
+  }
+  std::ranges::sort(status.links, {}, &LinkStatus::id);
+  for (const Connection* connection : connections_.list_connections()) {
+    status.peers.push_back(connection->get_status(now));
+  }
+  return status;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+
+#include "endpoint/datagram_dispatcher.h"
+#include "endpoint/record_publisher.h"
+#include "roamlink/endpoint_core.h"
+
+namespace roamlink {
+
+/// Composes the components of one device and routes the events between them. EndpointCore is its
+/// public face.
+class Device : private PeerConnector {
+ public:
+  Device(std::shared_ptr<const DeviceIdentity> identity, const EndpointEnvironment& environment,
+         const EndpointSettings& settings, TimePoint now);
+
+  [[nodiscard]] ConnectionTable& get_connections() { return connections_; }
+  [[nodiscard]] PeerDirectory& get_peers() { return peers_; }
+  [[nodiscard]] TransferManager& get_transfers() { return transfers_; }
+  [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
+  [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
+  /// Refuses a `name` that is invalid or the device's own.
+  [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const;
+  /// Returns the connection to `peer`, creating it if necessary.
+  [[nodiscard]] Result<Connection*> ensure_connection(std::string_view peer);
+
+  /// Precondition: `id` and `config` are valid.
+  void add_link(LinkId id, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId id, TimePoint now);
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+    dispatcher_.handle_datagram(route, datagram, now);
+  }
+
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::optional<Event> poll_event();
+
+ private:
+  Result<void> retain_peer(std::string_view peer, TimePoint now) override;
+  void release_peer(DeviceId peer, TimePoint now) override;
+
+  /// Returns whether the directory client had any event.
+  bool process_directory_events(TimePoint now);
+  void process_candidate_change(TimePoint now);
+  void close_revoked_connections(TimePoint now);
+  template <typename Function>
+  void update_connection(DeviceId peer, const Function& update);
+  template <typename Function>
+  void update_connections(const Function& update);
+
+  Tuning tuning_;
+  HandshakeKeys keys_;
+  DropCounters drops_;
+  EventQueue events_;
+  DirectoryClient directory_;
+  LocalLinks links_{directory_};
+  RecordPublisher publisher_{directory_, links_};
+  PathContext path_context_;
+  PeerDirectory peers_;
+  ConnectionTable connections_;
+  TransferManager transfers_;
+  ConnectionContext context_{path_context_, keys_,   peers_, connections_,
+                             transfers_,    events_, drops_};
+  DatagramDispatcher dispatcher_{context_};
+  bool has_link_change_ = false;
+  bool has_sessions_ = false;
+  std::size_t connection_count_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,177 @@
+#include "roamlink/endpoint_core.h"
+
+#include <fmt/format.h>
+
+#include "endpoint/device.h"
+
+namespace roamlink {
+namespace {
+
+// The minimum of IPv4.
+constexpr std::uint16_t kMinMtu = 576;
+
+Result<void> validate_link(LinkId id, const LinkConfig& config) {
+  const auto& addresses = config.addresses;
+  const bool has_distinct_families =
+      addresses.size() == 1 ||
+      (addresses.size() == 2 && addresses[0].get_family() != addresses[1].get_family());
+  if (to_underlying(id) < kMaxLinkCount && has_distinct_families && config.mtu >= kMinMtu)
+    return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      fmt::format(
+          "link {:?} has id {}, {} addresses and MTU {}: expected an id below {}, one or two "
+          "addresses of distinct families, and an MTU of at least {}",
+          config.name, to_underlying(id), addresses.size(), config.mtu, kMaxLinkCount, kMinMtu));
+}
+
+/// Returns `deadline` in the whole milliseconds in which the peer learns it.
+Result<Duration> normalize_deadline(Duration deadline) {
+  if (deadline >= kMinFrameDeadline && deadline <= kMaxFrameDeadline) {
+    return std::chrono::floor<std::chrono::milliseconds>(deadline);
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("deadline {} ms is outside the range from {} to {} ms", to_milliseconds(deadline),
+                  to_milliseconds(kMinFrameDeadline), to_milliseconds(kMaxFrameDeadline)));
+}
+
+struct OpenCall {
+  Connection& connection;
+  CallState& call;
+};
+
+Result<OpenCall> find_open_call(ConnectionTable& connections, CallId id) {
+  Connection* connection = connections.find_by_call(id);
+  CallState* call = connection == nullptr ? nullptr : connection->get_calls().find_call(id);
+  if (call == nullptr) return make_error(ErrorCode::kClosed, "the call is closed");
+  return OpenCall{*connection, *call};
+}
+
+}  // namespace
+
+class EndpointCore::Implementation final : public Device {
+ public:
+  using Device::Device;
+
+  FramePayload received_payload;  ///< Of the last frame that `receive_frame` returned.
+};
+
+EndpointCore::EndpointCore(std::shared_ptr<const DeviceIdentity> identity,
+                           EndpointEnvironment environment, const EndpointSettings& settings,
+                           TimePoint now)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(identity), environment, settings, now)) {}
+
+EndpointCore::~EndpointCore() = default;
+
+Result<void> EndpointCore::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  return validate_link(id, config).map([&] { implementation_->add_link(id, config, now); });
+}
+
+void EndpointCore::remove_link(LinkId id, TimePoint now) { implementation_->remove_link(id, now); }
+
+Result<void> EndpointCore::add_peer_candidate(std::string_view peer, const SocketAddress& address,
+                                              TimePoint now) {
+  const DeviceId device = compute_device_id(peer);
+  return implementation_->validate_peer_name(peer)
+      .and_then([&] { return implementation_->get_peers().add_address(device, address); })
+      .map([&] {
+        ConnectionTable& connections = implementation_->get_connections();
+        if (Connection* connection = connections.find_by_peer(device)) {
+          connection->add_address(address, std::nullopt, now);
+          connections.request_advance(*connection);
+        }
+      });
+}
+
+void EndpointCore::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+  implementation_->handle_datagram(route, datagram, now);
+}
+
+void EndpointCore::advance(TimePoint now) { implementation_->advance(now); }
+TimePoint EndpointCore::get_next_timeout() const { return implementation_->get_next_timeout(); }
+std::optional<Event> EndpointCore::poll_event() { return implementation_->poll_event(); }
+
+Result<CallId> EndpointCore::open_call(std::string_view peer, const CallOptions& options,
+                                       TimePoint now) {
+  if (options.label.size() > kMaxCallLabelSize) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("call label size {} exceeds the limit of {} bytes",
+                                  options.label.size(), kMaxCallLabelSize));
+  }
+  return normalize_deadline(options.deadline).and_then([&](Duration deadline) {
+    return implementation_->ensure_connection(peer).and_then([&](Connection* connection) {
+      return connection->open_call({deadline, options.label}, now);
+    });
+  });
+}
+
+Result<void> EndpointCore::send_frame(CallId call, ByteView payload, FrameOptions options,
+                                      TimePoint now) {
+  ConnectionTable& connections = implementation_->get_connections();
+  return find_open_call(connections, call).and_then([&](const OpenCall& open) {
+    connections.request_advance(open.connection);
+    return open.connection.send_frame(open.call, payload, options, now);
+  });
+}
+
+std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint now) {
+  const Result<OpenCall> open = find_open_call(implementation_->get_connections(), call);
+  if (!open) return std::nullopt;
+  return open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
+}
+
+Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, TimePoint /*now*/) {
+  ConnectionTable& connections = implementation_->get_connections();
+  return normalize_deadline(deadline).and_then([&](Duration normalized) {
+    return find_open_call(connections, call).map([&](const OpenCall& open) {
+      open.connection.get_calls().set_deadline(open.call, normalized);
+      connections.request_advance(open.connection);
+    });
+  });
+}
+
+void EndpointCore::close_call(CallId call, TimePoint now) {
+  ConnectionTable& connections = implementation_->get_connections();
+  if (Connection* connection = connections.find_by_call(call)) {
+    // Frames that were submitted since the last advance are sent first.
+    if (Channel* channel = connection->get_channel()) channel->send_frames(now);
+    connection->get_calls().close_call(call, CloseReason::kLocalClose);
+    connections.request_advance(*connection);
+  }
+}
+
+Result<CallStats> EndpointCore::get_call_stats(CallId call) const {
+  return find_open_call(implementation_->get_connections(), call).map([](const OpenCall& open) {
+    return open.call.stats;
+  });
+}
+
+Result<LookupId> EndpointCore::start_lookup(std::string_view peer, TimePoint now) {
+  return validate_device_name(peer).and_then(
+      [&] { return implementation_->get_peers().start_reported_lookup(peer, now); });
+}
+
+TransferManager& EndpointCore::get_transfers() { return implementation_->get_transfers(); }
+const PoolMap& EndpointCore::get_pool_map() const { return implementation_->get_pool_map(); }
+EndpointStatus EndpointCore::get_status(TimePoint now) const {
+  return implementation_->get_status(now);
+}
+
+std::optional<PeerStatus> EndpointCore::get_peer_status(std::string_view peer,
+                                                        TimePoint now) const {
+  const Connection* connection =
+      implementation_->get_connections().find_by_peer(compute_device_id(peer));
+  return connection == nullptr ? std::nullopt : std::optional(connection->get_status(now));
+}
+
+void EndpointCore::close_connections(TimePoint now) {
+  ConnectionTable& connections = implementation_->get_connections();
+  for (Connection* connection : connections.list_connections()) {
+    connection->close(CloseReason::kLocalClose, now);
+    connections.request_advance(*connection);
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,95 @@
+#include "endpoint/file_channel.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+/// Keeps bulk data off the relays, and keeps each pair of links on the path that it already uses.
+Duration get_file_bias(const Path& path, TimePoint now) {
+  return (path.is_relayed() ? 400ms : 0ms) -
+         (now - path.file_time < kFileUseDuration ? 150ms : 0ms);
+}
+
+}  // namespace
+
+bool FileChannel::poll_path_change(TimePoint now) {
+  std::size_t hash = 0;
+  for (const Path& path : paths_.get_table().get_paths()) {
+    if (!path.is_healthy(now)) continue;
+    hash = absl::HashOf(hash, path.id, path.local->config.is_metered, path.remote->is_metered);
+  }
+  return std::exchange(healthy_path_hash_, hash) != hash;
+}
+
+std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
+  file_paths_.clear();
+  for (const Path* path : paths_.get_selector().get_link_pair_paths(now, get_file_bias)) {
+    if (!path->is_healthy(now)) continue;
+    const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
+    // An IPv4 packet that holds a datagram of `kMaxDatagramSize` bytes has 1,500.
+    const std::size_t packet_size = std::min<std::size_t>(path->local->config.mtu, 1500);
+    file_paths_.push_back({.id = path->id,
+                           .local_link = path->local->get_id(),
+                           .remote_link = path->remote->link,
+                           .is_relayed = path->is_relayed(),
+                           .is_metered = path->local->config.is_metered || path->remote->is_metered,
+                           .rtt = path->estimate.get_rtt(),
+                           .overhead_size = overhead_size,
+                           .max_payload_size = packet_size - overhead_size});
+  }
+  return file_paths_;
+}
+
+std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path_id, PacketSpace space,
+                                                           ByteView header, ByteView data,
+                                                           TimePoint now) {
+  Path* path = paths_.get_table().find_path(path_id);
+  if (path == nullptr) return std::nullopt;
+  const bool was_unused = now - std::exchange(path->file_time, now) >= kFileUseDuration;
+  const auto number = paths_.get_sender().send_transfer(*path, space, header, data, now);
+  if (was_unused || !number) {
+    paths_.invalidate_selection();
+    owner_.prepare_paths(now);
+  }
+  return number;
+}
+
+void FileChannel::send_transfer_control(std::optional<PathId> path_id, ByteView payload,
+                                        TimePoint now) {
+  Path* path = path_id ? paths_.get_table().find_path(*path_id) : nullptr;
+  if (path == nullptr) {
+    owner_.prepare_paths(now);
+    path = paths_.get_selector().get_active();
+  }
+  if (path != nullptr) {
+    paths_.get_sender().send_transfer(*path, PacketSpace::kTransferControl, payload, {}, now);
+    return;
+  }
+  const auto link = std::ranges::find_if(links_.get_links(), [](const LocalLink* candidate) {
+    return candidate->reaches_pool() && !candidate->is_silent();
+  });
+  if (link != links_.get_links().end()) {
+    paths_.get_sender().send_addressed_transfer_control(**link, payload, now);
+  }
+}
+
+void FileChannel::record_file_acknowledgement(PathId path_id, TimePoint send_time, TimePoint now) {
+  Path* path = paths_.get_table().find_path(path_id);
+  if (path == nullptr) return;
+  const bool was_overdue = path->is_overdue();
+  paths_.record_answer(*path, send_time, now);
+  if (was_overdue) owner_.prepare_paths(now);
+}
+
+void FileChannel::report_path_timeout(PathId path_id, TimePoint now) {
+  Path* path = paths_.get_table().find_path(path_id);
+  if (path == nullptr) return;
+  paths_.request_check(*path, now);
+  owner_.prepare_paths(now);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,101 @@
+#include "endpoint/handshake_initiator.h"
+
+#include <algorithm>
+#include <array>
+
+#include "path/pair_rules.h"
+
+namespace roamlink {
+namespace {
+
+// The delay after each attempt. The second attempt does not wait for a response: it takes another
+// home server, after the longest loss burst.
+constexpr std::array<Duration, 7> kAttemptIntervals{42ms, 150ms, 42ms, 150ms, 250ms, 350ms, 450ms};
+// A known certificate is requested again now and then, because the device may have been replaced,
+// and because the request also finds the peer on local links.
+constexpr std::size_t kCertificateRefreshPeriod = 4;
+constexpr std::size_t kMaxAddressCount = 16;
+
+}  // namespace
+
+void HandshakeInitiator::set_certificate(const Certificate& certificate, TimePoint now) {
+  if (certificate_ && certificate_->serial >= certificate.serial) return;
+  certificate_ = certificate;
+  noise_.reset();
+  restart_attempts(now);
+}
+
+void HandshakeInitiator::add_address(const SocketAddress& address, std::optional<LinkId> link,
+                                     TimePoint now) {
+  const DirectAddress entry{address, link};
+  if (std::ranges::find(addresses_, entry) != addresses_.end()) return;
+  if (addresses_.size() == kMaxAddressCount) addresses_.erase(addresses_.begin());
+  addresses_.push_back(entry);
+  attempt_time_ = now;
+}
+
+void HandshakeInitiator::restart_attempts(TimePoint now) {
+  attempt_count_ = 0;
+  attempt_time_ = now;
+}
+
+void HandshakeInitiator::create_initiation(TimePoint now) {
+  const DeviceIdentity& identity = keys_.get_identity();
+  const CandidateSet& candidates = context_.links.get_candidate_set();
+  const Bytes payload =
+      encode_handshake_payload({local_id_, keys_.compute_reset_token(local_id_), candidates,
+                                encode_certificate(identity.certificate)});
+  noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
+                                           kPeerPrologue, payload, context_.random);
+  if (!noise_) return;
+  const ByteView message = noise_->get_initiation();
+  initiation_ =
+      encode_peer_datagram(HandshakeInitiation{keys_.compute_fleet_tag(message), message});
+  announced_version_ = candidates.version;
+  first_send_time_ = now;
+}
+
+void HandshakeInitiator::send_initiation(TimePoint now) {
+  for (const LocalLink* link : context_.links.get_links()) {
+    if (link->reaches_pool()) {
+      context_.directory.send_to_device(link->get_id(), peer_, select_home_index(attempt_count_),
+                                        TrafficClass::kHandshake, initiation_, now);
+    }
+    for (const DirectAddress& direct : addresses_) {
+      if (direct.link.value_or(link->get_id()) == link->get_id() &&
+          can_reach_address(*link, direct.address)) {
+        context_.sink.send_datagram({link->get_id(), direct.address}, TrafficClass::kHandshake,
+                                    initiation_);
+      }
+    }
+  }
+}
+
+void HandshakeInitiator::advance(TimePoint now) {
+  if (now < attempt_time_) return;
+  const bool reaches_pool =
+      std::ranges::any_of(context_.links.get_links(), &LocalLink::reaches_pool);
+  if (!certificate_ || (!reaches_pool && addresses_.empty()) ||
+      attempt_count_ % kCertificateRefreshPeriod == 2) {
+    context_.directory.request_certificate(peer_, now);
+  }
+  if (certificate_ && !noise_) create_initiation(now);
+  if (noise_) send_initiation(now);
+  attempt_time_ =
+      now + kAttemptIntervals.at(std::min(attempt_count_++, kAttemptIntervals.size() - 1));
+}
+
+std::optional<CompletedHandshake> HandshakeInitiator::handle_response(
+    ByteView noise_message) const {
+  const auto completion = noise_ ? noise_->read_response(noise_message) : std::nullopt;
+  auto payload = completion ? decode_handshake_payload(completion->payload) : std::nullopt;
+  if (!payload) return std::nullopt;
+  return CompletedHandshake{
+      .peer_certificate = *certificate_,
+      .local_id = local_id_,
+      .protector = PacketProtector(completion->keys, payload->connection_id),
+      .peer_reset_token = payload->reset_token,
+      .paths = {std::move(payload->candidates), announced_version_, first_send_time_}};
+}
+
+}  // namespace roamlink

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "crypto/noise.h"
+#include "endpoint/handshake_keys.h"
+
+namespace roamlink {
+
+/// Finds the certificate of one peer and repeats an initiation over every route until it is
+/// answered.
+class HandshakeInitiator {
+ public:
+  HandshakeInitiator(const PathContext& context, const HandshakeKeys& keys, DeviceId peer,
+                     ConnectionId local_id, TimePoint now)
+      : context_(context), keys_(keys), peer_(peer), local_id_(local_id), attempt_time_(now) {}
+
+  [[nodiscard]] ConnectionId get_local_id() const { return local_id_; }
+  /// Returns the serial of the peer's certificate, once that is known.
+  [[nodiscard]] std::optional<std::uint32_t> get_peer_serial() const {
+    return certificate_ ? std::optional(certificate_->serial) : std::nullopt;
+  }
+
+  /// Uses `certificate`, which must be trusted, unless a newer one is known.
+  void set_certificate(const Certificate& certificate, TimePoint now);
+  /// Adds an address at which the peer may be, on `link` or on every link that can reach it.
+  void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
+  /// Makes the next attempt now and the following ones soon, because there is a new route.
+  void restart_attempts(TimePoint now);
+
+  /// Returns `std::nullopt` if `noise_message` is not the response to this initiation.
+  [[nodiscard]] std::optional<CompletedHandshake> handle_response(ByteView noise_message) const;
+
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return attempt_time_; }
+
+ private:
+  struct DirectAddress {
+    SocketAddress address;
+    std::optional<LinkId> link;
+
+    friend bool operator==(const DirectAddress&, const DirectAddress&) = default;
+  };
+
+  void create_initiation(TimePoint now);
+  void send_initiation(TimePoint now);
+
+  const PathContext& context_;
+  const HandshakeKeys& keys_;
+  DeviceId peer_;
+  ConnectionId local_id_;
+  std::optional<Certificate> certificate_;
+  std::optional<NoiseInitiator> noise_;
+  Bytes initiation_;
+  std::uint32_t announced_version_ = 0;
+  TimePoint first_send_time_;
+  std::vector<DirectAddress> addresses_;
+  std::size_t attempt_count_ = 0;
+  TimePoint attempt_time_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "crypto/identity.h"
+#include "crypto/packet_protector.h"
+#include "path/path_manager.h"
+#include "wire/datagram_type.h"
+#include "wire/peer_datagram.h"
+
+namespace roamlink {
+
+/// The Noise prologue of handshakes between devices.
+inline constexpr std::array<std::uint8_t, 5> kPeerPrologue{'p', 'e', 'e', 'r', kWireVersion};
+
+/// The secrets with which a device handshakes and resets.
+class HandshakeKeys {
+ public:
+  explicit HandshakeKeys(std::shared_ptr<const DeviceIdentity> identity)
+      : identity_(std::move(identity)),
+        fleet_tag_key_(derive_key(identity_->beacon_key, "handshake tag")),
+        reset_key_(derive_key(identity_->private_key, "stateless reset")) {}
+
+  [[nodiscard]] const DeviceIdentity& get_identity() const { return *identity_; }
+
+  [[nodiscard]] std::uint64_t compute_fleet_tag(ByteView noise_message) const {
+    return compute_short_mac(fleet_tag_key_, noise_message);
+  }
+
+  /// The token depends only on the device's key and `id`, so it survives a restart.
+  [[nodiscard]] ResetToken compute_reset_token(ConnectionId id) const {
+    std::array<std::uint8_t, sizeof(id)> encoded_id{};
+    ByteWriter(encoded_id).write(id);
+    const Digest mac = compute_mac(reset_key_, {encoded_id});
+    return ByteReader(mac).read_array<sizeof(ResetToken)>();
+  }
+
+ private:
+  std::shared_ptr<const DeviceIdentity> identity_;
+  SymmetricKey fleet_tag_key_;
+  SymmetricKey reset_key_;
+};
+
+/// The result of a handshake, at either end.
+struct CompletedHandshake {
+  Certificate peer_certificate;
+  ConnectionId local_id{};
+  PacketProtector protector;
+  ResetToken peer_reset_token{};
+  PathManager::Handshake paths;
+  /// The route of the peer's handshake message, unless it came through a relay.
+  std::optional<Route> direct_route;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "directory/directory_client.h"
+#include "voice/event_queue.h"
+#include "wire/candidate_set.h"
+
+namespace roamlink {
+
+/// What a device knows about peers outside any connection: certificates, addresses from the
+/// application, and lookups in progress.
+class PeerDirectory {
+ public:
+  PeerDirectory(const DeviceIdentity& identity, DirectoryClient& directory, StateCache& cache,
+                EventQueue& events)
+      : identity_(identity), directory_(directory), cache_(cache), events_(events) {}
+
+  /// Returns the cached certificate of `peer`, if it is still trusted.
+  [[nodiscard]] std::optional<Certificate> load_certificate(DeviceId peer) const;
+  void store_certificate(DeviceId peer, const Certificate& certificate);
+
+  [[nodiscard]] Result<void> add_address(DeviceId peer, const SocketAddress& address);
+  [[nodiscard]] std::span<const SocketAddress> get_addresses(DeviceId peer) const;
+
+  /// Starts a lookup whose result goes to the application.
+  [[nodiscard]] Result<LookupId> start_reported_lookup(std::string_view peer, TimePoint now);
+  /// Starts a lookup for the connection to `peer`, unless one is in progress.
+  void start_lookup(DeviceId peer, TimePoint now);
+  /// Reports `completed` to the application if that started the lookup.
+  void handle_lookup(const directory_event::LookupCompleted& completed);
+
+ private:
+  struct PendingLookup {
+    std::optional<LookupId> id;
+    std::string peer_name;
+  };
+
+  [[nodiscard]] Result<PeerRecord> describe_record(const DirectoryRecord& record) const;
+
+  const DeviceIdentity& identity_;
+  DirectoryClient& directory_;
+  StateCache& cache_;
+  EventQueue& events_;
+  absl::flat_hash_map<DeviceId, std::vector<SocketAddress>> addresses_;
+  absl::flat_hash_map<DeviceId, std::vector<PendingLookup>> lookups_;  ///< Oldest first.
+  std::size_t reported_lookup_count_ = 0;
+  std::uint64_t last_lookup_id_ = 0;
+};
+
+/// Lists the candidates of `link`. A relay candidate has the address of its server in `pool_map`.
+[[nodiscard]] std::vector<CandidateStatus> list_candidates(const LinkCandidates& link,
+                                                           const PoolMap& pool_map);
+
+}  // namespace roamlink

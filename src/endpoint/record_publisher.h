@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/time_util.h"
+#include "directory/directory_client.h"
+#include "path/local_links.h"
+
+namespace roamlink {
+
+/// Keeps the device's record in the registry equal to its candidate set.
+class RecordPublisher {
+ public:
+  RecordPublisher(DirectoryClient& directory, const LocalLinks& links)
+      : directory_(directory), links_(links) {}
+
+  /// `has_new_address` is true if the application or the system changed a link.
+  void handle_candidate_change(bool has_new_address, TimePoint now) {
+    // What the pool reports about a new link follows within a few round trips. Waiting for it saves
+    // updates, and does not displace the update with the new address before it is acknowledged.
+    constexpr Duration kCoalescingDelay = 400ms;
+    publish_time_ = std::min(publish_time_, has_new_address ? now : now + kCoalescingDelay);
+  }
+
+  void advance(TimePoint now) {
+    if (now < publish_time_) return;
+    publish_time_ = kNever;
+    const bool has_path = std::ranges::any_of(links_.get_links(), [](const LocalLink* link) {
+      return !link->is_silent() && link->receive_time != kDistantPast;
+    });
+    directory_.publish_record(links_.get_encoded_candidate_set(), has_path, now);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const { return publish_time_; }
+
+ private:
+  DirectoryClient& directory_;
+  const LocalLinks& links_;
+  TimePoint publish_time_ = kNever;
+};
+
+}  // namespace roamlink

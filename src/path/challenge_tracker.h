@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "path/clock_offset.h"
+#include "path/path_table.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+
+/// Issues the challenges of one connection and turns their responses into leases.
+class ChallengeTracker {
+ public:
+  /// The longest time for which a response may be deferred.
+  static constexpr Duration kMaxDeferral = 100ms;
+
+  ChallengeTracker(const PathTable& table, ClockOffset& clock, RandomSource& random)
+      : table_(table), clock_(clock), random_(random) {}
+
+  /// Adds a fresh challenge to `payload`, which the caller must send on `path` and nowhere else.
+  void attach_challenge(Path& path, RealtimePayload& payload, TimePoint now);
+  /// Grants the lease of the path that `response` answers, whichever path it arrived on.
+  /// `send_time` is the timestamp of its packet. Returns false if no such challenge is pending.
+  bool handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);
+  /// Counts overdue responses. `fails_fast` makes a path overdue after one instead of two.
+  /// Returns whether any response was overdue.
+  bool handle_timeouts(bool fails_fast, TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
+  /// Returns whether the response to the renewal of a selected path is awaited.
+  [[nodiscard]] bool awaits_renewal() const;
+
+ private:
+  struct PendingChallenge {
+    ChallengeToken token{};
+    PathId path{};
+    TimePoint send_time;
+  };
+
+  void update_timeout();
+
+  const PathTable& table_;
+  ClockOffset& clock_;
+  RandomSource& random_;
+  std::vector<PendingChallenge> pending_;
+  TimePoint timeout_ = kNever;
+};
+
+}  // namespace roamlink

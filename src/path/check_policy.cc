@@ -1,0 +1,122 @@
+#include "path/check_policy.h"
+
+#include <algorithm>
+#include <array>
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kFollowerDelay = 250ms;
+// While this device talks, a standby that carries no copies is checked this often.
+constexpr Duration kTalkingStandbyInterval = 1s;
+constexpr Duration kIdleExplorationInterval = 120s;
+// A direct path that once worked is tried this often while a relay stands in for it.
+constexpr Duration kRelayReplacementInterval = 10s;
+
+// The delay after each number of unanswered challenges. The first three attempts punch holes in
+// NATs. The delays have no jitter, so that both ends keep trying at about the same times.
+constexpr std::array<Duration, 7> kExplorationBackoff{0ms, 300ms, 900ms, 5s, 20s, 60s, 120s};
+constexpr std::array<Duration, 6> kValidationBackoff{200ms, 200ms, 400ms, 1s, 3s, 8s};
+
+template <std::size_t Size>
+Duration get_backoff(const std::array<Duration, Size>& delays, std::size_t attempt_count) {
+  return delays.at(std::min(attempt_count, Size - 1));
+}
+
+/// Returns when a path that has stopped answering is tried again: after a quarter of its outage.
+TimePoint plan_retry(const Path& path) {
+  const TimePoint failure_time = path.was_answered() ? path.answered_send_time : path.overdue_time;
+  const Duration outage = path.challenge_time - std::min(failure_time, path.challenge_time);
+  return path.challenge_time + std::clamp<Duration>(outage / 4, 400ms, 30s);
+}
+
+}  // namespace
+
+PlannedCheck CheckPolicy::plan_check(const Path& path) const {
+  if (path.is_check_requested) {
+    return {now_, demand_.has_voice ? CheckPurpose::kUrgent : CheckPurpose::kValidation};
+  }
+  const bool is_selected =
+      path.role != PathRole::kOther || now_ - path.file_time < kFileUseDuration;
+  if (is_selected && path.has_lease(now_) && path.unanswered_challenge_count < 3) {
+    return plan_selected_check(path);
+  }
+  if (path.is_relayed()) return plan_relay_check(path);
+  const CheckPurpose purpose =
+      path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
+          ? escalate_purpose(CheckPurpose::kExploration)
+          : CheckPurpose::kExploration;
+  return {plan_exploration(path), purpose};
+}
+
+CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
+  const bool is_exposed =
+      selector_.get_recovery_time() != kNever || selector_.get_standbys().empty();
+  return demand_.has_voice && is_exposed ? CheckPurpose::kUrgent : purpose;
+}
+
+PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
+  const bool is_active = path.role == PathRole::kActive;
+  const TimePoint recovery_time = selector_.get_recovery_time();
+  const bool needs_confirmation = is_active && recovery_time != kNever && !demand_.is_talking &&
+                                  path.challenge_time < recovery_time;
+  if (path.unanswered_challenge_count > 0 || needs_confirmation)
+    return {now_, CheckPurpose::kUrgent};
+
+  const Duration interval = kRenewalInterval + (follows_peer_ ? kFollowerDelay : Duration{});
+  PlannedCheck check{kNever, CheckPurpose::kRenewal};
+  if (!path.is_relayed()) {
+    check.time = path.answered_challenge_time + interval;
+  } else if (is_active) {
+    check.time = path.answered_send_time + interval;
+  }
+  const PathSelector::Paths& standbys = selector_.get_standbys();
+  if (demand_.is_talking && !standbys.empty() && &path == standbys.front()) {
+    const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
+    if (time < check.time) check = {time, CheckPurpose::kUrgent};
+  }
+  check.time = std::max(check.time, path.challenge_time + 200ms);
+  return check;
+}
+
+PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
+  if (path.has_silent_link()) return {};
+  if (path.has_lease(now_)) return {path.is_overdue() ? plan_retry(path) : kNever};
+  const RemoteCandidate& binding = *path.remote;
+  return {
+      binding.challenge_time + get_backoff(kValidationBackoff, binding.unanswered_challenge_count),
+      escalate_purpose(CheckPurpose::kValidation)};
+}
+
+TimePoint CheckPolicy::plan_exploration(const Path& path) const {
+  const std::size_t attempt_count = path.unanswered_challenge_count;
+  if (path.has_silent_link()) {
+    return path.was_answered() ? std::max(plan_retry(path), path.challenge_time + 10s) : kNever;
+  }
+  bool has_direct_sibling = false;
+  bool has_relay_substitute = false;
+  for (const Path& other : table_.get_paths()) {
+    if (&other == &path || !other.has_same_links(path)) continue;
+    has_direct_sibling |= !other.is_relayed() && other.is_healthy(now_);
+    has_relay_substitute |=
+        other.is_relayed() && other.role != PathRole::kOther &&
+        (other.role == PathRole::kActive || &other == selector_.get_standbys().front());
+  }
+  const bool is_preferred =
+      path.priority == PairPriority::kHigh ||
+      (!has_direct_sibling &&
+       (path.priority == PairPriority::kNormal || has_relay_substitute || demand_.has_transfers));
+  if (!path.was_answered()) {
+    if (is_preferred) return path.challenge_time + get_backoff(kExplorationBackoff, attempt_count);
+    return std::max(path.challenge_time, path.creation_time) + kIdleExplorationInterval;
+  }
+  if (has_direct_sibling) return path.challenge_time + kIdleExplorationInterval;
+  if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media()) {
+    return plan_retry(path);
+  }
+  const bool is_needed =
+      has_relay_substitute || demand_.has_transfers || selector_.get_standbys().empty();
+  return path.challenge_time + (is_needed ? kRelayReplacementInterval : kIdleExplorationInterval);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+
+#include "path/path_selector.h"
+
+namespace roamlink {
+
+/// The renewal interval of selected paths. It leaves time for two retries within a direct lease.
+inline constexpr Duration kRenewalInterval = 4200ms;
+/// A path whose file bytes are this recent is kept leased.
+inline constexpr Duration kFileUseDuration = 2s;
+
+/// In descending order of priority.
+enum class CheckPurpose : std::uint8_t {
+  kRenewal,      ///< Keeps a selected path leased. Exempt from the budget.
+  kUrgent,       ///< Voice depends on it. Exempt from the budget.
+  kValidation,   ///< Leases a relay binding.
+  kExploration,  ///< Looks for a direct path.
+};
+
+struct PlannedCheck {
+  TimePoint time = kNever;
+  CheckPurpose purpose = CheckPurpose::kExploration;
+};
+
+/// Decides when each path of one connection is challenged next.
+class CheckPolicy {
+ public:
+  /// `follows_peer` delays renewals, so that they ride on the responses to the peer's challenges.
+  CheckPolicy(const PathTable& table, const PathSelector& selector, const PathDemand& demand,
+              bool follows_peer, TimePoint now)
+      : table_(table),
+        selector_(selector),
+        demand_(demand),
+        follows_peer_(follows_peer),
+        now_(now) {}
+
+  /// Precondition: `path` awaits no response.
+  [[nodiscard]] PlannedCheck plan_check(const Path& path) const;
+
+ private:
+  [[nodiscard]] PlannedCheck plan_selected_check(const Path& path) const;
+  [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
+  [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
+  /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
+  [[nodiscard]] CheckPurpose escalate_purpose(CheckPurpose purpose) const;
+
+  const PathTable& table_;
+  const PathSelector& selector_;
+  const PathDemand& demand_;
+  bool follows_peer_;
+  TimePoint now_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,55 @@
+#include "path/clock_offset.h"
+
+#include <algorithm>
+
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+namespace {
+
+// Two clocks that each drift by 100 ppm diverge by one part in 5,000.
+constexpr std::int64_t kDriftDivisor = 5000;
+// Covers directions whose delays differ by up to 30 ms.
+constexpr Duration kMaxErrorMargin = 15ms;
+constexpr Duration kDeliveryMargin = 1ms;
+
+}  // namespace
+
+std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
+  return static_cast<std::uint32_t>(
+      std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
+}
+
+PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
+  if (!update_time_) {
+    upper_bound_ = now.time_since_epoch() - timestamp * kTimestampTick;
+    lower_bound_ = upper_bound_ - (now - handshake_time_);
+    update_time_ = now;
+  }
+  const Duration drift = (now - *update_time_) / kDriftDivisor;
+  *update_time_ += drift * kDriftDivisor;
+  upper_bound_ += drift;
+  lower_bound_ -= drift;
+
+  const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
+  const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
+  const Duration bound = now.time_since_epoch() - time.since_origin;
+  // Crossed bounds mean that a clock stepped. The interval moves and keeps its width.
+  if (bound < lower_bound_) lower_bound_ = bound - (upper_bound_ - lower_bound_);
+  upper_bound_ = std::min(upper_bound_, bound);
+  return time;
+}
+
+Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time) {
+  const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
+  if (bound > upper_bound_) upper_bound_ = bound + (upper_bound_ - lower_bound_);
+  lower_bound_ = std::max(lower_bound_, bound);
+  return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+Duration ClockOffset::get_deadline_margin() const {
+  const Duration error = update_time_ ? (upper_bound_ - lower_bound_) / 2 : kMaxErrorMargin;
+  return std::min(error, kMaxErrorMargin) + kDeliveryMargin;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time_util.h"
+
+namespace roamlink {
+
+/// A reading of the peer's clock, relative to an arbitrary origin.
+struct PeerTime {
+  Duration since_origin{};
+
+  friend auto operator<=>(const PeerTime&, const PeerTime&) = default;
+  friend PeerTime operator-(PeerTime time, Duration duration) {
+    return {time.since_origin - duration};
+  }
+};
+
+/// Estimates the offset from the peer's clock to the local one.
+///
+/// No packet arrives before it is sent, so each inbound packet bounds the offset from above and
+/// each outbound one from below. The estimate is the middle of the tightest bounds, which widen
+/// with time to allow for drift.
+class ClockOffset {
+ public:
+  /// `handshake_time` is when this device first sent its handshake message. The peer sent all its
+  /// packets after that, which gives the first lower bound.
+  explicit ClockOffset(TimePoint handshake_time) : handshake_time_(handshake_time) {}
+
+  /// Returns the timestamp of a packet that is sent at `now`.
+  [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
+
+  /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
+  /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
+  /// its estimated delay.
+  Duration record_outbound(TimePoint send_time, PeerTime arrival_time);
+
+  [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
+    return TimePoint(time.since_origin + lower_bound_ + (upper_bound_ - lower_bound_) / 2);
+  }
+  /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
+  /// to 15 ms, and the time to hand a frame to the application.
+  [[nodiscard]] Duration get_deadline_margin() const;
+
+ private:
+  TimePoint handshake_time_;
+  std::optional<TimePoint> update_time_;
+  Duration lower_bound_{};
+  Duration upper_bound_{};
+};
+
+}  // namespace roamlink

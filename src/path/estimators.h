@@ -1,0 +1,104 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time_util.h"
+
+namespace roamlink {
+
+/// A smoothed duration and its mean deviation, with the gains of RFC 6298.
+class DurationEstimator {
+ public:
+  DurationEstimator(Duration initial_mean, Duration initial_deviation)
+      : mean_(initial_mean), deviation_(initial_deviation) {}
+
+  [[nodiscard]] bool has_sample() const { return has_sample_; }
+  [[nodiscard]] Duration get_mean() const { return mean_; }
+  [[nodiscard]] Duration get_deviation() const { return deviation_; }
+
+  /// Sets the mean that is reported until the first sample.
+  void set_initial_mean(Duration mean) {
+    if (!has_sample_) mean_ = mean;
+  }
+
+  void add_sample(Duration sample) {
+    if (!has_sample_) mean_ = sample;
+    has_sample_ = true;
+    deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / 4;
+    mean_ += (sample - mean_) / 8;
+  }
+
+  /// Adds a sample that is far newer than the others, and therefore outweighs them.
+  void add_sparse_sample(Duration sample) {
+    if (has_sample_) mean_ += (sample - mean_) / 2;
+    add_sample(sample);
+  }
+
+ private:
+  Duration mean_;
+  Duration deviation_;
+  bool has_sample_ = false;
+};
+
+/// The delay and loss of one path, in the direction from this device to the peer.
+class PathEstimate {
+ public:
+  [[nodiscard]] bool is_measured() const { return delay_.has_sample(); }
+  /// Returns whether no recent sample exists.
+  [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
+  [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
+  [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
+  /// Returns the delay that a packet may achieve. It recovers from a spike with one sample.
+  [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const {
+    if (is_measured() && is_stale(now)) return base_delay_;
+    return std::min(get_delay(), latest_delay_) - std::min<Duration>(get_jitter(), 5ms);
+  }
+  /// Returns the delay that few packets exceed.
+  [[nodiscard]] Duration get_pessimistic_delay() const {
+    return get_delay() + std::max<Duration>(3 * get_jitter(), 4ms);
+  }
+  /// Returns the time that packets spend in queues.
+  [[nodiscard]] Duration get_queue_delay() const {
+    return is_measured() ? std::max(get_delay() - base_delay_, Duration{}) : Duration{};
+  }
+  [[nodiscard]] Duration get_rtt() const {
+    return rtt_.has_sample() ? rtt_.get_mean() : 2 * get_delay();
+  }
+  /// Returns the RTT without queues.
+  [[nodiscard]] Duration get_base_rtt() const { return std::min(get_rtt(), 2 * base_delay_); }
+  /// Returns the time after which an immediate reply is overdue.
+  [[nodiscard]] Duration get_reply_timeout() const {
+    return get_rtt() + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
+  }
+  [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
+
+  void set_initial_delay(Duration delay) { delay_.set_initial_mean(delay); }
+
+  /// `is_sparse` is true for the sample of a check, which may be seconds newer than the others.
+  void add_delay_sample(Duration delay, bool is_sparse, TimePoint now) {
+    // The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
+    const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
+    base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
+    sample_time_ = now;
+    latest_delay_ = delay;
+    is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
+  }
+
+  void add_rtt_sample(Duration rtt, bool is_sparse) {
+    is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
+  }
+
+  void add_loss_sample(bool is_lost) { loss_ratio_ += ((is_lost ? 1.F : 0.F) - loss_ratio_) / 128; }
+  /// Discounts old losses, because a check was answered.
+  void decay_loss() { loss_ratio_ *= 0.75F; }
+
+ private:
+  DurationEstimator delay_{60ms, 3ms};
+  DurationEstimator rtt_{120ms, 5ms};
+  Duration latest_delay_ = 1h;
+  Duration base_delay_{};
+  TimePoint sample_time_ = kDistantPast;
+  float loss_ratio_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,54 @@
+#include "path/lease.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace roamlink {
+namespace {
+
+// An answer also counts for later media of its slot, so the limit is shortened by one slot.
+constexpr Duration kSlotDuration = 8ms;
+constexpr std::int64_t kLastSlot = 63;
+// Twice the longest one-way delay with which a frame meets the default deadline.
+constexpr Duration kMaxVoiceRtt = 220ms;
+
+std::uint64_t get_slot_bit(Duration offset) {
+  return std::uint64_t{1} << std::clamp<std::int64_t>(offset / kSlotDuration, 0, kLastSlot);
+}
+
+}  // namespace
+
+TimePoint Lease::get_end_time() const {
+  if (unanswered_slots_ == 0) return expiry_time_;
+  return std::min(expiry_time_, first_slot_time_ + unanswered_limit_ - kSlotDuration);
+}
+
+void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt) {
+  expiry_time_ = std::max(expiry_time_, expiry_time);
+  unanswered_limit_ = rtt > kMaxVoiceRtt ? kUnansweredMediaLimit + 2 * rtt : kUnansweredMediaLimit;
+  clear_media_until(challenge_time);
+}
+
+void Lease::record_media(TimePoint now) {
+  if (unanswered_slots_ == 0) first_slot_time_ = now;
+  unanswered_slots_ |= get_slot_bit(now - first_slot_time_);
+  last_media_time_ = now;
+}
+
+void Lease::record_answer(TimePoint send_time, TimePoint now) {
+  if (is_valid(now)) clear_media_until(send_time);
+}
+
+void Lease::clear_media_until(TimePoint send_time) {
+  if (send_time >= last_media_time_) unanswered_slots_ = 0;
+  if (unanswered_slots_ == 0 || send_time < first_slot_time_) return;
+  const std::int64_t answered_count = (send_time - first_slot_time_) / kSlotDuration + 1;
+  first_slot_time_ += answered_count * kSlotDuration;
+  unanswered_slots_ = answered_count > kLastSlot ? 1 : unanswered_slots_ >> answered_count;
+  unanswered_slots_ |= get_slot_bit(last_media_time_ - first_slot_time_);
+  const int empty_count = std::countr_zero(unanswered_slots_);
+  unanswered_slots_ >>= empty_count;
+  first_slot_time_ += empty_count * kSlotDuration;
+}
+
+}  // namespace roamlink

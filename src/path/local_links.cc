@@ -1,0 +1,163 @@
+#include "path/local_links.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+// A link's budget for exploration, in bytes per second, and the seconds of it that can be saved.
+constexpr double kBaseCheckRate = 400;
+constexpr double kCheckRatePerConnection = 60;
+constexpr double kCheckBurstSeconds = 0.75;
+// Many connections notice one failure at about the same time, and share one probe.
+constexpr Duration kMinProbeInterval = 400ms;
+// Covers jitter, a loss burst and one repetition of the proof.
+constexpr Duration kProbeMargin = 120ms;
+// A smaller change of the delay to the pool is not worth a new version of the candidate set.
+constexpr Duration kPoolDelayTolerance = 8ms;
+// A link on which a peer was heard this recently works, even if no server answers on it.
+constexpr Duration kPeerEvidenceDuration = 5s;
+
+bool is_wildcard(const SocketAddress& address) {
+  return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
+}
+
+template <typename List>
+bool has_addition(const List& before, const List& after) {
+  return std::ranges::any_of(
+      after, [&](const auto& item) { return std::ranges::find(before, item) == before.end(); });
+}
+
+bool has_only_new_bindings(const LinkCandidates& before, const LinkCandidates& after) {
+  return !after.bindings.empty() &&
+         std::ranges::find_first_of(after.bindings, before.bindings) == after.bindings.end();
+}
+
+CandidateChange classify_change(const LinkCandidates& before, const LinkCandidates& after) {
+  if (before == after) return CandidateChange::kNone;
+  if (after.is_silent) return CandidateChange::kRemoval;
+  if (has_addition(before.host_addresses, after.host_addresses) ||
+      has_only_new_bindings(before, after)) {
+    return CandidateChange::kReachability;
+  }
+  const bool is_addition = before.is_silent || before.is_metered != after.is_metered ||
+                           has_addition(before.bindings, after.bindings) ||
+                           has_addition(before.reflexive_addresses, after.reflexive_addresses);
+  return is_addition ? CandidateChange::kAddition : CandidateChange::kRemoval;
+}
+
+}  // namespace
+
+void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  // A new link often replaces one that has failed silently.
+  for (LocalLink* link : links_) probe_link(*link, now);
+  std::unique_ptr<LocalLink>& slot = slots_.at(to_underlying(id));
+  slot = std::make_unique<LocalLink>(
+      LocalLink{.candidates = {.id = id, .kind = config.kind}, .generation = ++last_generation_});
+  links_.insert(links_.begin(), slot.get());
+  set_connection_count(connection_count_, kDistantPast);
+  update_link(id, config, now);
+}
+
+void LocalLinks::update_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  find_link(id)->config = config;
+  directory_.add_link(id, config, now);
+  is_stale_ = true;
+}
+
+void LocalLinks::remove_link(LinkId id, TimePoint now) {
+  std::erase(links_, find_link(id));
+  slots_.at(to_underlying(id)).reset();
+  directory_.remove_link(id, now);
+  is_stale_ = true;
+}
+
+void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint now) {
+  connection_count_ = connection_count;
+  const double rate =
+      kBaseCheckRate + kCheckRatePerConnection * static_cast<double>(connection_count);
+  for (LocalLink* link : links_) {
+    link->check_budget.set_limits(rate, rate * kCheckBurstSeconds, now);
+  }
+}
+
+void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
+  if (now - link.probe_time < kMinProbeInterval) return;
+  link.probe_time = now;
+  directory_.refresh_bindings(link.get_id(), now);
+  const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
+  if (rtt && !link.is_silent()) {
+    link.probe_timeout = std::min(link.probe_timeout, now + *rtt * 3 / 2 + kProbeMargin);
+  }
+}
+
+LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) const {
+  const LinkReachability& reachability = directory_.get_reachability(link.get_id());
+  const bool stays_silent = link.is_silent() && link.receive_time < link.probe_time;
+  const bool is_unheard =
+      !reachability.is_responsive && now - link.receive_time > kPeerEvidenceDuration;
+  LinkCandidates candidates{.id = link.get_id(),
+                            .kind = link.config.kind,
+                            .is_metered = link.config.is_metered,
+                            .is_dependent = link.config.is_tunnel || link.config.is_relay_only,
+                            .is_silent = stays_silent || is_unheard || now >= link.probe_timeout,
+                            .has_symmetric_nat = reachability.has_symmetric_nat,
+                            .pool_delay = reachability.server_rtt.value_or(Duration{}) / 2,
+                            .bindings = reachability.bindings};
+  if (!link.config.is_relay_only) {
+    candidates.reflexive_addresses = reachability.reflexive_addresses;
+    std::ranges::remove_copy_if(link.config.addresses,
+                                std::back_inserter(candidates.host_addresses), is_wildcard);
+  }
+  if (const std::optional<SocketAddress>& mapped = link.config.mapped_address) {
+    auto& addresses = candidates.reflexive_addresses;
+    const auto replaced =
+        std::ranges::remove(addresses, mapped->get_family(), &SocketAddress::get_family);
+    addresses.erase(replaced.begin(), replaced.end());
+    addresses.push_back(*mapped);
+    candidates.has_symmetric_nat = false;
+  }
+  const Duration known_delay = link.candidates.pool_delay;
+  if (known_delay != Duration{} &&
+      std::chrono::abs(candidates.pool_delay - known_delay) < kPoolDelayTolerance) {
+    candidates.pool_delay = known_delay;
+  }
+  return candidates;
+}
+
+CandidateChange LocalLinks::advance(TimePoint now) {
+  if (!is_stale_ && now < get_next_timeout()) return CandidateChange::kNone;
+  is_stale_ = false;
+  CandidateChange change = links_.size() == candidate_set_.links.size() ? CandidateChange::kNone
+                                                                        : CandidateChange::kRemoval;
+  candidate_set_.links.clear();
+  for (LocalLink* link : links_) {
+    LinkCandidates candidates = describe_link(*link, now);
+    change = std::max(change, classify_change(link->candidates, candidates));
+    if (has_only_new_bindings(link->candidates, candidates)) {
+      link->binding_version = candidate_set_.version + 1;
+    }
+    if (candidates.is_silent && !link->is_silent()) {
+      link->probe_time = now;
+      link->probe_timeout = kNever;
+    }
+    link->candidates = std::move(candidates);
+    candidate_set_.links.push_back(link->candidates);
+  }
+  if (change != CandidateChange::kNone) {
+    ++candidate_set_.version;
+    // Links that reach the pool come first, so that the size limit drops the others.
+    std::ranges::stable_partition(candidate_set_.links,
+                                  [](const auto& link) { return !link.bindings.empty(); });
+    encoded_candidate_set_ = encode_candidate_set(candidate_set_);
+  }
+  return change;
+}
+
+TimePoint LocalLinks::get_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const LocalLink* link : links_) timeout = std::min(timeout, link->probe_timeout);
+  return timeout;
+}
+
+}  // namespace roamlink

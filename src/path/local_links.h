@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/time_util.h"
+#include "base/token_bucket.h"
+#include "directory/directory_client.h"
+#include "roamlink/link.h"
+#include "wire/candidate_set.h"
+
+namespace roamlink {
+
+/// A link of this device, with the state that all connections share.
+struct LocalLink {
+  LinkConfig config;
+  /// What peers are told about the link.
+  LinkCandidates candidates;
+  /// Changes whenever the link's addresses do, and is never reused. Higher is newer.
+  std::uint32_t generation = 0;
+  /// The first candidate set version from which peers know a current binding of the link.
+  std::uint32_t binding_version = 0;
+  TimePoint receive_time = kDistantPast;
+  /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
+  TimePoint probe_timeout = kNever;
+  TimePoint probe_time = kDistantPast;
+  /// Limits the bytes of all checks except renewals and those of connections that carry voice.
+  TokenBucket check_budget{1, 1};
+
+  [[nodiscard]] LinkId get_id() const { return candidates.id; }
+  [[nodiscard]] bool is_silent() const { return candidates.is_silent; }
+  [[nodiscard]] bool reaches_pool() const { return !candidates.bindings.empty(); }
+};
+
+/// How soon peers need a new version of the candidate set.
+enum class CandidateChange : std::uint8_t {
+  kNone,
+  kRemoval,       ///< Candidates were only removed or marked silent.
+  kAddition,      ///< A direct address or a spare binding was added.
+  kReachability,  ///< A link can be reached only through what this version adds.
+};
+
+/// The device's links, their health and check budgets, and the candidate set that describes them.
+class LocalLinks {
+ public:
+  explicit LocalLinks(DirectoryClient& directory) : directory_(directory) {}
+
+  /// Returns the links, newest first.
+  [[nodiscard]] const std::vector<LocalLink*>& get_links() const { return links_; }
+  [[nodiscard]] LocalLink* find_link(LinkId id) const {
+    return to_underlying(id) < kMaxLinkCount ? slots_[to_underlying(id)].get() : nullptr;
+  }
+  [[nodiscard]] const CandidateSet& get_candidate_set() const { return candidate_set_; }
+  [[nodiscard]] ByteView get_encoded_candidate_set() const { return encoded_candidate_set_; }
+
+  /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
+  void add_link(LinkId id, const LinkConfig& config, TimePoint now);
+  /// Precondition: the link exists and `config` has the same addresses.
+  void update_link(LinkId id, const LinkConfig& config, TimePoint now);
+  /// Precondition: no path refers to the link.
+  void remove_link(LinkId id, TimePoint now);
+  void handle_reachability_change() { is_stale_ = true; }
+  /// Scales the check budgets to the number of connections.
+  void set_connection_count(std::size_t connection_count, TimePoint now);
+
+  /// Records that a peer or a server was heard on `link`.
+  void record_reception(LocalLink& link, TimePoint now) {
+    link.receive_time = now;
+    link.probe_timeout = kNever;
+    is_stale_ |= link.is_silent();
+  }
+  /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
+  void probe_link(LocalLink& link, TimePoint now);
+
+  /// Applies timeouts and earlier changes to the candidate set, and returns how it changed.
+  [[nodiscard]] CandidateChange advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  [[nodiscard]] LinkCandidates describe_link(const LocalLink& link, TimePoint now) const;
+
+  DirectoryClient& directory_;
+  std::array<std::unique_ptr<LocalLink>, kMaxLinkCount> slots_;
+  std::vector<LocalLink*> links_;
+  CandidateSet candidate_set_;
+  Bytes encoded_candidate_set_ = encode_candidate_set({});
+  std::uint32_t last_generation_ = 0;
+  std::size_t connection_count_ = 0;
+  bool is_stale_ = false;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,120 @@
+#include "path/packet_sender.h"
+
+#include "path/clock_offset.h"
+#include "wire/peer_datagram.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::size_t kIpv4UdpHeaderSize = 28;
+constexpr std::size_t kIpv6UdpHeaderSize = 48;
+
+TrafficClass classify_payload(const RealtimePayload& payload) {
+  if (!payload.frames.empty()) return TrafficClass::kVoice;
+  const bool is_check = payload.challenge || !payload.responses.empty() ||
+                        payload.requests_challenge || !payload.candidate_set.empty() ||
+                        payload.acknowledgement;
+  return is_check && !payload.feedback ? TrafficClass::kCheck : TrafficClass::kFeedback;
+}
+
+}  // namespace
+
+std::size_t get_packet_overhead(const Path& path, PacketSpace space) {
+  const std::size_t protection_size = get_packet_header_size(space) + kAeadTagSize;
+  // Either end may reach the relay over IPv6.
+  if (path.is_relayed()) return protection_size + kRelayHeaderSize + kIpv6UdpHeaderSize;
+  const bool is_ipv4 = path.remote->address.get_family() == AddressFamily::kIpv4;
+  return protection_size + (is_ipv4 ? kIpv4UdpHeaderSize : kIpv6UdpHeaderSize);
+}
+
+/// A plaintext in a buffer that has room for its header and tag.
+class PacketSender::Packet {
+ public:
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
+  Packet(PacketSpace space, TrafficClass traffic_class)
+      : space_(space),
+        traffic_class_(traffic_class),
+        writer_(MutableByteView(buffer_)
+                    .first(buffer_.size() - kAeadTagSize)
+                    .subspan(get_packet_header_size(space))) {}
+
+  Packet(const LocalLink& link, RealtimePayload& payload, TimePoint now)
+      : Packet(PacketSpace::kRealtime, classify_payload(payload)) {
+    payload.sender_link = link.get_id();
+    payload.timestamp = ClockOffset::make_timestamp(now);
+    encode_realtime_payload(payload, writer_);
+  }
+
+  [[nodiscard]] PacketSpace get_space() const { return space_; }
+  [[nodiscard]] TrafficClass get_traffic_class() const { return traffic_class_; }
+  [[nodiscard]] ByteWriter& get_writer() { return writer_; }
+  [[nodiscard]] bool has_media() const {
+    return traffic_class_ == TrafficClass::kVoice || space_ >= PacketSpace::kFirstFile;
+  }
+
+  ByteView seal(PacketProtector& protector, TimePoint now) {
+    return protector.seal_packet(space_, has_media(), buffer_, writer_.get_size(), now);
+  }
+
+ private:
+  std::array<std::uint8_t, kMaxDatagramSize> buffer_;
+  PacketSpace space_;
+  TrafficClass traffic_class_;
+  ByteWriter writer_;
+};
+
+std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePayload& payload,
+                                                         TimePoint now) {
+  Packet packet(*path.local, payload, now);
+  return send_on_path(path, packet, now);
+}
+
+std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace space,
+                                                         ByteView header, ByteView data,
+                                                         TimePoint now) {
+  Packet packet(space, TrafficClass::kFile);
+  packet.get_writer().write_bytes(header);
+  packet.get_writer().write_bytes(data);
+  return send_on_path(path, packet, now);
+}
+
+void PacketSender::send_addressed_realtime(const LocalLink& link, RealtimePayload& payload,
+                                           TimePoint now) {
+  Packet packet(link, payload, now);
+  send_addressed(link, packet, now);
+}
+
+void PacketSender::send_addressed_transfer_control(const LocalLink& link, ByteView payload,
+                                                   TimePoint now) {
+  Packet packet(PacketSpace::kTransferControl, TrafficClass::kFile);
+  packet.get_writer().write_bytes(payload);
+  send_addressed(link, packet, now);
+}
+
+std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& packet, TimePoint now) {
+  if (!packet.get_writer().is_valid()) return std::nullopt;
+  if (packet.has_media()) {
+    if (!path.has_lease(now)) return std::nullopt;
+    path.get_lease().record_media(now);
+  }
+  const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
+  const ByteView sealed = packet.seal(protector_, now);
+  if (path.is_relayed()) {
+    context_.directory.send_to_binding(path.local->get_id(), path.remote->binding,
+                                       packet.get_traffic_class(), sealed, now);
+  } else {
+    context_.sink.send_datagram({path.local->get_id(), path.remote->address},
+                                packet.get_traffic_class(), sealed);
+  }
+  return number;
+}
+
+void PacketSender::send_addressed(const LocalLink& link, Packet& packet, TimePoint now) {
+  if (packet.has_media() || packet.get_writer().get_size() > kMaxRealtimePayloadSize) return;
+  const Bytes datagram =
+      encode_peer_datagram(AddressedPacket{context_.own_id, packet.seal(protector_, now)});
+  context_.directory.send_to_device(link.get_id(), peer_, select_home_index(addressed_count_++),
+                                    packet.get_traffic_class(), datagram, now);
+}
+
+}  // namespace roamlink

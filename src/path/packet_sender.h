@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "crypto/packet_protector.h"
+#include "directory/directory_client.h"
+#include "path/path.h"
+#include "roamlink/environment.h"
+#include "roamlink/tuning.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+
+/// What all connections of one device share.
+struct PathContext {
+  DeviceId own_id{};
+  const Tuning& tuning;
+  DatagramSink& sink;
+  RandomSource& random;
+  DirectoryClient& directory;
+  LocalLinks& links;
+};
+
+/// Returns the bytes that IP, UDP, the relay and packet protection add to a payload on `path`.
+[[nodiscard]] std::size_t get_packet_overhead(const Path& path, PacketSpace space);
+
+/// Seals and sends the packets of one connection. All media passes one check of its lease here.
+/// The methods that take a RealtimePayload set its `sender_link` and `timestamp`.
+class PacketSender {
+ public:
+  PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)
+      : context_(context), peer_(peer), protector_(protector) {}
+
+  [[nodiscard]] std::uint64_t get_next_realtime_number() const {
+    return protector_.get_next_packet_number(PacketSpace::kRealtime);
+  }
+
+  /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
+  std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);
+  /// Sends `header` and `data` as one payload. Returns the packet's number, or `std::nullopt` if
+  /// the payload is too large, or if `space` carries file bytes and `path` has no lease.
+  std::optional<std::uint64_t> send_transfer(Path& path, PacketSpace space, ByteView header,
+                                             ByteView data, TimePoint now);
+
+  /// These send from `link` to all bindings of the peer on one of its home servers, a different
+  /// one each time. Precondition: `payload` has no frames.
+  void send_addressed_realtime(const LocalLink& link, RealtimePayload& payload, TimePoint now);
+  void send_addressed_transfer_control(const LocalLink& link, ByteView payload, TimePoint now);
+
+ private:
+  class Packet;
+
+  std::optional<std::uint64_t> send_on_path(Path& path, Packet& packet, TimePoint now);
+  void send_addressed(const LocalLink& link, Packet& packet, TimePoint now);
+
+  const PathContext& context_;
+  DeviceId peer_;
+  PacketProtector& protector_;
+  std::uint8_t addressed_count_ = 0;
+};
+
+/// Returns which of a device's home servers the attempt with this index should use. Devices bind to
+/// the third only when another has failed, so it is tried less often.
+[[nodiscard]] constexpr std::size_t select_home_index(std::size_t attempt_index) {
+  return attempt_index % 5 == 4 ? 2 : attempt_index % 5 % 2;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/ids.h"
+#include "path/estimators.h"
+#include "path/lease.h"
+#include "path/local_links.h"
+#include "roamlink/status.h"
+
+namespace roamlink {
+
+/// An address or a relay binding of the peer.
+struct RemoteCandidate {
+  CandidateKind kind{};
+  LinkId link{};
+  LinkKind link_kind{};
+  bool is_metered = false;
+  bool is_link_dependent = false;
+  bool is_link_silent = false;
+  /// False for an address that was learned from a packet, a beacon or the application.
+  bool is_announced = false;
+  /// False until the peer names the link, which only a hint leaves open.
+  bool has_known_link = true;
+  SocketAddress address;  ///< Unless `kind` is kRelay.
+  RelayBinding binding;   ///< If `kind` is kRelay.
+  Lease relay_lease;      ///< If `kind` is kRelay. Valid from every local link.
+  /// If `kind` is kRelay: the last challenge from any local link, and how many are unanswered.
+  TimePoint challenge_time = kDistantPast;
+  std::uint8_t unanswered_challenge_count = 0;
+};
+
+/// How likely a direct pair is to work and to be needed, which sets how often it is checked.
+enum class PairPriority : std::uint8_t { kLow, kNormal, kHigh };
+
+/// A local link and a remote candidate.
+struct Path {
+  PathId id{};
+  PathRole role = PathRole::kOther;
+  PairPriority priority = PairPriority::kNormal;
+  std::uint8_t unanswered_challenge_count = 0;
+  /// A check is due as soon as the budget allows.
+  bool is_check_requested = false;
+  bool was_local_link_silent = false;
+  LocalLink* local = nullptr;
+  RemoteCandidate* remote = nullptr;
+
+  /// The send time of the newest packet that the peer answered.
+  TimePoint answered_send_time = kDistantPast;
+  /// When the path became overdue, and the send time of the packet that went unanswered.
+  /// `kNever` while the path is not overdue.
+  TimePoint overdue_time = kNever;
+  TimePoint overdue_send_time = kNever;
+  Lease direct_lease;
+  PathEstimate estimate;
+
+  /// When the checker first saw the path; `kNever` before that.
+  TimePoint creation_time = kNever;
+  TimePoint challenge_time = kDistantPast;
+  TimePoint answered_challenge_time = kDistantPast;
+  /// The oldest challenge whose response is awaited, and when it is overdue (`kNever` if none).
+  TimePoint awaited_challenge_time = kDistantPast;
+  TimePoint challenge_timeout = kNever;
+  TimePoint peer_challenge_time = kDistantPast;
+  TimePoint file_time = kDistantPast;
+  /// The flap penalty is proportional to the time that remains until this.
+  TimePoint penalty_end_time = kDistantPast;
+
+  [[nodiscard]] bool is_relayed() const { return remote->kind == CandidateKind::kRelay; }
+  [[nodiscard]] Lease& get_lease() { return is_relayed() ? remote->relay_lease : direct_lease; }
+  [[nodiscard]] const Lease& get_lease() const {
+    return is_relayed() ? remote->relay_lease : direct_lease;
+  }
+  [[nodiscard]] bool has_lease(TimePoint now) const { return get_lease().is_valid(now); }
+  [[nodiscard]] bool is_overdue() const { return overdue_time != kNever; }
+  [[nodiscard]] bool was_answered() const { return answered_send_time != kDistantPast; }
+  [[nodiscard]] bool has_silent_link() const {
+    return local->is_silent() || remote->is_link_silent;
+  }
+  /// Returns whether the path has a lease and nothing suggests that it has failed.
+  [[nodiscard]] bool is_healthy(TimePoint now) const {
+    return !is_overdue() && !has_silent_link() && has_lease(now);
+  }
+  [[nodiscard]] bool has_same_links(const Path& other) const {
+    return local == other.local && remote->link == other.remote->link;
+  }
+
+  /// Records that the peer answered a packet that was sent at `send_time`.
+  void record_answer(TimePoint send_time, TimePoint now) {
+    answered_send_time = std::max(answered_send_time, send_time);
+    get_lease().record_answer(send_time, now);
+    if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;
+  }
+
+  /// Records that the answer to a packet that was sent at `send_time` is overdue.
+  void record_timeout(TimePoint send_time, TimePoint now) {
+    if (send_time <= answered_send_time || is_overdue()) return;
+    overdue_time = now;
+    overdue_send_time = send_time;
+  }
+};
+
+}  // namespace roamlink

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+
+#include "path/challenge_tracker.h"
+#include "path/check_policy.h"
+#include "path/packet_sender.h"
+#include "path/state_announcer.h"
+
+namespace roamlink {
+
+/// Sends the challenges of one connection: those that the CheckPolicy plans, within each link's
+/// budget, and the rounds of the search for a path while none is confirmed.
+class PathChecker {
+ public:
+  PathChecker(const PathContext& context, const PathTable& table, const PathSelector& selector,
+              ChallengeTracker& challenges, StateAnnouncer& announcer, PacketSender& sender,
+              bool follows_peer)
+      : context_(context),
+        table_(table),
+        selector_(selector),
+        challenges_(challenges),
+        announcer_(announcer),
+        sender_(sender),
+        follows_peer_(follows_peer) {}
+
+  /// Makes the next `advance` plan again, because a path or the selection changed.
+  void invalidate_plan() { plan_time_ = kDistantPast; }
+  /// Starts the search again at its fastest rate, because there are new candidates.
+  void restart_search() { search_round_count_ = 0; }
+
+  void advance(const PathDemand& demand, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return std::min(plan_time_, search_time_); }
+
+ private:
+  void send_planned_checks(const PathDemand& demand, TimePoint now);
+  [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
+  void advance_search(const PathDemand& demand, TimePoint now);
+  [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
+  void search_link(LocalLink& link, const PathDemand& demand, TimePoint now);
+  [[nodiscard]] Path* select_search_path(const LocalLink& link, bool is_relayed,
+                                         TimePoint now) const;
+  void send_challenge(Path& path, bool is_urgent, TimePoint now);
+
+  const PathContext& context_;
+  const PathTable& table_;
+  const PathSelector& selector_;
+  ChallengeTracker& challenges_;
+  StateAnnouncer& announcer_;
+  PacketSender& sender_;
+  bool follows_peer_;
+  std::uint32_t search_round_count_ = 0;
+  TimePoint plan_time_ = kDistantPast;
+  TimePoint search_time_ = kNever;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,269 @@
+#include "path/path_manager.h"
+
+#include <algorithm>
+
+#include "path/pair_rules.h"
+
+namespace roamlink {
+namespace {
+
+// After this long without an answer, as after a suspend, every path needs a new challenge.
+constexpr Duration kMaxLeaseSilence = 8s;
+// A renewal rides on another packet if it would be due within this time.
+constexpr Duration kRenewalLead = 700ms;
+// A challenge is returned with a response if the last one on that path is older than this.
+constexpr Duration kReturnChallengeAge = 2s;
+constexpr Duration kUrgentReturnChallengeAge = 500ms;
+
+}  // namespace
+
+PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtector& protector,
+                         Handshake handshake, TimePoint now)
+    : context_(context),
+      table_(context.links),
+      clock_(handshake.send_time),
+      sender_(context, peer, protector),
+      selector_(table_, context.own_id > peer, now),
+      challenges_(table_, clock_, context.random),
+      announcer_(context, sender_, handshake.announced_version),
+      checker_(context, table_, selector_, challenges_, announcer_, sender_, context.own_id > peer),
+      evidence_time_(now) {
+  table_.set_remote_candidates(std::move(handshake.peer_candidates));
+  announcer_.handle_candidate_change(CandidateChange::kReachability, now);
+}
+
+void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
+  table_.update_pairs();
+  announcer_.handle_candidate_change(change, now);
+  if (change == CandidateChange::kReachability) checker_.restart_search();
+}
+
+void PathManager::handle_link_event(const LocalLink& link) {
+  table_.restart_link_checks(link);
+  checker_.restart_search();
+}
+
+void PathManager::set_peer_candidates(CandidateSet set) {
+  if (set.version > table_.get_remote_set().version) table_.set_remote_candidates(std::move(set));
+}
+
+void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
+  for (LocalLink* local : context_.links.get_links()) {
+    if ((link != nullptr && link != local) || !can_reach_address(*local, address)) continue;
+    Path& path = table_.ensure_direct_path(*local, address, std::nullopt);
+    if (link != nullptr) path.priority = PairPriority::kHigh;
+    path.is_check_requested |= path.is_overdue() && link != nullptr;
+  }
+  checker_.invalidate_plan();
+}
+
+Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
+                                    LinkId sender_link) {
+  Arrival arrival{link.get_id(), sender_link};
+  if (source) arrival.direct_path = table_.ensure_direct_path(link, *source, sender_link).id;
+  return arrival;
+}
+
+void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_time,
+                                 TimePoint now) {
+  if (payload.acknowledgement) announcer_.handle_acknowledgement(*payload.acknowledgement);
+  for (const ChallengeResponse& response : payload.responses) {
+    if (!challenges_.handle_response(response, send_time, now)) continue;
+    evidence_time_ = now;
+    are_leases_revoked_ = false;
+    selector_.invalidate_selection();
+  }
+}
+
+Path* PathManager::select_return_path(const Arrival& arrival, bool must_be_reverse) {
+  Path* reverse = nullptr;
+  if (arrival.direct_path) {
+    reverse = table_.find_path(*arrival.direct_path);
+  } else {
+    // Replies alternate between the bindings, so that a failed relay loses only half of them.
+    absl::InlinedVector<Path*, 2> paths;
+    for (Path& path : table_.get_paths()) {
+      if (path.is_relayed() && path.local->get_id() == arrival.link &&
+          path.remote->link == arrival.sender_link) {
+        paths.push_back(&path);
+      }
+    }
+    if (paths.size() == 2 && paths[0]->is_overdue() != paths[1]->is_overdue()) {
+      reverse = paths[paths[0]->is_overdue() ? 1 : 0];
+    } else if (!paths.empty()) {
+      reverse = paths[return_count_++ % paths.size()];
+    }
+  }
+  Path* active = selector_.get_active();
+  const bool is_active_better = active != nullptr && selector_.get_recovery_time() == kNever &&
+                                (reverse == nullptr || (reverse->is_overdue() && !must_be_reverse));
+  return is_active_better ? active : reverse;
+}
+
+void PathManager::send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now) {
+  if (path != nullptr) {
+    sender_.send_realtime(*path, payload, now);
+  } else if (const LocalLink* local = context_.links.find_link(link)) {
+    sender_.send_addressed_realtime(*local, payload, now);
+  }
+}
+
+bool PathManager::should_challenge_back(const Path& path, const RealtimePayload& payload,
+                                        TimePoint now) const {
+  const Duration idle_time = now - path.challenge_time;
+  const bool is_recovering = selector_.get_recovery_time() != kNever;
+  if (payload.requests_challenge) return true;
+  if (!path.has_lease(now) || path.is_overdue() || is_recovering) {
+    // A check from the peer may just have opened its NAT, so an earlier challenge does not count.
+    return idle_time > (payload.challenge ? 0ms : path.estimate.get_reply_timeout());
+  }
+  if (payload.is_urgent && path.is_relayed()) {
+    return now - std::max(path.challenge_time, path.answered_send_time) > kUrgentReturnChallengeAge;
+  }
+  return payload.challenge && idle_time > kReturnChallengeAge &&
+         (!path.is_relayed() || path.role == PathRole::kActive);
+}
+
+void PathManager::attach_deferred_responses(RealtimePayload& payload, TimePoint now) {
+  for (const DeferredResponse& response : deferred_responses_) {
+    const Duration delay =
+        std::chrono::floor<std::chrono::milliseconds>(now - response.arrival_time);
+    payload.responses.push_back({response.token, std::min(delay, kMaxReportedAge)});
+  }
+  deferred_responses_.clear();
+}
+
+void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payload,
+                             RealtimePayload& reply, TimePoint now) {
+  if (payload.challenge) {
+    if (arrival.direct_path) table_.find_path(*arrival.direct_path)->peer_challenge_time = now;
+    const bool can_defer = payload.allows_deferral && !reply.acknowledgement && !reply.feedback &&
+                           deferred_responses_.size() + 1 < kMaxResponseCount;
+    if (can_defer && challenges_.awaits_renewal()) {
+      deferred_responses_.push_back({*payload.challenge, now});
+      deferred_arrival_ = arrival;
+      return;
+    }
+    reply.responses.push_back({*payload.challenge});
+  }
+  if (reply.responses.empty() && !reply.feedback && !reply.acknowledgement &&
+      !payload.requests_challenge) {
+    return;
+  }
+  if (payload.challenge && payload.is_urgent && !arrival.direct_path && demand_.has_voice) {
+    // Voice is waiting for this response, so it also takes the other relay.
+    RealtimePayload copy{.responses = reply.responses};
+    send_on_route(select_return_path(arrival, true), arrival.link, copy, now);
+  }
+  Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);
+  attach_deferred_responses(reply, now);
+  if (path != nullptr && should_challenge_back(*path, payload, now)) {
+    reply.allows_deferral = path->has_lease(now) && selector_.get_recovery_time() == kNever;
+    challenges_.attach_challenge(*path, reply, now);
+  } else if (path != nullptr) {
+    attach_renewal(*path, reply, now);
+  }
+  announcer_.attach_state(reply, now);
+  send_on_route(path, arrival.link, reply, now);
+}
+
+void PathManager::send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now) {
+  send_on_route(select_return_path(arrival, false), arrival.link, payload, now);
+}
+
+void PathManager::attach_renewal(Path& path, RealtimePayload& payload, TimePoint now) {
+  if (!path.is_relayed() && path.role != PathRole::kOther &&
+      now - path.challenge_time > kRenewalInterval - kRenewalLead) {
+    challenges_.attach_challenge(path, payload, now);
+  }
+}
+
+void PathManager::record_answer(Path& path, TimePoint send_time, TimePoint now) {
+  const bool was_overdue = path.is_overdue();
+  path.record_answer(send_time, now);
+  evidence_time_ = now;
+  if (was_overdue || selector_.get_recovery_time() != kNever) selector_.invalidate_selection();
+}
+
+void PathManager::record_timeout(Path& path, TimePoint send_time, TimePoint now) {
+  const bool was_overdue = path.is_overdue();
+  path.record_timeout(send_time, now);
+  if (path.is_overdue() != was_overdue) selector_.invalidate_selection();
+}
+
+void PathManager::request_check(Path& path, TimePoint now) {
+  if (now - path.challenge_time < path.estimate.get_reply_timeout()) return;
+  path.is_check_requested = true;
+  checker_.invalidate_plan();
+}
+
+void PathManager::revoke_stale_leases(TimePoint now) {
+  if (are_leases_revoked_ || now - evidence_time_ < kMaxLeaseSilence) return;
+  are_leases_revoked_ = true;
+  for (Path& path : table_.get_paths()) path.get_lease().revoke();
+  selector_.invalidate_selection();
+}
+
+bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
+  revoke_stale_leases(now);
+  if (demand.has_sessions && !demand_.has_sessions) {
+    if (selector_.has_confirmed_path_before() && now - evidence_time_ > kRenewalInterval) {
+      selector_.restart_recovery(now);
+    }
+    evidence_time_ = now;
+    announcer_.handle_candidate_change(CandidateChange::kReachability, now);
+  }
+  demand_ = demand;
+  if (challenges_.handle_timeouts(demand.has_voice, now)) selector_.invalidate_selection();
+  if (context_.tuning.skips_leases) {
+    for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
+  }
+  const bool has_selected = selector_.update_selection(demand, now);
+  if (has_selected) checker_.invalidate_plan();
+  return has_selected;
+}
+
+void PathManager::send_checks(TimePoint now) {
+  if (!deferred_responses_.empty() &&
+      (!challenges_.awaits_renewal() ||
+       now >= deferred_responses_.front().arrival_time + ChallengeTracker::kMaxDeferral)) {
+    RealtimePayload payload;
+    attach_deferred_responses(payload, now);
+    send_return(deferred_arrival_, payload, now);
+  }
+  announcer_.advance(selector_, demand_, now);
+  checker_.advance(demand_, now);
+}
+
+TimePoint PathManager::get_next_timeout() const {
+  const TimePoint deferral_timeout =
+      deferred_responses_.empty()
+          ? kNever
+          : deferred_responses_.front().arrival_time + ChallengeTracker::kMaxDeferral;
+  return std::min({deferral_timeout, selector_.get_next_timeout(), challenges_.get_next_timeout(),
+                   announcer_.get_next_timeout(), checker_.get_next_timeout()});
+}
+
+std::vector<PathStatus> PathManager::get_path_statuses(TimePoint now) const {
+  std::vector<PathStatus> statuses;
+  for (const Path& path : table_.get_paths()) {
+    const RemoteCandidate& remote = *path.remote;
+    const SocketAddress address =
+        path.is_relayed()
+            ? context_.directory.find_relay_address(path.local->get_id(), remote.binding.server)
+                  .value_or(SocketAddress{})
+            : remote.address;
+    statuses.push_back({.link = path.local->get_id(),
+                        .link_name = path.local->config.name,
+                        .remote_link = remote.link,
+                        .remote = {remote.kind, address, remote.link_kind},
+                        .role = path.role,
+                        .has_lease = path.has_lease(now),
+                        .rtt = path.estimate.get_rtt(),
+                        .loss_ratio = path.estimate.get_loss_ratio()});
+  }
+  std::ranges::stable_sort(statuses, {}, &PathStatus::role);
+  return statuses;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "path/challenge_tracker.h"
+#include "path/clock_offset.h"
+#include "path/packet_sender.h"
+#include "path/path_checker.h"
+#include "path/path_selector.h"
+#include "path/state_announcer.h"
+
+namespace roamlink {
+
+/// How a packet arrived.
+struct Arrival {
+  LinkId link{};
+  LinkId sender_link{};
+  /// The reverse of the packet's path, unless it came through a relay.
+  std::optional<PathId> direct_path;
+
+  friend bool operator==(const Arrival&, const Arrival&) = default;
+};
+
+/// The paths of one established connection: composes their discovery, checks and selection.
+class PathManager {
+ public:
+  struct Handshake {
+    CandidateSet peer_candidates;
+    std::uint32_t announced_version = 0;  ///< Of the candidate set that this device sent.
+    TimePoint send_time;                  ///< Of this device's first handshake message.
+  };
+
+  PathManager(const PathContext& context, DeviceId peer, PacketProtector& protector,
+              Handshake handshake, TimePoint now);
+
+  [[nodiscard]] const PathTable& get_table() const { return table_; }
+  /// Valid after `update_selection`, until the next change of a link or a candidate.
+  [[nodiscard]] const PathSelector& get_selector() const { return selector_; }
+  [[nodiscard]] PacketSender& get_sender() { return sender_; }
+  [[nodiscard]] StateAnnouncer& get_announcer() { return announcer_; }
+  [[nodiscard]] ClockOffset& get_clock() { return clock_; }
+  [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
+  /// Returns whether the last `update_selection` was told of sessions.
+  [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
+  /// Returns when the peer last answered anything, or when the sessions started if that is later.
+  [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
+
+  void handle_candidate_change(CandidateChange change, TimePoint now);
+  void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
+  /// Checks the failed paths of `link` again, because the system reported a change of it.
+  void handle_link_event(const LocalLink& link);
+  /// Applies `set` unless a newer one is known.
+  void set_peer_candidates(CandidateSet set);
+  /// Adds `address` as a candidate, on `link` or, if that is null, on every link that can reach it.
+  void add_hint(const SocketAddress& address, LocalLink* link);
+
+  /// Describes the arrival of an authenticated packet. A new direct source becomes a candidate.
+  [[nodiscard]] Arrival record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
+                                       LinkId sender_link);
+  /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
+  void handle_answers(const RealtimePayload& payload, PeerTime send_time, TimePoint now);
+  /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
+  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
+                  TimePoint now);
+  /// Sends `payload` back along `arrival`, or over any other route if that has failed.
+  void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
+  /// Adds a challenge to `payload` if the lease of `path` is nearly due for renewal.
+  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now);
+
+  /// These record the fate of a packet that was sent on `path` at `send_time`.
+  void record_answer(Path& path, TimePoint send_time, TimePoint now);
+  void record_timeout(Path& path, TimePoint send_time, TimePoint now);
+  /// Challenges `path` soon, unless that was done within the last RTT.
+  void request_check(Path& path, TimePoint now);
+
+  void invalidate_selection() { selector_.invalidate_selection(); }
+  /// Applies timeouts and selects paths. Returns whether the selection may have changed.
+  bool update_selection(const PathDemand& demand, TimePoint now);
+  /// Sends the checks and announcements that are due. Precondition: the selection is current.
+  void send_checks(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::vector<PathStatus> get_path_statuses(TimePoint now) const;
+
+ private:
+  struct DeferredResponse {
+    ChallengeToken token{};
+    TimePoint arrival_time;
+  };
+
+  [[nodiscard]] Path* select_return_path(const Arrival& arrival, bool must_be_reverse);
+  [[nodiscard]] bool should_challenge_back(const Path& path, const RealtimePayload& payload,
+                                           TimePoint now) const;
+  void attach_deferred_responses(RealtimePayload& payload, TimePoint now);
+  void send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now);
+  void revoke_stale_leases(TimePoint now);
+
+  const PathContext& context_;
+  PathTable table_;
+  ClockOffset clock_;
+  PacketSender sender_;
+  PathSelector selector_;
+  ChallengeTracker challenges_;
+  StateAnnouncer announcer_;
+  PathChecker checker_;
+  PathDemand demand_;
+  TimePoint evidence_time_;
+  bool are_leases_revoked_ = false;
+  std::uint8_t return_count_ = 0;
+  std::vector<DeferredResponse> deferred_responses_;
+  Arrival deferred_arrival_;
+};
+
+}  // namespace roamlink

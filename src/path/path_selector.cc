@@ -1,0 +1,274 @@
+#include "path/path_selector.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+constexpr std::size_t kMaxStandbyCount = 3;
+constexpr Duration kReviewInterval = 250ms;
+// A loss burst of 40 ms makes a path overdue for up to this long, without a failover.
+constexpr Duration kFailoverDelay = 60ms;
+// An overdue path stays active this long while no other path is confirmed.
+constexpr Duration kMaxOverdueDuration = 200ms;
+// A path replaces a healthy active one only if it is this much cheaper and answered this recently.
+constexpr Duration kSwitchHysteresis = 10ms;
+constexpr Duration kMaxAnswerAge = 5s;
+// For this long after a failure, unconfirmed paths in its failure domains are avoided.
+constexpr Duration kFailureMemory = 10s;
+
+// Costs, as delays.
+constexpr Duration kRelayCost = 14ms;      // Server load, 16 more bytes and one more part to fail.
+constexpr Duration kMixedKindCost = 12ms;  // The path fails with either of two networks.
+constexpr Duration kCellularCost = 2ms;    // Per end, and again if that end is metered.
+constexpr Duration kIpv6Cost = 3ms;        // 20 more bytes.
+constexpr Duration kCostPerLoss = 400ms;
+constexpr Duration kMaxLossCost = 60ms;
+constexpr Duration kPeerChoiceBonus = 14ms;
+constexpr Duration kStandbyBonus = 6ms;
+constexpr Duration kFailureOverlapCost = 10ms;
+constexpr Duration kStandbyOverlapCost = 40ms;
+constexpr Duration kDependentCost = 400ms;  // More than any overlap, less than being late.
+constexpr Duration kLateCost = 900ms;
+constexpr Duration kOverdueCost = 2s;
+constexpr Duration kSilentLinkCost = 4s;
+
+// Each failover doubles the remaining penalty time of the failed links and adds the step.
+constexpr Duration kPenaltyStep = 5s;
+constexpr Duration kMaxPenaltyDuration = 80s;
+constexpr int kPenaltyTimePerCost = 250;
+
+std::uint8_t get_radio_bit(LinkKind kind) {
+  return kind == LinkKind::kWired ? 0 : 1U << to_underlying(kind);
+}
+
+Duration get_link_cost(const Path& path) {
+  const LinkKind local_kind = path.local->config.kind;
+  const LinkKind remote_kind = path.remote->link_kind;
+  const bool is_mixed = local_kind != remote_kind && local_kind != LinkKind::kWired &&
+                        remote_kind != LinkKind::kWired;
+  const std::array is_expensive{local_kind == LinkKind::kCellular, path.local->config.is_metered,
+                                remote_kind == LinkKind::kCellular, path.remote->is_metered};
+  Duration cost = std::ranges::count(is_expensive, true) * kCellularCost;
+  if (path.local->candidates.is_dependent || path.remote->is_link_dependent) cost += kDependentCost;
+  if (is_mixed) cost += kMixedKindCost;
+  if (path.is_relayed()) return cost + kRelayCost;
+  return path.remote->address.get_family() == AddressFamily::kIpv6 ? cost + kIpv6Cost : cost;
+}
+
+/// Returns the path with the lowest cost, among those for which `get_cost` returns one.
+template <typename CostFunction>
+Path* find_cheapest_path(const PathTable& table, const CostFunction& get_cost) {
+  Path* cheapest = nullptr;
+  Duration lowest_cost = Duration::max();
+  for (Path& path : table.get_paths()) {
+    const std::optional<Duration> cost = get_cost(path);
+    if (cost && *cost < lowest_cost) {
+      cheapest = &path;
+      lowest_cost = *cost;
+    }
+  }
+  return cheapest;
+}
+
+}  // namespace
+
+FailureDomains::FailureDomains(const Path& path)
+    : local_generation(path.local->generation),
+      remote_link(path.remote->link),
+      radio_kind_mask(get_radio_bit(path.local->config.kind) |
+                      get_radio_bit(path.remote->link_kind)),
+      relay(path.is_relayed() ? std::optional(path.remote->binding.server) : std::nullopt) {}
+
+int FailureDomains::get_overlap(const FailureDomains& other) const {
+  return (local_generation == other.local_generation ? 3 : 0) +
+         (remote_link == other.remote_link ? 3 : 0) +
+         ((radio_kind_mask & other.radio_kind_mask) != 0 ? 2 : 0) +
+         (relay && relay == other.relay ? 1 : 0);
+}
+
+Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
+  const PathEstimate& estimate = path.estimate;
+  const Duration delay = estimate.get_delay() + estimate.get_jitter();
+  const auto loss_cost =
+      std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
+  Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
+  if (path.penalty_end_time > now) cost += (path.penalty_end_time - now) / kPenaltyTimePerCost;
+  if (follows_peer_ && !path.is_relayed() && now - path.peer_challenge_time < kMaxAnswerAge) {
+    cost -= kPeerChoiceBonus;
+  }
+  if (last_failure_ && path.answered_send_time < last_failure_->time) {
+    cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
+  }
+  if (delay > demand_.delay_limit) cost += kLateCost;
+  if (path.is_overdue()) cost += kOverdueCost;
+  return path.has_silent_link() ? cost + kSilentLinkCost : cost;
+}
+
+PathSelector::Paths PathSelector::get_link_pair_paths(TimePoint now,
+                                                      Duration (*get_bias)(const Path&,
+                                                                           TimePoint)) const {
+  const auto get_biased_cost = [&](const Path* path) {
+    return get_cost(*path, now) + (get_bias == nullptr ? Duration{} : get_bias(*path, now));
+  };
+  Paths paths;
+  for (Path& path : table_.get_paths()) {
+    if (!path.has_lease(now)) continue;
+    auto* rival =
+        std::ranges::find_if(paths, [&](const Path* other) { return other->has_same_links(path); });
+    if (rival == paths.end()) {
+      paths.push_back(&path);
+    } else if (get_biased_cost(&path) < get_biased_cost(*rival)) {
+      *rival = &path;
+    }
+  }
+  std::ranges::stable_sort(paths, {}, get_biased_cost);
+  return paths;
+}
+
+bool PathSelector::is_selection_current(const PathDemand& demand, TimePoint now) const {
+  if (table_revision_ != table_.get_revision() || now >= std::min(review_time_, failover_time_) ||
+      demand != demand_) {
+    return false;
+  }
+  if (active_ == nullptr) return true;
+  return active_->has_lease(now) && active_->is_healthy(now) == was_active_healthy_ &&
+         std::ranges::all_of(standbys_, [now](const Path* path) { return path->is_healthy(now); });
+}
+
+bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
+  if (is_selection_current(demand, now)) return false;
+  demand_ = demand;
+  table_revision_ = table_.get_revision();
+  review_time_ = now + kReviewInterval;
+  failover_time_ = kNever;
+  if (last_failure_ && now - last_failure_->time > kFailureMemory) last_failure_.reset();
+  if (active_ != nullptr) active_ = table_.find_path(active_id_);
+  select_active(now);
+  was_active_healthy_ = active_ != nullptr && active_->is_healthy(now);
+  select_standbys(now);
+  return true;
+}
+
+void PathSelector::restart_recovery(TimePoint now) {
+  recovery_ = Recovery{now, now};
+  invalidate_selection();
+}
+
+void PathSelector::select_active(TimePoint now) {
+  if (!recovery_ && (active_ == nullptr || !active_->is_healthy(now))) {
+    const bool is_overdue = active_ != nullptr && active_->is_overdue();
+    recovery_ = Recovery{now, is_overdue ? active_->overdue_send_time : now};
+  }
+  if (recovery_) {
+    recover_active(now);
+  } else {
+    improve_active(now);
+  }
+}
+
+void PathSelector::recover_active(TimePoint now) {
+  const auto is_confirmed = [&](const Path& path) {
+    return path.has_lease(now) && !path.is_overdue() && path.was_answered() &&
+           path.answered_send_time >= recovery_->failure_time;
+  };
+  if (active_ != nullptr && is_confirmed(*active_) && !active_->has_silent_link()) {
+    recovery_.reset();
+    return;
+  }
+  Path* confirmed = find_cheapest_path(table_, [&](const Path& path) {
+    return is_confirmed(path) && !path.has_silent_link() ? std::optional(get_cost(path, now))
+                                                         : std::nullopt;
+  });
+  if (active_ != nullptr && active_->has_lease(now) && !active_->has_silent_link()) {
+    if (!active_->is_overdue() && confirmed == nullptr) return;
+    const TimePoint failover_time =
+        active_->is_overdue()
+            ? active_->overdue_time + (confirmed != nullptr ? kFailoverDelay : kMaxOverdueDuration)
+            : now;
+    if (now < failover_time) {
+      failover_time_ = failover_time;
+      return;
+    }
+  }
+  if (confirmed != nullptr) {
+    switch_active(confirmed, now);
+    recovery_.reset();
+    return;
+  }
+  if (active_ != nullptr && active_->is_overdue() && active_->was_answered()) {
+    last_failure_ = Failure{FailureDomains(*active_), active_->overdue_send_time};
+  }
+  switch_active(find_cheapest_path(table_,
+                                   [&](const Path& path) {
+                                     return path.has_lease(now) ? std::optional(get_cost(path, now))
+                                                                : std::nullopt;
+                                   }),
+                now);
+}
+
+void PathSelector::improve_active(TimePoint now) {
+  Path* cheapest = find_cheapest_path(table_, [&](const Path& path) {
+    return path.is_healthy(now) ? std::optional(get_cost(path, now)) : std::nullopt;
+  });
+  if (get_cost(*cheapest, now) + kSwitchHysteresis >= get_cost(*active_, now)) return;
+  if (now - cheapest->answered_send_time < kMaxAnswerAge) {
+    switch_active(cheapest, now);
+  } else if (cheapest->unanswered_challenge_count == 0) {
+    cheapest->is_check_requested = true;
+  }
+}
+
+void PathSelector::switch_active(Path* path, TimePoint now) {
+  const bool has_failed =
+      active_ != nullptr && active_ != path && active_->is_overdue() && active_->was_answered();
+  if (has_failed) {
+    last_failure_ = Failure{FailureDomains(*active_), active_->overdue_send_time};
+    const Duration remaining = std::max(active_->penalty_end_time - now, Duration{});
+    const TimePoint end_time = now + std::min(2 * remaining + kPenaltyStep, kMaxPenaltyDuration);
+    const bool have_links_failed = path == nullptr || !path->has_same_links(*active_);
+    for (Path& other : table_.get_paths()) {
+      if (&other == active_ || (have_links_failed && other.has_same_links(*active_))) {
+        other.penalty_end_time = end_time;
+      }
+    }
+  }
+  active_ = path;
+  if (path != nullptr) active_id_ = path->id;
+}
+
+std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoint now) const {
+  if (&path == active_ || !path.is_healthy(now) ||
+      std::ranges::find(standbys_, &path) != standbys_.end()) {
+    return std::nullopt;
+  }
+  const FailureDomains domains(path);
+  const int active_overlap = domains.get_overlap(FailureDomains(*active_));
+  int standby_overlap = 0;
+  for (const Path* standby : standbys_) {
+    standby_overlap += domains.get_overlap(FailureDomains(*standby));
+  }
+  // A direct lease costs renewals, so only the first standby may be direct without independence.
+  if (!path.is_relayed() && (path.has_same_links(*active_) ||
+                             (!standbys_.empty() && active_overlap + standby_overlap > 0))) {
+    return std::nullopt;
+  }
+  const Duration bonus = path.role == PathRole::kOther ? Duration{} : kStandbyBonus;
+  return get_cost(path, now) - bonus + active_overlap * kStandbyOverlapCost +
+         standby_overlap * kStandbyOverlapCost / 4;
+}
+
+void PathSelector::select_standbys(TimePoint now) {
+  standbys_.clear();
+  while (active_ != nullptr && standbys_.size() < kMaxStandbyCount) {
+    Path* standby =
+        find_cheapest_path(table_, [&](const Path& path) { return get_standby_cost(path, now); });
+    if (standby == nullptr) break;
+    standbys_.push_back(standby);
+  }
+  for (Path& path : table_.get_paths()) path.role = PathRole::kOther;
+  for (Path* standby : standbys_) standby->role = PathRole::kStandby;
+  if (active_ != nullptr) active_->role = PathRole::kActive;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "path/path_table.h"
+
+namespace roamlink {
+
+/// What a connection carries, which decides how quickly it reacts and how much it may check.
+struct PathDemand {
+  bool has_sessions = false;
+  bool has_transfers = false;
+  /// This device submitted a frame within the last moments.
+  bool is_talking = false;
+  /// Either end talks, or a call is being set up.
+  bool has_voice = false;
+  /// The longest one-way delay with which the frames of every call are delivered.
+  Duration delay_limit = 95ms;
+
+  friend bool operator==(const PathDemand&, const PathDemand&) = default;
+};
+
+/// The links, networks and relay whose failure would take a path down.
+struct FailureDomains {
+  std::uint32_t local_generation = 0;
+  LinkId remote_link{};
+  std::uint8_t radio_kind_mask = 0;
+  std::optional<ServerId> relay;
+
+  explicit FailureDomains(const Path& path);
+  /// Returns 0 for independent paths, and more the likelier they are to fail together.
+  [[nodiscard]] int get_overlap(const FailureDomains& other) const;
+};
+
+/// Chooses the active path and the standbys of one connection.
+///
+/// When the active path fails, the selector is *recovering* until a path is confirmed: until the
+/// peer answers a packet that was sent on it after the failure.
+class PathSelector {
+ public:
+  using Paths = absl::InlinedVector<Path*, 3>;
+
+  /// `follows_peer` is true at one end of a connection. That end prefers the paths that its peer
+  /// keeps, so that one exchange renews the leases of both directions.
+  PathSelector(const PathTable& table, bool follows_peer, TimePoint now)
+      : table_(table), follows_peer_(follows_peer), recovery_(Recovery{now, kDistantPast}) {}
+
+  /// Selects again if the table, the health of a selected path or `demand` changed, or if the
+  /// selection is old. The getters below are valid only until the table changes.
+  /// Returns whether it selected.
+  bool update_selection(const PathDemand& demand, TimePoint now);
+  /// Makes the next `update_selection` select, because a path gained or lost its lease or health.
+  void invalidate_selection() { review_time_ = kDistantPast; }
+  /// Starts a recovery, because no path has been checked for a long time.
+  void restart_recovery(TimePoint now);
+
+  /// Returns the path that carries voice, or null if no path has a lease.
+  [[nodiscard]] Path* get_active() const { return active_; }
+  /// Returns healthy paths that are as independent of the active one as possible, best first.
+  [[nodiscard]] const Paths& get_standbys() const { return standbys_; }
+  /// Returns when the current recovery started, or `kNever`.
+  [[nodiscard]] TimePoint get_recovery_time() const {
+    return recovery_ ? recovery_->start_time : kNever;
+  }
+  /// Returns false until the first path of the connection is confirmed.
+  [[nodiscard]] bool has_confirmed_path_before() const {
+    return !recovery_ || recovery_->failure_time != kDistantPast;
+  }
+  /// Returns when the selection changes if nothing is answered, or `kNever`.
+  [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
+
+  /// Returns the cost of using `path`, as a delay. Includes its health, but not its lease.
+  [[nodiscard]] Duration get_cost(const Path& path, TimePoint now) const;
+  /// Returns the leased path with the lowest cost of each pair of links, lowest first.
+  /// `get_bias`, if not null, adds to each path's cost.
+  [[nodiscard]] Paths get_link_pair_paths(TimePoint now,
+                                          Duration (*get_bias)(const Path&,
+                                                               TimePoint) = nullptr) const;
+
+ private:
+  struct Recovery {
+    TimePoint start_time;
+    /// A path is confirmed by the answer to a packet that was sent at this time or later.
+    TimePoint failure_time;
+  };
+  struct Failure {
+    FailureDomains domains;
+    TimePoint time;
+  };
+
+  [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
+  void select_active(TimePoint now);
+  void recover_active(TimePoint now);
+  void improve_active(TimePoint now);
+  void switch_active(Path* path, TimePoint now);
+  void select_standbys(TimePoint now);
+  [[nodiscard]] std::optional<Duration> get_standby_cost(const Path& path, TimePoint now) const;
+
+  const PathTable& table_;
+  bool follows_peer_;
+  PathDemand demand_;
+  Path* active_ = nullptr;
+  PathId active_id_{};
+  Paths standbys_;
+  std::optional<Recovery> recovery_;
+  std::optional<Failure> last_failure_;
+  bool was_active_healthy_ = false;
+  std::uint32_t table_revision_ = 0;
+  TimePoint review_time_ = kDistantPast;
+  TimePoint failover_time_ = kNever;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,211 @@
+#include "path/path_table.h"
+
+#include <algorithm>
+
+#include "path/pair_rules.h"
+
+namespace roamlink {
+namespace {
+
+// Three links at each end need at most 54 paths. Relay paths are never subject to the limit.
+constexpr std::size_t kMaxPathCount = 96;
+// A peer behind symmetric NATs has one learned address per pair of links.
+constexpr std::ptrdiff_t kMaxLearnedCandidateCount = 12;
+// The assumed delay to the pool of a link that has not measured it yet.
+constexpr Duration kDefaultPoolDelay = 28ms;
+
+Duration get_pool_delay(const LinkCandidates* link) {
+  return link == nullptr || link->pool_delay == Duration{} ? kDefaultPoolDelay : link->pool_delay;
+}
+
+template <typename List, typename Item>
+bool contains_item(const List& list, const Item& item) {
+  return std::ranges::find(list, item) != list.end();
+}
+
+bool is_listed(const RemoteCandidate& candidate, const LinkCandidates& link) {
+  if (candidate.kind == CandidateKind::kRelay)
+    return contains_item(link.bindings, candidate.binding);
+  return contains_item(link.host_addresses, candidate.address) ||
+         contains_item(link.reflexive_addresses, candidate.address);
+}
+
+/// Forgets the failed checks of `path`, because one of its links has returned.
+void restart_checks(Path& path) {
+  path.unanswered_challenge_count = 0;
+  path.remote->unanswered_challenge_count = 0;
+  path.is_check_requested = path.was_answered();
+}
+
+}  // namespace
+
+Path* PathTable::find_path(PathId id) const {
+  const auto path =
+      std::ranges::lower_bound(paths_, id, {}, [](const auto& item) { return item->id; });
+  return path != paths_.end() && (*path)->id == id ? path->get() : nullptr;
+}
+
+Path* PathTable::find_direct_path(const LocalLink& link, const SocketAddress& address) const {
+  for (Path& path : get_paths()) {
+    if (path.local == &link && !path.is_relayed() && path.remote->address == address) return &path;
+  }
+  return nullptr;
+}
+
+template <typename Predicate>
+void PathTable::remove_candidates(const Predicate& should_remove) {
+  std::erase_if(paths_, [&](const auto& path) { return should_remove(*path->remote); });
+  std::erase_if(candidates_, [&](const auto& candidate) { return should_remove(*candidate); });
+  ++revision_;
+}
+
+void PathTable::set_remote_candidates(CandidateSet set) {
+  remove_candidates([&](const RemoteCandidate& candidate) {
+    if (!candidate.has_known_link) return false;
+    const LinkCandidates* link = set.find_link(candidate.link);
+    if (link == nullptr) return true;
+    if (candidate.is_announced) return !is_listed(candidate, *link);
+    const LinkCandidates* previous = remote_set_.find_link(candidate.link);
+    return previous != nullptr && previous->host_addresses != link->host_addresses;
+  });
+  remote_set_ = std::move(set);
+  for (const LinkCandidates& link : remote_set_.links) {
+    for (const RelayBinding& binding : link.bindings) {
+      announce_candidate(link, {.kind = CandidateKind::kRelay, .binding = binding});
+    }
+    for (const SocketAddress& address : link.host_addresses) {
+      announce_candidate(link, {.kind = CandidateKind::kHost, .address = address});
+    }
+    for (const SocketAddress& address : link.reflexive_addresses) {
+      announce_candidate(link, {.kind = CandidateKind::kReflexive, .address = address});
+    }
+  }
+  for (const auto& candidate : candidates_) describe_remote_link(*candidate);
+  update_pairs();
+}
+
+void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate) {
+  auto existing = std::ranges::find_if(candidates_, [&](const auto& other) {
+    return other->address == candidate.address && other->binding == candidate.binding &&
+           (other->link == link.id || !other->has_known_link);
+  });
+  if (existing == candidates_.end()) {
+    existing = candidates_.insert(existing, std::make_unique<RemoteCandidate>(candidate));
+  }
+  RemoteCandidate& stored = **existing;
+  if (!stored.is_announced) stored.kind = candidate.kind;
+  stored.link = link.id;
+  stored.is_announced = stored.has_known_link = true;
+}
+
+void PathTable::describe_remote_link(RemoteCandidate& candidate) {
+  const LinkCandidates* link = remote_set_.find_link(candidate.link);
+  if (link == nullptr || !candidate.has_known_link) return;
+  if (candidate.is_link_silent && !link->is_silent) {
+    for (Path& path : get_paths()) {
+      if (path.remote == &candidate) restart_checks(path);
+    }
+  }
+  candidate.link_kind = link->kind;
+  candidate.is_link_dependent = link->is_dependent;
+  candidate.is_metered = link->is_metered;
+  candidate.is_link_silent = link->is_silent;
+}
+
+void PathTable::update_pairs() {
+  for (LocalLink* link : links_.get_links()) {
+    for (const auto& candidate : candidates_) {
+      if (candidate->is_announced) pair_candidate(*link, *candidate);
+    }
+  }
+  for (Path& path : get_paths()) {
+    if (path.was_local_link_silent && !path.local->is_silent()) restart_checks(path);
+    path.was_local_link_silent = path.local->is_silent();
+    path.estimate.set_initial_delay(get_pool_delay(&path.local->candidates) +
+                                    get_pool_delay(remote_set_.find_link(path.remote->link)));
+  }
+  ++revision_;
+}
+
+void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {
+  const auto existing = std::ranges::find_if(
+      paths_, [&](const auto& path) { return path->local == &link && path->remote == &candidate; });
+  std::optional<PairPriority> priority;
+  if (candidate.kind == CandidateKind::kRelay) {
+    // A mesh link rarely reaches the pool, so it counts only once a server has answered on it.
+    const bool is_unproven_mesh =
+        link.config.kind == LinkKind::kMesh && link.candidates.pool_delay == Duration{};
+    if (link.reaches_pool() && !is_unproven_mesh) priority = PairPriority::kNormal;
+  } else if (existing != paths_.end() || paths_.size() < kMaxPathCount) {
+    priority = rate_direct_pair(link, links_.get_candidate_set(), candidate.address,
+                                *remote_set_.find_link(candidate.link), remote_set_);
+  }
+  if (priority) {
+    (existing == paths_.end() ? add_path(link, candidate) : **existing).priority = *priority;
+  } else if (existing != paths_.end() && !(*existing)->was_answered()) {
+    paths_.erase(existing);
+  }
+}
+
+Path& PathTable::add_path(LocalLink& link, RemoteCandidate& candidate) {
+  ++revision_;
+  return *paths_.emplace_back(std::make_unique<Path>(
+      Path{.id = PathId{next_path_id_++}, .local = &link, .remote = &candidate}));
+}
+
+void PathTable::remove_local_link(const LocalLink& link) {
+  std::erase_if(paths_, [&](const auto& path) { return path->local == &link; });
+  ++revision_;
+}
+
+void PathTable::restart_link_checks(const LocalLink& link) {
+  for (Path& path : get_paths()) {
+    if (path.local == &link && path.unanswered_challenge_count > 0) restart_checks(path);
+  }
+  ++revision_;
+}
+
+Path& PathTable::ensure_direct_path(LocalLink& link, const SocketAddress& address,
+                                    std::optional<LinkId> remote_link) {
+  Path* path = find_direct_path(link, address);
+  if (path == nullptr) {
+    auto candidate = std::ranges::find_if(candidates_, [&](const auto& other) {
+      return other->address == address && other->kind != CandidateKind::kRelay &&
+             other->link == remote_link.value_or(other->link);
+    });
+    if (candidate == candidates_.end()) {
+      evict_learned_candidate();
+      candidates_.push_back(std::make_unique<RemoteCandidate>(
+          RemoteCandidate{.kind = remote_link ? CandidateKind::kReflexive : CandidateKind::kHost,
+                          .link_kind = link.config.kind,
+                          .has_known_link = false,
+                          .address = address}));
+      candidate = std::prev(candidates_.end());
+    }
+    path = &add_path(link, **candidate);
+  }
+  if (remote_link && !path->remote->has_known_link) {
+    path->remote->link = *remote_link;
+    path->remote->has_known_link = true;
+    describe_remote_link(*path->remote);
+  }
+  return *path;
+}
+
+void PathTable::evict_learned_candidate() {
+  const auto is_learned = [](const auto& candidate) { return !candidate->is_announced; };
+  if (std::ranges::count_if(candidates_, is_learned) < kMaxLearnedCandidateCount) return;
+  const auto get_answer_time = [this](const auto& candidate) {
+    if (candidate->is_announced) return kNever;
+    TimePoint answer_time = kDistantPast;
+    for (const Path& path : get_paths()) {
+      if (path.remote == candidate.get())
+        answer_time = std::max(answer_time, path.answered_send_time);
+    }
+    return answer_time;
+  };
+  const RemoteCandidate* oldest = std::ranges::min_element(candidates_, {}, get_answer_time)->get();
+  remove_candidates([oldest](const RemoteCandidate& candidate) { return &candidate == oldest; });
+}
+
+}  // namespace roamlink

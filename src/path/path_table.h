@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <ranges>
+#include <vector>
+
+#include "path/path.h"
+#include "wire/candidate_set.h"
+
+namespace roamlink {
+
+/// The candidates of one peer, and the paths that pair them with the local links.
+/// A Path keeps its address until it is removed, which changes `get_revision()`.
+class PathTable {
+ public:
+  explicit PathTable(const LocalLinks& links) : links_(links) {}
+
+  /// Returns the paths in the order of their creation.
+  [[nodiscard]] auto get_paths() const {
+    return paths_ | std::views::transform([](const auto& path) -> Path& { return *path; });
+  }
+  [[nodiscard]] Path* find_path(PathId id) const;
+  [[nodiscard]] const CandidateSet& get_remote_set() const { return remote_set_; }
+  /// Changes whenever a path is added or removed, or its links change.
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+
+  /// Replaces the announced candidates with those of `set`.
+  void set_remote_candidates(CandidateSet set);
+  /// Pairs the candidates again, after the local candidate set changed.
+  void update_pairs();
+  void remove_local_link(const LocalLink& link);
+  /// Forgets the unanswered challenges on `link`.
+  void restart_link_checks(const LocalLink& link);
+
+  /// Returns the path from `link` to `address`, adding it if necessary. `remote_link` is the link
+  /// that an authenticated packet from `address` named; it is absent for a hint.
+  Path& ensure_direct_path(LocalLink& link, const SocketAddress& address,
+                           std::optional<LinkId> remote_link);
+  [[nodiscard]] Path* find_direct_path(const LocalLink& link, const SocketAddress& address) const;
+
+ private:
+  void announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate);
+  void describe_remote_link(RemoteCandidate& candidate);
+  void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
+  Path& add_path(LocalLink& link, RemoteCandidate& candidate);
+  void evict_learned_candidate();
+  template <typename Predicate>
+  void remove_candidates(const Predicate& should_remove);
+
+  const LocalLinks& links_;
+  CandidateSet remote_set_;
+  std::vector<std::unique_ptr<RemoteCandidate>> candidates_;
+  std::vector<std::unique_ptr<Path>> paths_;
+  std::uint32_t next_path_id_ = 0;
+  std::uint32_t revision_ = 0;
+};
+
+}  // namespace roamlink

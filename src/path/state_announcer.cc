@@ -1,0 +1,119 @@
+#include "path/state_announcer.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+// A new link's reflexive addresses follow within one RTT, and share an announcement.
+constexpr Duration kAdditionDelay = 150ms;
+// Longer than a loss burst, so that two copies are lost independently.
+constexpr Duration kHedgeDelay = 45ms;
+constexpr Duration kRetryInterval = 220ms;
+constexpr Duration kMaxRetryInterval = 2s;
+// With no session, only the closing of the last call remains to be announced.
+constexpr std::uint32_t kMaxIdleAttemptCount = 6;
+
+}  // namespace
+
+bool StateAnnouncer::has_new_candidates() const {
+  return context_.links.get_candidate_set().version > acknowledged_.candidate_version &&
+         !context_.tuning.waits_for_registry;
+}
+
+void StateAnnouncer::schedule_announcement(TimePoint time) {
+  announce_time_ = std::min(announce_time_, time);
+  attempt_count_ = 0;
+}
+
+void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint now) {
+  // A removal travels with the next check.
+  if (change == CandidateChange::kAddition) schedule_announcement(now + kAdditionDelay);
+  if (change == CandidateChange::kReachability) {
+    schedule_announcement(now);
+    candidate_send_time_ = kDistantPast;
+  }
+}
+
+void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoint now) {
+  call_version_ = version;
+  call_list_ = std::move(encoded);
+  schedule_announcement(now);
+}
+
+void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowledgement) {
+  acknowledged_.candidate_version =
+      std::max(acknowledged_.candidate_version, acknowledgement.candidate_version);
+  acknowledged_.call_version = std::max(acknowledged_.call_version, acknowledgement.call_version);
+  if (!has_new_candidates() && !has_new_calls()) announce_time_ = kNever;
+}
+
+void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
+  if (has_new_calls() &&
+      estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize) {
+    payload.call_list = call_list_;
+  }
+}
+
+void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
+  attach_call_list(payload);
+  const ByteView candidate_set = context_.links.get_encoded_candidate_set();
+  if (has_new_candidates() && now - candidate_send_time_ >= kRetryInterval / 2 &&
+      estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
+    payload.candidate_set = candidate_set;
+    candidate_send_time_ = now;
+  }
+}
+
+const LocalLink* StateAnnouncer::find_unannounced_link() const {
+  const auto& links = context_.links.get_links();
+  const auto link = std::ranges::find_if(links, [this](const LocalLink* candidate) {
+    return candidate->binding_version > acknowledged_.candidate_version &&
+           candidate->reaches_pool() && !candidate->is_silent();
+  });
+  return link == links.end() ? nullptr : *link;
+}
+
+void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
+                             TimePoint now) {
+  if (now < announce_time_) return;
+  const bool is_needed = demand.has_sessions
+                             ? has_new_candidates() || has_new_calls()
+                             : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
+  if (!is_needed) {
+    announce_time_ = kNever;
+    return;
+  }
+  const bool is_hedged =
+      attempt_count_ == 0 && (demand.has_voice || find_unannounced_link() != nullptr);
+  send_announcement(selector, now);
+  ++attempt_count_;
+  announce_time_ =
+      now + (is_hedged ? kHedgeDelay
+                       : std::min(kRetryInterval * (1 + attempt_count_ / 3), kMaxRetryInterval));
+}
+
+void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint now) {
+  RealtimePayload payload;
+  if (has_new_candidates()) {
+    payload.candidate_set = context_.links.get_encoded_candidate_set();
+    candidate_send_time_ = now;
+  }
+  attach_call_list(payload);
+  // A new link suggests that the old ones have failed, so it announces itself. The home servers
+  // copy the packet to all of the peer's links, which may have changed too.
+  const LocalLink* new_link = find_unannounced_link();
+  Path* active = selector.get_active();
+  if (new_link != nullptr && (attempt_count_ % 3 != 2 || active == nullptr)) {
+    sender_.send_addressed_realtime(*new_link, payload, now);
+  } else if (active != nullptr) {
+    const PathSelector::Paths& standbys = selector.get_standbys();
+    const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();
+    sender_.send_realtime(uses_standby ? *standbys.front() : *active, payload, now);
+  } else {
+    // The packets of the search for a path carry the state instead.
+    candidate_send_time_ = kDistantPast;
+  }
+}
+
+}  // namespace roamlink

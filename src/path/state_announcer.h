@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "path/packet_sender.h"
+#include "path/path_selector.h"
+
+namespace roamlink {
+
+/// Repeats this device's candidate set and call list to one peer until it acknowledges them.
+class StateAnnouncer {
+ public:
+  /// `candidate_version` is the version that the handshake carried.
+  StateAnnouncer(const PathContext& context, PacketSender& sender, std::uint32_t candidate_version)
+      : context_(context), sender_(sender), acknowledged_{candidate_version, 0} {}
+
+  void handle_candidate_change(CandidateChange change, TimePoint now);
+  void set_call_list(std::uint32_t version, Bytes encoded, TimePoint now);
+  void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
+  [[nodiscard]] std::uint32_t get_acknowledged_call_version() const {
+    return acknowledged_.call_version;
+  }
+
+  /// Adds the unacknowledged call list to `payload`, if it fits.
+  void attach_call_list(RealtimePayload& payload) const;
+  /// Also adds the unacknowledged candidate set, unless it was sent a moment ago.
+  void attach_state(RealtimePayload& payload, TimePoint now);
+
+  /// Sends the announcement that is due.
+  void advance(const PathSelector& selector, const PathDemand& demand, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return announce_time_; }
+
+ private:
+  [[nodiscard]] bool has_new_candidates() const;
+  [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
+  [[nodiscard]] const LocalLink* find_unannounced_link() const;
+  void schedule_announcement(TimePoint time);
+  void send_announcement(const PathSelector& selector, TimePoint now);
+
+  const PathContext& context_;
+  PacketSender& sender_;
+  StateAcknowledgement acknowledged_;
+  std::uint32_t call_version_ = 0;
+  Bytes call_list_;
+  TimePoint candidate_send_time_ = kDistantPast;
+  TimePoint announce_time_ = kNever;
+  std::uint32_t attempt_count_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,47 @@
+#include "voice/arrival_log.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+constexpr std::uint64_t kWindowMask = (std::uint64_t{1} << kFeedbackWindowSize) - 1;
+
+}  // namespace
+
+void ArrivalLog::record_packet(std::uint64_t number, bool has_frames, const Arrival& arrival,
+                               TimePoint now) {
+  if (number >= number_limit_) {
+    const std::uint64_t skipped_count = std::min<std::uint64_t>(number - number_limit_, 31);
+    const std::uint64_t skipped_mask = (std::uint64_t{1} << skipped_count) - 1;
+    missing_mask_ =
+        (std::uint64_t{missing_mask_} << (skipped_count + 1) | skipped_mask) & kWindowMask;
+    number_limit_ = number + 1;
+  } else if (const std::uint64_t bit = number_limit_ - 2 - number; bit < kFeedbackWindowSize) {
+    missing_mask_ &= ~(1U << bit);
+  }
+  if (!has_frames) return;
+  ++unreported_count_;
+  auto* sample = std::ranges::find(samples_, arrival, &Sample::arrival);
+  if (sample != samples_.end()) {
+    *sample = {arrival, number, now};
+  } else if (samples_.size() < kMaxArrivalCount) {
+    samples_.push_back({arrival, number, now});
+  }
+}
+
+Feedback ArrivalLog::make_feedback(TimePoint now) {
+  const std::uint64_t largest_number = number_limit_ - 1;
+  Feedback feedback{static_cast<std::uint16_t>(largest_number), missing_mask_};
+  for (const Sample& sample : samples_) {
+    if (largest_number - sample.number <= UINT8_MAX && now - sample.time <= kMaxReportedAge) {
+      feedback.arrivals.push_back(
+          {static_cast<std::uint8_t>(largest_number - sample.number), now - sample.time});
+    }
+  }
+  samples_.clear();
+  unreported_count_ = 0;
+  return feedback;
+}
+
+}  // namespace roamlink

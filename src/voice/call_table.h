@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <ranges>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "voice/cadence.h"
+#include "voice/event_queue.h"
+#include "voice/reorder_buffer.h"
+#include "wire/call_list.h"
+
+namespace roamlink {
+
+/// How long a new call may wait for its peer.
+inline constexpr Duration kConnectTimeout = 10s;
+
+struct CallState {
+  CallId id{};
+  CallEntry entry;
+  bool is_outgoing = false;
+  /// The peer is known to have the call.
+  bool is_accepted = false;
+  bool is_held = false;
+  bool has_frame_event = false;  ///< A FrameReadyEvent is in the queue.
+  /// When the call closes and why: until it is connected, and briefly after the peer closed it.
+  TimePoint close_time = kNever;
+  CloseReason close_reason{};
+  CallStats stats;
+
+  Cadence send_cadence;
+  std::uint64_t next_sequence = 0;
+  TimePoint last_submit_time = kDistantPast;
+  /// Consecutive frames that a working path could not have delivered in time.
+  std::uint32_t infeasible_frame_count = 0;
+
+  Cadence receive_cadence;
+  ReorderBuffer reorder_buffer{stats};
+
+  [[nodiscard]] bool is_connecting() const {
+    return close_time != kNever && close_reason == CloseReason::kPeerUnreachable;
+  }
+  [[nodiscard]] bool is_closing() const { return close_time != kNever && !is_connecting(); }
+};
+
+/// The calls with one peer. Keeps them in step with the peer's CallList and reports their events.
+class CallTable {
+ public:
+  /// The high 32 bits of every CallId are `table_serial`.
+  CallTable(std::uint32_t table_serial, const std::string& peer_name, bool opens_even_numbers,
+            EventQueue& events);
+
+  [[nodiscard]] static std::uint32_t get_table_serial(CallId id) {
+    return static_cast<std::uint32_t>(to_underlying(id) >> 32);
+  }
+
+  [[nodiscard]] auto get_calls() const {
+    return calls_ | std::views::transform([](const auto& call) -> CallState& { return *call; });
+  }
+  [[nodiscard]] bool is_empty() const { return calls_.empty(); }
+  [[nodiscard]] CallState* find_call(CallId id) const;
+  [[nodiscard]] CallState* find_call(CallNumber number) const;
+
+  /// Precondition: `options` is valid.
+  [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
+  void set_deadline(CallState& call, Duration deadline);
+  void close_call(CallId id, CloseReason reason);
+  void close_calls(CloseReason reason);
+  /// Closes the calls that the peer knew, and numbers the others anew for a new connection.
+  void restart_table(CloseReason reason);
+
+  /// Applies `list` unless a newer one is known.
+  void handle_peer_list(const CallList& list, TimePoint now);
+  [[nodiscard]] std::uint32_t get_peer_version() const { return peer_version_; }
+  /// Returns this end's list if it has changed since the last call.
+  [[nodiscard]] std::optional<CallList> poll_changed_list();
+
+  /// Reports calls as connected, held or resumed, and closes those whose time has come.
+  /// Returns whether it closed any.
+  bool advance(bool has_confirmed_path, bool is_held, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  CallState& add_call(const CallEntry& entry);
+  [[nodiscard]] CallNumber allocate_number();
+  [[nodiscard]] bool is_own_number(CallNumber number) const {
+    return (to_underlying(number) % 2 == 0) == opens_even_numbers_;
+  }
+
+  const std::string& peer_name_;
+  EventQueue& events_;
+  std::vector<std::unique_ptr<CallState>> calls_;
+  std::uint64_t last_call_id_;
+  bool opens_even_numbers_;
+  bool has_changed_ = false;
+  std::uint32_t own_version_ = 0;
+  std::uint32_t peer_version_ = 0;
+  std::uint32_t own_number_limit_ = 0;
+  std::uint32_t peer_number_limit_ = 0;
+};
+
+}  // namespace roamlink

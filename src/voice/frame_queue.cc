@@ -1,0 +1,58 @@
+#include "voice/frame_queue.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+// With the default deadline, this allows over 4,000 frames per second to one peer.
+constexpr std::size_t kMaxPendingFrameCount = 512;
+
+}  // namespace
+
+Result<void> FrameQueue::submit_frame(CallState& call, ByteView payload, FrameOptions options,
+                                      TimePoint now) {
+  if (payload.size() > kMaxFrameSize) {
+    return make_error(
+        ErrorCode::kLimitExceeded,
+        fmt::format("frame size {} exceeds the limit of {} bytes", payload.size(), kMaxFrameSize));
+  }
+  if (frames_.size() >= kMaxPendingFrameCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("{} frames to this peer are within their deadline, which is the "
+                                  "limit; submit frames at a lower rate",
+                                  frames_.size()));
+  }
+  const Duration age = std::clamp(options.age, Duration{}, 2 * kMaxFrameDeadline);
+  call.last_submit_time = std::max(call.last_submit_time, now - age);
+  call.send_cadence.record_frame(true, now);
+  if (options.ends_talkspurt) call.send_cadence.end_talkspurt();
+  ++call.stats.submitted_frame_count;
+  frames_.push_back({.call = call.id,
+                     .sequence = call.next_sequence++,
+                     .submit_time = call.last_submit_time,
+                     .deadline = call.last_submit_time + call.entry.options.deadline,
+                     .ends_talkspurt = options.ends_talkspurt,
+                     .payload = FramePayload(payload.begin(), payload.end())});
+  return {};
+}
+
+void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
+  std::erase_if(frames_, [&](const PendingFrame& frame) {
+    if (now < frame.deadline) return false;
+    CallState* call = frame.packet_numbers.empty() ? calls.find_call(frame.call) : nullptr;
+    if (call != nullptr) ++call->stats.unsent_frame_count;
+    return true;
+  });
+}
+
+void FrameQueue::forget_transmissions() {
+  for (PendingFrame& frame : frames_) {
+    frame.packet_numbers.clear();
+    frame.is_scheduled = false;
+  }
+}
+
+}  // namespace roamlink

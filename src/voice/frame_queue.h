@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "voice/call_table.h"
+
+namespace roamlink {
+
+/// A submitted frame that has not expired.
+struct PendingFrame {
+  CallId call{};
+  std::uint64_t sequence = 0;
+  TimePoint submit_time;
+  TimePoint deadline;
+  bool ends_talkspurt = false;
+  bool is_new = true;         ///< No path has been sought for it yet.
+  bool is_scheduled = false;  ///< A path was found for it.
+  /// No earlier frame of the call was sent and can still arrive in time.
+  bool has_no_predecessor = false;
+  absl::InlinedVector<std::uint64_t, 4> packet_numbers;  ///< Of its copies.
+  FramePayload payload;
+};
+
+/// The submitted frames of all calls with one peer, oldest first. It outlives handshakes.
+class FrameQueue {
+ public:
+  [[nodiscard]] Result<void> submit_frame(CallState& call, ByteView payload, FrameOptions options,
+                                          TimePoint now);
+  /// Drops the frames whose deadline has passed, and counts those that were never sent.
+  void drop_expired_frames(const CallTable& calls, TimePoint now);
+  /// Makes all frames unsent again, because packet numbers start anew.
+  void forget_transmissions();
+  [[nodiscard]] std::vector<PendingFrame>& get_frames() { return frames_; }
+
+ private:
+  std::vector<PendingFrame> frames_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,139 @@
+#include "voice/frame_receiver.h"
+
+#include <algorithm>
+#include <array>
+
+namespace roamlink {
+namespace {
+
+// Frames are answered within this time even if the packet that requested feedback was lost.
+constexpr Duration kMaxFeedbackDelay = 90ms;
+// Feedback must not let packets slide out of its window.
+constexpr std::uint32_t kMaxUnreportedCount = kFeedbackWindowSize / 2;
+// A held frame is released at least this long before it expires, so that it can still be taken.
+constexpr Duration kMinReleaseLead = 15ms;
+// When each report is sent, after the next frame is overdue. The second follows a loss burst, and
+// the third concludes that the paths have failed.
+constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
+
+}  // namespace
+
+bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, TimePoint now) {
+  CallState* call = calls_.find_call(frame.call);
+  if (call == nullptr) return false;
+  call->is_accepted = true;
+  const ClockOffset& clock = paths_.get_clock();
+  const PeerTime peer_submit_time = send_time - frame.age;
+  const TimePoint submit_time = clock.to_local_time(peer_submit_time);
+  const TimePoint expiry_time =
+      submit_time + call->entry.options.deadline - clock.get_deadline_margin();
+  const Duration release_lead = std::max(call->receive_cadence.get_interval(), kMinReleaseLead);
+  const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
+      frame, peer_submit_time, {submit_time, expiry_time, expiry_time - release_lead}, now);
+  if (outcome == ReorderBuffer::Outcome::kBehind) return false;
+
+  call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now);
+  if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
+  // A late frame may mean that a clock has stepped, which the response to a check reveals.
+  Path* active = paths_.get_selector().get_active();
+  if (now > expiry_time + 100ms && active != nullptr) paths_.request_check(*active, now);
+  return true;
+}
+
+void FrameReceiver::end_talkspurts() {
+  for (CallState& call : calls_.get_calls()) call.receive_cadence.end_talkspurt();
+  report_count_ = 0;
+}
+
+void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival& arrival,
+                                   PeerTime send_time, bool is_talking, RealtimePayload& reply,
+                                   TimePoint now) {
+  if (payload.ends_talkspurt && send_time >= frame_send_time_) end_talkspurts();
+  if (payload.frames.empty()) return;
+  bool has_newest_frame = false;
+  for (const VoiceFrame& frame : payload.frames) {
+    has_newest_frame |= insert_frame(frame, send_time, now);
+  }
+  // The sender took the report for a failure, and must learn soon that frames arrive again.
+  const bool retracts_report = has_newest_frame && report_count_ > 0;
+  if (has_newest_frame) {
+    frame_arrival_ = arrival;
+    frame_send_time_ = send_time;
+    report_count_ = 0;
+  }
+  const bool is_requested = payload.requests_feedback || retracts_report;
+  if ((is_requested && (payload.is_urgent || !is_talking)) ||
+      arrivals_.get_unreported_count() >= kMaxUnreportedCount) {
+    reply.feedback = arrivals_.make_feedback(now);
+    return;
+  }
+  const TimePoint due_time = now + (is_requested ? kFeedbackRideDelay - 2ms : kMaxFeedbackDelay);
+  feedback_time_ =
+      arrivals_.get_unreported_count() == 1 ? due_time : std::min(feedback_time_, due_time);
+}
+
+TimePoint FrameReceiver::get_report_time() const {
+  TimePoint report_time = kNever;
+  for (const CallState& call : calls_.get_calls()) {
+    report_time = std::min(report_time,
+                           call.receive_cadence.get_overdue_time(kReportMargins.at(report_count_)));
+  }
+  return report_time;
+}
+
+void FrameReceiver::report_overdue_frame(TimePoint now) {
+  const PathSelector& selector = paths_.get_selector();
+  if (++report_count_ == kReportMargins.size()) {
+    end_talkspurts();
+    if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
+    return;
+  }
+  const auto count_shared_links = [this](const Path* path) {
+    return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
+           (path->remote->link == frame_arrival_.sender_link ? 1 : 0);
+  };
+  PathSelector::Paths paths = selector.get_standbys();
+  if (selector.get_active() != nullptr) paths.insert(paths.begin(), selector.get_active());
+  std::ranges::stable_sort(paths, {}, count_shared_links);
+  // The first report takes the path that is most independent of the frames' route, the second all.
+  if (report_count_ == 1 && paths.size() > 1) paths.resize(1);
+  for (Path* path : paths) {
+    RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
+    paths_.get_sender().send_realtime(*path, payload, now);
+  }
+}
+
+bool FrameReceiver::advance(TimePoint now) {
+  for (CallState& call : calls_.get_calls()) {
+    if (call.reorder_buffer.release_frames(now) && !std::exchange(call.has_frame_event, true)) {
+      events_.emplace_back(FrameReadyEvent{call.id});
+    }
+  }
+  const bool is_overdue = now >= get_report_time();
+  if (is_overdue) report_overdue_frame(now);
+  if (arrivals_.get_unreported_count() > 0 && now >= feedback_time_) {
+    RealtimePayload payload{.feedback = arrivals_.make_feedback(now)};
+    paths_.send_return(frame_arrival_, payload, now);
+  }
+  return is_overdue;
+}
+
+TimePoint FrameReceiver::get_next_timeout() const {
+  TimePoint timeout = get_report_time();
+  if (arrivals_.get_unreported_count() > 0) timeout = std::min(timeout, feedback_time_);
+  for (const CallState& call : calls_.get_calls()) {
+    timeout = std::min(timeout, call.reorder_buffer.get_next_timeout());
+  }
+  return timeout;
+}
+
+FrameSender::PeerActivity FrameReceiver::get_peer_activity() const {
+  const auto is_talking = [](const CallState& call) {
+    return call.receive_cadence.is_in_talkspurt();
+  };
+  const bool is_peer_talking = std::ranges::any_of(calls_.get_calls(), is_talking);
+  return {is_peer_talking,
+          is_peer_talking && report_count_ > 0 ? std::optional(frame_arrival_) : std::nullopt};
+}
+
+}  // namespace roamlink

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "voice/arrival_log.h"
+#include "voice/call_table.h"
+#include "voice/frame_sender.h"
+
+namespace roamlink {
+
+/// Passes the peer's frames to their calls, returns feedback, and reports overdue frames.
+class FrameReceiver {
+ public:
+  FrameReceiver(PathManager& paths, const CallTable& calls, ArrivalLog& arrivals,
+                EventQueue& events)
+      : paths_(paths), calls_(calls), arrivals_(arrivals), events_(events) {}
+
+  /// Processes the frames of `payload`, whose timestamp is `send_time`. Adds feedback to `reply`
+  /// if it is due at once. `is_talking` says that feedback can ride on this device's next frame.
+  void handle_payload(const RealtimePayload& payload, const Arrival& arrival, PeerTime send_time,
+                      bool is_talking, RealtimePayload& reply, TimePoint now);
+
+  /// Releases held frames and sends the feedback that is due. Returns whether the peer's frames
+  /// have just become overdue. Precondition: the path selection is current.
+  bool advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] FrameSender::PeerActivity get_peer_activity() const;
+
+ private:
+  /// Returns whether `frame` is the newest of its call.
+  bool insert_frame(const VoiceFrame& frame, PeerTime send_time, TimePoint now);
+  [[nodiscard]] TimePoint get_report_time() const;
+  void report_overdue_frame(TimePoint now);
+  void end_talkspurts();
+
+  PathManager& paths_;
+  const CallTable& calls_;
+  ArrivalLog& arrivals_;
+  EventQueue& events_;
+  Arrival frame_arrival_;       ///< Of the newest frame.
+  PeerTime frame_send_time_{};  ///< Of the newest frame's packet.
+  TimePoint feedback_time_ = kNever;
+  std::uint32_t report_count_ = 0;  ///< The overdue reports since the newest frame.
+};
+
+}  // namespace roamlink

@@ -1,0 +1,135 @@
+#include "voice/redundancy_policy.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kFrameInterval = 20ms;
+// How long after its due time a receiver reports a frame as overdue.
+constexpr Duration kOverdueMargin = 10ms;
+// Feedback is requested this often if that lets a rescue save every frame, otherwise less often.
+constexpr std::uint32_t kFastFeedbackPeriod = 2;
+constexpr std::uint32_t kSlowFeedbackPeriod = 4;
+// The active path counts as confirmed until this long after its next feedback was due.
+constexpr Duration kConfirmationSlack = 120ms;
+// If the first standby has not answered after this long, frames fan out over all pairs of links.
+constexpr Duration kFanOutDelay = 50ms;
+// Optional copies stop while a path's queue is longer than this, because they may be its cause.
+constexpr Duration kCongestedQueueDelay = 12ms;
+// Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
+constexpr float kMaxUnprotectedLoss = 0.03F;
+
+bool is_congested(const Path& path) {
+  return path.estimate.get_queue_delay() > kCongestedQueueDelay;
+}
+
+/// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
+std::int64_t predict_gap_frames(const Path& active, const Path& standby, Duration time_left) {
+  const Duration standby_delay = standby.estimate.get_delay();
+  const Duration report_time = active.estimate.get_delay() + kOverdueMargin + standby_delay;
+  const Duration timeout = active.estimate.get_reply_timeout() + kFrameInterval;
+  const Duration lost_time = std::min(report_time, timeout) + standby_delay - time_left;
+  return (std::max(lost_time, Duration{}) + kFrameInterval - 1ns) / kFrameInterval;
+}
+
+}  // namespace
+
+RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, TimePoint now) const {
+  Choice choice{.time_left = time_left};
+  const auto offer_path = [&](Path* path) {
+    if (path == nullptr || !can_meet_deadline(*path, time_left, now)) return;
+    if (choice.primary == nullptr) {
+      choice.primary = path;
+    } else {
+      choice.alternatives.push_back(path);
+    }
+  };
+  offer_path(selector_.get_active());
+  std::ranges::for_each(selector_.get_standbys(), offer_path);
+  return choice;
+}
+
+FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
+  FramePlan plan;
+  const Choice choice = choose_paths(time_left, now);
+  if (choice.primary == nullptr) return plan;
+  plan.copies.push_back({choice.primary});
+  plan.repeats_previous = tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious;
+
+  const Duration answer_age = now - choice.primary->answered_send_time;
+  if (selector_.get_recovery_time() != kNever || is_active_doubted) {
+    plan_recovery(choice, plan, now);
+    ++unconfirmed_frame_count_;
+  } else if (answer_age > choice.primary->estimate.get_reply_timeout() + kConfirmationSlack) {
+    plan_talkspurt_start(choice, plan);
+    ++unconfirmed_frame_count_;
+  } else {
+    plan_steady(choice, plan);
+    unconfirmed_frame_count_ = 0;
+  }
+  frames_since_request_ = plan.copies.front().requests_feedback ? 0 : frames_since_request_ + 1;
+  return plan;
+}
+
+void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
+  if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.front()});
+  const TimePoint recovery_time = selector_.get_recovery_time();
+  if (recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
+    PathSelector::Paths others = selector_.get_link_pair_paths(now);
+    others.insert(others.end(), choice.alternatives.begin(), choice.alternatives.end());
+    const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
+      return !path->is_healthy(now) || !can_meet_deadline(*path, choice.time_left, now) ||
+             std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
+    });
+    others.erase(unusable.begin(), unusable.end());
+    if (!others.empty()) plan.copies.push_back({others[unconfirmed_frame_count_ % others.size()]});
+  }
+  for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
+}
+
+void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan) {
+  const std::uint32_t index = unconfirmed_frame_count_;
+  FrameCopy& first_copy = plan.copies.front();
+  first_copy.requests_feedback = index % 3 == 0;
+  first_copy.is_urgent = index == 0;
+  if (choice.alternatives.empty() || tuning_.redundancy_mode == RedundancyMode::kSinglePath ||
+      tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious) {
+    return;
+  }
+  // The first standby may have failed during the silence too, so the second takes turns with it.
+  const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
+  plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],
+                         .requests_feedback = index % 3 == 2 || index == 0});
+}
+
+void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
+  const Path& primary = *choice.primary;
+  Path* standby = choice.alternatives.empty() ? nullptr : choice.alternatives.front();
+  const bool is_independent = standby != nullptr && !standby->has_same_links(primary);
+  const std::int64_t gap_frames =
+      standby == nullptr ? 0 : predict_gap_frames(primary, *standby, choice.time_left);
+  const bool is_adaptive = tuning_.redundancy_mode == RedundancyMode::kAdaptive;
+  const bool can_copy = is_adaptive && is_independent && !is_congested(*standby);
+  const bool needs_copies = can_copy && gap_frames > tuning_.max_gap_frames;
+
+  const Duration timeout_rescue_time = primary.estimate.get_rtt() + primary.estimate.get_delay();
+  const bool is_timeout_useful = timeout_rescue_time + kFrameInterval < choice.time_left;
+  std::uint32_t period = is_timeout_useful ? kFastFeedbackPeriod : kSlowFeedbackPeriod;
+  if (needs_copies) period = tuning_.max_gap_frames + 1;
+  plan.copies.front().requests_feedback = frames_since_request_ + 1 >= std::max(period, 2U);
+
+  // The copy precedes the request, so that the same feedback answers both.
+  const bool is_copy_due = needs_copies && frames_since_request_ + 2 >= period &&
+                           (period == 1 || !plan.copies.front().requests_feedback);
+  const bool is_lossy = is_adaptive && !is_timeout_useful && !is_congested(primary) &&
+                        primary.estimate.get_loss_ratio() > kMaxUnprotectedLoss;
+  const bool always_copies = tuning_.redundancy_mode == RedundancyMode::kAlwaysDuplicate;
+  if (standby != nullptr && (is_copy_due || (is_lossy && can_copy) || always_copies)) {
+    plan.copies.push_back({standby});
+  } else if (is_lossy) {
+    plan.repeats_previous = true;
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "path/clock_offset.h"
+#include "roamlink/call_types.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+
+/// Holds a typical frame without an allocation.
+using FramePayload = absl::InlinedVector<std::uint8_t, 120>;
+
+/// The received frames of one call. Yields each at most once, in order, and before its deadline.
+class ReorderBuffer {
+ public:
+  enum class Outcome : std::uint8_t {
+    kNext,   ///< Directly follows the newest frame.
+    kAhead,  ///< Is the newest frame, and frames before it are missing.
+    kBehind  ///< Fills a gap, or is a copy.
+  };
+
+  /// The times of a frame on the local clock.
+  struct Timing {
+    TimePoint submit_time;
+    TimePoint expiry_time;  ///< The frame is never yielded after this.
+    TimePoint hold_time;    ///< Its predecessor cannot arrive in time after this.
+  };
+
+  explicit ReorderBuffer(CallStats& stats) : stats_(stats) {}
+
+  /// Stores `frame` unless it is late or a copy. `peer_submit_time` resolves its sequence number.
+  Outcome insert_frame(const VoiceFrame& frame, PeerTime peer_submit_time, const Timing& timing,
+                       TimePoint now);
+  /// Releases the frames that need not wait any longer. Returns whether there were any.
+  bool release_frames(TimePoint now);
+  /// Returns when a held frame must be released, or `kNever`.
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Returns the next released frame that has not expired. Its payload is kept in `storage`.
+  [[nodiscard]] std::optional<ReceivedFrame> take_frame(FramePayload& storage, TimePoint now);
+
+ private:
+  struct StoredFrame {
+    std::int64_t sequence = 0;
+    Timing timing;
+    FramePayload payload;
+  };
+
+  [[nodiscard]] std::int64_t expand_sequence(std::uint16_t truncated, PeerTime submit_time) const;
+  void drop_expired_frames(TimePoint now);
+
+  CallStats& stats_;
+  std::vector<StoredFrame> frames_;  ///< In ascending order of sequence.
+  std::int64_t release_limit_ = 0;   ///< Frames below this are released or skipped.
+  std::int64_t delivery_limit_ = 0;  ///< Frames below this are delivered or counted as missed.
+  std::int64_t newest_sequence_ = -1;
+  PeerTime newest_submit_time_{Duration::min() / 2};
+};
+
+}  // namespace roamlink

@@ -1,0 +1,105 @@
+#include "voice/sent_packet_log.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+// Longer than the longest deadline, so a forgotten packet's frames have expired.
+constexpr Duration kMaxPacketAge = 2500ms;
+
+}  // namespace
+
+void SentPacketLog::record_packet(const SentPacket& packet) {
+  if (!packets_.empty() && packet.send_time - packets_.front().send_time > kMaxPacketAge) {
+    std::erase_if(packets_, [&](const SentPacket& old_packet) {
+      return packet.send_time - old_packet.send_time > kMaxPacketAge;
+    });
+  }
+  packets_.push_back(packet);
+  timeout_ = std::min(timeout_, packet.feedback_timeout);
+}
+
+const SentPacketLog::SentPacket* SentPacketLog::find_packet(std::uint64_t number) const {
+  const auto packet = std::ranges::lower_bound(packets_, number, {}, &SentPacket::number);
+  return packet != packets_.end() && packet->number == number ? &*packet : nullptr;
+}
+
+void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
+                                  const ArrivalReport& arrival, PeerTime report_time,
+                                  TimePoint now) {
+  const Duration delay =
+      paths_.get_clock().record_outbound(packet.send_time, report_time - arrival.age);
+  const bool is_sparse = path.estimate.is_stale(now);
+  path.estimate.add_delay_sample(delay, is_sparse, now);
+  if (packet.requests_feedback) {
+    path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, is_sparse);
+  }
+}
+
+bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedback& feedback,
+                                          std::int64_t offset, PeerTime report_time,
+                                          TimePoint now) {
+  const auto* arrival = std::ranges::find(feedback.arrivals, offset, &ArrivalReport::number_offset);
+  const bool is_reported = arrival != feedback.arrivals.end();
+  const bool is_in_mask = offset > 0 && offset <= kFeedbackWindowSize &&
+                          (feedback.missing_mask >> (offset - 1) & 1) == 0;
+  if (!is_reported && offset != 0 && !is_in_mask) return false;
+  if (Path* path = paths_.get_table().find_path(packet.path)) {
+    if (is_reported) apply_arrival(*path, packet, *arrival, report_time, now);
+    if (!packet.is_lost) path->estimate.add_loss_sample(false);
+    paths_.record_answer(*path, packet.send_time, now);
+  }
+  return true;
+}
+
+bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overdue_frame,
+                                    PeerTime report_time, TimePoint now) {
+  // The peer cannot have received a packet that was not sent, so only past numbers are possible.
+  const auto next_number =
+      static_cast<std::int64_t>(paths_.get_sender().get_next_realtime_number());
+  const std::int64_t largest_number = expand_truncated(
+      feedback.largest_number, kFeedbackNumberBits, next_number - (1 << (kFeedbackNumberBits - 1)));
+  const auto get_offset = [largest_number](const SentPacket& packet) {
+    return largest_number - static_cast<std::int64_t>(packet.number);
+  };
+  std::erase_if(packets_, [&](const SentPacket& packet) {
+    return apply_acknowledgement(packet, feedback, get_offset(packet), report_time, now);
+  });
+
+  const TimePoint local_report_time = paths_.get_clock().to_local_time(report_time);
+  bool has_loss = false;
+  for (SentPacket& packet : packets_) {
+    if (packet.is_lost || get_offset(packet) > kFeedbackWindowSize) continue;
+    Path* path = paths_.get_table().find_path(packet.path);
+    if (path == nullptr) continue;
+    const Duration delay = reports_overdue_frame ? path->estimate.get_delay() + 2ms
+                                                 : path->estimate.get_pessimistic_delay();
+    if (packet.send_time + delay >= local_report_time) continue;
+    packet.is_lost = has_loss = true;
+    packet.feedback_timeout = kNever;
+    path->estimate.add_loss_sample(true);
+    paths_.record_timeout(*path, packet.send_time, now);
+  }
+  update_timeout();
+  return has_loss;
+}
+
+void SentPacketLog::handle_timeouts(TimePoint now) {
+  if (now < timeout_) return;
+  for (SentPacket& packet : packets_) {
+    if (now < packet.feedback_timeout) continue;
+    packet.feedback_timeout = kNever;
+    if (Path* path = paths_.get_table().find_path(packet.path)) {
+      paths_.record_timeout(*path, packet.send_time, now);
+    }
+  }
+  update_timeout();
+}
+
+void SentPacketLog::update_timeout() {
+  timeout_ = kNever;
+  for (const SentPacket& packet : packets_) timeout_ = std::min(timeout_, packet.feedback_timeout);
+}
+
+}  // namespace roamlink

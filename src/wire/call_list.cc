@@ -1,0 +1,54 @@
+#include "wire/call_list.h"
+
+#include <array>
+
+#include "base/ids.h"
+#include "roamlink/environment.h"
+#include "wire/byte_io.h"
+
+namespace roamlink {
+namespace {
+
+std::uint32_t read_counter(ByteReader& reader) {
+  const std::uint64_t value = reader.read_varint();
+  if (value > INT32_MAX) reader.invalidate();
+  return static_cast<std::uint32_t>(value);
+}
+
+}  // namespace
+
+Bytes encode_call_list(const CallList& list) {
+  std::array<std::uint8_t, kMaxDatagramSize> buffer{};
+  ByteWriter writer(buffer);
+  writer.write_varint(list.version);
+  writer.write_varint(list.own_number_limit);
+  writer.write_varint(list.peer_number_limit);
+  for (const CallEntry& call : list.calls) {
+    writer.write_varint(to_underlying(call.number));
+    writer.write_varint(call.revision);
+    writer.write_varint(call.options.deadline / std::chrono::milliseconds(1));
+    writer.write_sized_bytes(as_byte_view(call.options.label));
+  }
+  return {buffer.begin(), buffer.begin() + writer.get_size()};
+}
+
+std::optional<CallList> decode_call_list(ByteView encoded) {
+  ByteReader reader(encoded);
+  CallList list{.version = read_counter(reader),
+                .own_number_limit = read_counter(reader),
+                .peer_number_limit = read_counter(reader)};
+  while (reader.get_remaining_size() > 0) {
+    CallEntry call{.number = CallNumber{read_counter(reader)}, .revision = read_counter(reader)};
+    call.options.deadline = std::chrono::milliseconds(read_counter(reader));
+    call.options.label = as_string_view(reader.read_sized_bytes(kMaxCallLabelSize));
+    if (call.options.deadline < kMinFrameDeadline || call.options.deadline > kMaxFrameDeadline ||
+        list.calls.size() == 2 * kMaxCallsPerPeer) {
+      return std::nullopt;
+    }
+    list.calls.push_back(std::move(call));
+  }
+  if (!reader.is_valid()) return std::nullopt;
+  return list;
+}
+
+}  // namespace roamlink

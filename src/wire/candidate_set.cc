@@ -1,0 +1,118 @@
+#include "wire/candidate_set.h"
+
+#include <algorithm>
+#include <array>
+
+#include "wire/byte_io.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::size_t kBindingIdSize = 6;
+constexpr std::size_t kMaxListSize = 2;
+
+// First byte of a link: the id, the kind and two flags.
+constexpr unsigned kKindShift = 4;
+constexpr unsigned kMeteredBit = 0x40;
+constexpr unsigned kSilentBit = 0x80;
+// Second byte: three 2-bit list sizes and two flags.
+constexpr unsigned kSymmetricNatBit = 0x40;
+constexpr unsigned kDependentBit = 0x80;
+// Replaces a reflexive address that equals the host address with the index in the low bit.
+constexpr std::uint8_t kHostReference = 0x80;
+
+void encode_link(const LinkCandidates& link, ByteWriter& writer) {
+  writer.write(to_underlying(link.id) | to_underlying(link.kind) << kKindShift |
+                   (link.is_metered ? kMeteredBit : 0) | (link.is_silent ? kSilentBit : 0),
+               1);
+  writer.write(link.host_addresses.size() | link.reflexive_addresses.size() << 2 |
+                   link.bindings.size() << 4 | (link.has_symmetric_nat ? kSymmetricNatBit : 0) |
+                   (link.is_dependent ? kDependentBit : 0),
+               1);
+  writer.write_varint(std::chrono::ceil<std::chrono::milliseconds>(link.pool_delay).count());
+  for (const SocketAddress& address : link.host_addresses) writer.write_address(address);
+  for (const SocketAddress& address : link.reflexive_addresses) {
+    const auto* host = std::ranges::find(link.host_addresses, address);
+    if (host == link.host_addresses.end()) {
+      writer.write_address(address);
+    } else {
+      writer.write(kHostReference | (host - link.host_addresses.begin()), 1);
+    }
+  }
+  for (const RelayBinding& binding : link.bindings) {
+    writer.write_varint(to_underlying(binding.server));
+    writer.write(binding.id, kBindingIdSize);
+  }
+}
+
+SocketAddress decode_reflexive_address(const LinkCandidates& link, ByteReader& reader) {
+  ByteReader reference_reader = reader;
+  const std::size_t host_index = reference_reader.read<std::uint8_t>() ^ kHostReference;
+  if (host_index >= link.host_addresses.size()) return reader.read_address();
+  reader = reference_reader;
+  return link.host_addresses[host_index];
+}
+
+LinkCandidates decode_link(ByteReader& reader) {
+  const unsigned flags = reader.read<std::uint8_t>();
+  const unsigned sizes = reader.read<std::uint8_t>();
+  LinkCandidates link{
+      .id = static_cast<LinkId>(flags % kMaxLinkCount),
+      .kind = static_cast<LinkKind>(flags >> kKindShift & 3),
+      .is_metered = (flags & kMeteredBit) != 0,
+      .is_dependent = (sizes & kDependentBit) != 0,
+      .is_silent = (flags & kSilentBit) != 0,
+      .has_symmetric_nat = (sizes & kSymmetricNatBit) != 0,
+      .pool_delay = std::chrono::milliseconds(static_cast<std::uint16_t>(reader.read_varint()))};
+  const std::size_t host_count = sizes & 3;
+  const std::size_t reflexive_count = sizes >> 2 & 3;
+  const std::size_t binding_count = sizes >> 4 & 3;
+  if (std::max({host_count, reflexive_count, binding_count}) > kMaxListSize) reader.invalidate();
+  while (link.host_addresses.size() < host_count) {
+    link.host_addresses.push_back(reader.read_address());
+  }
+  while (link.reflexive_addresses.size() < reflexive_count) {
+    link.reflexive_addresses.push_back(decode_reflexive_address(link, reader));
+  }
+  while (link.bindings.size() < binding_count) {
+    link.bindings.push_back({.server = static_cast<ServerId>(reader.read_varint()),
+                             .id = reader.read<BindingId>(kBindingIdSize)});
+  }
+  return link;
+}
+
+}  // namespace
+
+const LinkCandidates* CandidateSet::find_link(LinkId id) const {
+  const auto link = std::ranges::find(links, id, &LinkCandidates::id);
+  return link == links.end() ? nullptr : &*link;
+}
+
+Bytes encode_candidate_set(const CandidateSet& set) {
+  std::array<std::uint8_t, kMaxCandidateSetSize> buffer{};
+  ByteWriter writer(buffer);
+  writer.write(kFormatVersion);
+  writer.write_varint(set.version);
+  std::size_t size = writer.get_size();
+  for (const LinkCandidates& link : set.links) {
+    encode_link(link, writer);
+    if (writer.is_valid()) size = writer.get_size();
+  }
+  return {buffer.begin(), buffer.begin() + size};
+}
+
+std::optional<CandidateSet> decode_candidate_set(ByteView encoded) {
+  ByteReader reader(encoded);
+  if (reader.read<std::uint8_t>() != kFormatVersion) return std::nullopt;
+  CandidateSet set{.version = static_cast<std::uint32_t>(reader.read_varint())};
+  while (reader.get_remaining_size() > 0) {
+    LinkCandidates link = decode_link(reader);
+    if (set.find_link(link.id) != nullptr) return std::nullopt;
+    set.links.push_back(std::move(link));
+  }
+  if (!reader.is_valid()) return std::nullopt;
+  return set;
+}
+
+}  // namespace roamlink

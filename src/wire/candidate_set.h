@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "roamlink/address.h"
+#include "roamlink/link.h"
+
+namespace roamlink {
+
+inline constexpr std::size_t kMaxCandidateSetSize = 640;
+
+/// The addresses at which one link of a device may be reachable.
+struct LinkCandidates {
+  LinkId id{};
+  LinkKind kind{};
+  bool is_metered = false;
+  /// The link runs over another link or another phone, so it is a last resort.
+  bool is_dependent = false;
+  /// The device hears nothing on this link.
+  bool is_silent = false;
+  /// Only servers can use the reflexive IPv4 address.
+  bool has_symmetric_nat = false;
+  /// Half of the RTT to the pool, in whole milliseconds; zero if unknown.
+  Duration pool_delay{};
+  absl::InlinedVector<SocketAddress, 2> host_addresses;
+  /// Equal to a host address if there is no NAT.
+  absl::InlinedVector<SocketAddress, 2> reflexive_addresses;
+  absl::InlinedVector<RelayBinding, 2> bindings;
+
+  friend bool operator==(const LinkCandidates&, const LinkCandidates&) = default;
+};
+
+/// All candidates of a device. A set replaces any set with a lower version.
+struct CandidateSet {
+  std::uint32_t version = 0;
+  std::vector<LinkCandidates> links;
+
+  [[nodiscard]] const LinkCandidates* find_link(LinkId id) const;
+};
+
+/// Omits the links that do not fit in `kMaxCandidateSetSize`, from the end.
+[[nodiscard]] Bytes encode_candidate_set(const CandidateSet& set);
+[[nodiscard]] std::optional<CandidateSet> decode_candidate_set(ByteView encoded);
+
+}  // namespace roamlink

@@ -1,0 +1,91 @@
+#include "wire/peer_datagram.h"
+
+#include "base/overloaded.h"
+#include "roamlink/environment.h"
+#include "wire/datagram_type.h"
+
+namespace roamlink {
+namespace {
+
+enum class PeerType : std::uint8_t { kInitiation = 0x40, kResponse, kReset, kAddressed };
+
+template <typename Encoder>
+Bytes encode_to_bytes(const Encoder& encode_fields) {
+  std::array<std::uint8_t, kMaxDatagramSize> buffer{};
+  ByteWriter writer(buffer);
+  encode_fields(writer);
+  return {buffer.begin(), buffer.begin() + writer.get_size()};
+}
+
+std::optional<PeerDatagram> decode_fields(ByteReader& reader) {
+  switch (reader.read<PeerType>()) {
+    case PeerType::kInitiation:
+      if (reader.read<std::uint8_t>() != kWireVersion) return std::nullopt;
+      return HandshakeInitiation{reader.read<std::uint64_t>(), reader.read_remaining()};
+    case PeerType::kResponse:
+      return HandshakeResponse{reader.read<ConnectionId>(), reader.read_remaining()};
+    case PeerType::kReset:
+      return StatelessReset{reader.read<ConnectionId>(), reader.read_array<sizeof(ResetToken)>()};
+    case PeerType::kAddressed:
+      return AddressedPacket{reader.read<DeviceId>(), reader.read_remaining()};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Bytes encode_peer_datagram(const PeerDatagram& datagram) {
+  return encode_to_bytes([&](ByteWriter& writer) {
+    std::visit(Overloaded{[&](const HandshakeInitiation& initiation) {
+                            writer.write(PeerType::kInitiation);
+                            writer.write(kWireVersion);
+                            writer.write(initiation.fleet_tag);
+                            writer.write_bytes(initiation.noise_message);
+                          },
+                          [&](const HandshakeResponse& response) {
+                            writer.write(PeerType::kResponse);
+                            writer.write(response.initiator_connection_id);
+                            writer.write_bytes(response.noise_message);
+                          },
+                          [&](const StatelessReset& reset) {
+                            writer.write(PeerType::kReset);
+                            writer.write(reset.connection_id);
+                            writer.write_bytes(reset.token);
+                          },
+                          [&](const AddressedPacket& addressed) {
+                            writer.write(PeerType::kAddressed);
+                            writer.write(addressed.sender);
+                            writer.write_bytes(addressed.packet);
+                          }},
+               datagram);
+  });
+}
+
+std::optional<PeerDatagram> decode_peer_datagram(ByteView encoded) {
+  ByteReader reader(encoded);
+  const std::optional<PeerDatagram> datagram = decode_fields(reader);
+  return reader.is_complete() ? datagram : std::nullopt;
+}
+
+Bytes encode_handshake_payload(const HandshakePayload& payload) {
+  return encode_to_bytes([&](ByteWriter& writer) {
+    writer.write(payload.connection_id);
+    writer.write_bytes(payload.reset_token);
+    writer.write_sized_bytes(encode_candidate_set(payload.candidates));
+    writer.write_bytes(payload.certificate);
+  });
+}
+
+std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
+  ByteReader reader(encoded);
+  const auto connection_id = reader.read<ConnectionId>();
+  const ResetToken reset_token = reader.read_array<sizeof(ResetToken)>();
+  std::optional<CandidateSet> candidates =
+      decode_candidate_set(reader.read_sized_bytes(kMaxCandidateSetSize));
+  if (!candidates) return std::nullopt;
+  const ByteView certificate = reader.read_remaining();
+  return HandshakePayload{connection_id, reset_token, std::move(*candidates),
+                          Bytes(certificate.begin(), certificate.end())};
+}
+
+}  // namespace roamlink

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "base/ids.h"
+#include "wire/byte_io.h"
+#include "wire/candidate_set.h"
+
+// The datagrams of DatagramProtocol::kPeer. Views point into the datagram.
+
+namespace roamlink {
+
+/// Proves that a reset comes from the device that chose the connection id.
+using ResetToken = std::array<std::uint8_t, 12>;
+
+struct HandshakeInitiation {
+  /// A tag of `noise_message` under a key of the fleet, checked before any public-key operation.
+  std::uint64_t fleet_tag = 0;
+  ByteView noise_message;
+};
+
+struct HandshakeResponse {
+  ConnectionId initiator_connection_id{};
+  ByteView noise_message;
+};
+
+/// Says that the sender has no connection with this id.
+struct StatelessReset {
+  ConnectionId connection_id{};
+  ResetToken token{};
+};
+
+/// A packet that a relay copies to all bindings of a device. It names its sender so that a
+/// StatelessReset can return. The name is not authenticated.
+struct AddressedPacket {
+  DeviceId sender{};
+  ByteView packet;
+};
+inline constexpr std::size_t kAddressedPacketOverhead = 1 + sizeof(DeviceId);
+
+using PeerDatagram =
+    std::variant<HandshakeInitiation, HandshakeResponse, StatelessReset, AddressedPacket>;
+
+[[nodiscard]] Bytes encode_peer_datagram(const PeerDatagram& datagram);
+[[nodiscard]] std::optional<PeerDatagram> decode_peer_datagram(ByteView encoded);
+
+/// The payload of both Noise messages.
+struct HandshakePayload {
+  ConnectionId connection_id{};  ///< For packets to the sender.
+  ResetToken reset_token{};
+  CandidateSet candidates;
+  Bytes certificate;  ///< Encoded. Empty in a response.
+};
+
+[[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);
+[[nodiscard]] std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded);
+
+}  // namespace roamlink

@@ -1,0 +1,186 @@
+#include "wire/realtime_payload.h"
+
+#include "base/ids.h"
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kPrefixSize = 3;
+
+// The presence mask is a varint, so the fields of frequent packets have the low seven bits.
+enum Field : unsigned {
+  kFrames = 1 << 0,
+  kFeedback = 1 << 1,
+  kChallenge = 1 << 2,
+  kResponses = 1 << 3,
+  kRequestsFeedback = 1 << 4,
+  kIsUrgent = 1 << 5,
+  kAllowsDeferral = 1 << 6,
+  kAcknowledgement = 1 << 7,
+  kCandidateSet = 1 << 8,
+  kCallList = 1 << 9,
+  kRequestsChallenge = 1 << 10,
+  kEndsTalkspurt = 1 << 11,
+  kClosesConnection = 1 << 12,
+  kFieldLimit = 1 << 13,
+};
+
+// A frame starts with a varint that holds these flags below the call number.
+enum FrameFlag : unsigned {
+  kFrameEndsTalkspurt = 1 << 0,
+  kFrameHasNoPredecessor = 1 << 1,
+  kFrameHasAge = 1 << 2,
+  kFrameHasSize = 1 << 3,  // Clear in the last frame, which extends to the end of the payload.
+};
+constexpr unsigned kFrameFlagBits = 4;
+// Feedback has a varint that holds the arrival count below the missing mask.
+constexpr unsigned kArrivalCountBits = 3;
+
+constexpr unsigned select_bit(bool condition, unsigned bit) { return condition ? bit : 0; }
+
+unsigned get_presence_mask(const RealtimePayload& payload) {
+  return select_bit(!payload.frames.empty(), kFrames) |
+         select_bit(payload.feedback.has_value(), kFeedback) |
+         select_bit(payload.challenge.has_value(), kChallenge) |
+         select_bit(!payload.responses.empty(), kResponses) |
+         select_bit(payload.requests_feedback, kRequestsFeedback) |
+         select_bit(payload.is_urgent, kIsUrgent) |
+         select_bit(payload.allows_deferral, kAllowsDeferral) |
+         select_bit(payload.acknowledgement.has_value(), kAcknowledgement) |
+         select_bit(!payload.candidate_set.empty(), kCandidateSet) |
+         select_bit(!payload.call_list.empty(), kCallList) |
+         select_bit(payload.requests_challenge, kRequestsChallenge) |
+         select_bit(payload.ends_talkspurt, kEndsTalkspurt) |
+         select_bit(payload.closes_connection, kClosesConnection);
+}
+
+void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
+  writer.write(feedback.largest_number);
+  writer.write_varint(std::uint64_t{feedback.missing_mask} << kArrivalCountBits |
+                      feedback.arrivals.size());
+  for (const ArrivalReport& arrival : feedback.arrivals) {
+    writer.write(arrival.number_offset);
+    writer.write(arrival.age / milliseconds(1), 1);
+  }
+}
+
+Feedback decode_feedback(ByteReader& reader) {
+  Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
+  const std::uint64_t mask_and_count = reader.read_varint();
+  feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> kArrivalCountBits);
+  const std::size_t arrival_count = mask_and_count % (1 << kArrivalCountBits);
+  if (arrival_count > kMaxArrivalCount) reader.invalidate();
+  while (reader.is_valid() && feedback.arrivals.size() < arrival_count) {
+    feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
+                                 .age = milliseconds(reader.read<std::uint8_t>())});
+  }
+  return feedback;
+}
+
+void decode_responses(ByteReader& reader, RealtimePayload& payload) {
+  const std::size_t response_count = reader.read<std::uint8_t>();
+  if (response_count > kMaxResponseCount) reader.invalidate();
+  while (reader.is_valid() && payload.responses.size() < response_count) {
+    payload.responses.push_back({.token = reader.read<ChallengeToken>(),
+                                 .delay = milliseconds(reader.read<std::uint8_t>())});
+  }
+}
+
+void encode_frame(const VoiceFrame& frame, bool is_last, ByteWriter& writer) {
+  const auto age_ticks = static_cast<std::uint64_t>(frame.age / kTimestampTick);
+  writer.write_varint(std::uint64_t{to_underlying(frame.call)} << kFrameFlagBits |
+                      select_bit(frame.ends_talkspurt, kFrameEndsTalkspurt) |
+                      select_bit(frame.has_no_predecessor, kFrameHasNoPredecessor) |
+                      select_bit(age_ticks != 0, kFrameHasAge) |
+                      select_bit(!is_last, kFrameHasSize));
+  writer.write(frame.sequence);
+  if (age_ticks != 0) writer.write_varint(age_ticks);
+  if (!is_last) writer.write_varint(frame.payload.size());
+  writer.write_bytes(frame.payload);
+}
+
+void decode_frames(ByteReader& reader, RealtimePayload& payload) {
+  for (bool has_size = true; has_size && reader.is_valid();) {
+    const std::uint64_t flags = reader.read_varint();
+    has_size = (flags & kFrameHasSize) != 0;
+    VoiceFrame frame{.call = static_cast<CallNumber>(flags >> kFrameFlagBits),
+                     .sequence = reader.read<std::uint16_t>(),
+                     .ends_talkspurt = (flags & kFrameEndsTalkspurt) != 0,
+                     .has_no_predecessor = (flags & kFrameHasNoPredecessor) != 0};
+    const std::uint64_t age_ticks = (flags & kFrameHasAge) != 0 ? reader.read_varint() : 0;
+    frame.age = static_cast<std::uint16_t>(age_ticks) * kTimestampTick;
+    frame.payload = has_size ? reader.read_sized_bytes(kMaxFrameSize) : reader.read_remaining();
+    if (age_ticks > UINT16_MAX || frame.payload.size() > kMaxFrameSize) reader.invalidate();
+    payload.frames.push_back(frame);
+  }
+}
+
+}  // namespace
+
+std::size_t estimate_encoded_size(const RealtimePayload& payload) {
+  std::size_t size = kPrefixSize + 2;
+  if (payload.challenge) size += sizeof(ChallengeToken);
+  if (!payload.responses.empty()) size += 1 + payload.responses.size() * 9;
+  if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
+  if (payload.acknowledgement) size += 10;
+  size += payload.candidate_set.size() + payload.call_list.size() + 4;
+  for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
+  return size;
+}
+
+void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer) {
+  writer.write(to_underlying(payload.sender_link) << kTimestampBits |
+                   payload.timestamp % (1 << kTimestampBits),
+               kPrefixSize);
+  writer.write_varint(get_presence_mask(payload));
+  if (payload.challenge) writer.write(*payload.challenge);
+  if (!payload.responses.empty()) writer.write(payload.responses.size(), 1);
+  for (const ChallengeResponse& response : payload.responses) {
+    writer.write(response.token);
+    writer.write(response.delay / milliseconds(1), 1);
+  }
+  if (payload.feedback) encode_feedback(*payload.feedback, writer);
+  if (payload.acknowledgement) {
+    writer.write_varint(payload.acknowledgement->candidate_version);
+    writer.write_varint(payload.acknowledgement->call_version);
+  }
+  if (!payload.candidate_set.empty()) writer.write_sized_bytes(payload.candidate_set);
+  if (!payload.call_list.empty()) writer.write_sized_bytes(payload.call_list);
+  for (const VoiceFrame& frame : payload.frames) {
+    encode_frame(frame, &frame == &payload.frames.back(), writer);
+  }
+}
+
+std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
+  ByteReader reader(encoded);
+  const auto prefix = reader.read<std::uint32_t>(kPrefixSize);
+  const std::uint64_t mask = reader.read_varint();
+  const auto has_field = [mask](Field field) { return (mask & field) != 0; };
+
+  std::optional<RealtimePayload> payload(std::in_place);
+  payload->sender_link = static_cast<LinkId>(prefix >> kTimestampBits);
+  payload->timestamp = prefix % (1 << kTimestampBits);
+  payload->requests_feedback = has_field(kRequestsFeedback);
+  payload->is_urgent = has_field(kIsUrgent);
+  payload->allows_deferral = has_field(kAllowsDeferral);
+  payload->requests_challenge = has_field(kRequestsChallenge);
+  payload->ends_talkspurt = has_field(kEndsTalkspurt);
+  payload->closes_connection = has_field(kClosesConnection);
+  if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
+  if (has_field(kResponses)) decode_responses(reader, *payload);
+  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader);
+  if (has_field(kAcknowledgement)) {
+    payload->acknowledgement = {
+        .candidate_version = static_cast<std::uint32_t>(reader.read_varint()),
+        .call_version = static_cast<std::uint32_t>(reader.read_varint())};
+  }
+  if (has_field(kCandidateSet)) payload->candidate_set = reader.read_sized_bytes(encoded.size());
+  if (has_field(kCallList)) payload->call_list = reader.read_sized_bytes(encoded.size());
+  if (has_field(kFrames)) decode_frames(reader, *payload);
+  if (!reader.is_complete() || mask >= kFieldLimit) payload.reset();
+  return payload;
+}
+
+}  // namespace roamlink

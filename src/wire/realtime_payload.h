@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "roamlink/link.h"
+#include "wire/byte_io.h"
+#include "wire/call_list.h"
+
+namespace roamlink {
+
+/// With the largest headers, a payload of this size fits an MTU of 1,124 bytes.
+inline constexpr std::size_t kMaxRealtimePayloadSize = 1024;
+/// The unit of timestamps and frame ages.
+using TimestampTicks = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
+inline constexpr Duration kTimestampTick = TimestampTicks(1);
+/// Timestamps wrap after 262 s.
+inline constexpr unsigned kTimestampBits = 20;
+inline constexpr unsigned kFrameSequenceBits = 16;
+inline constexpr unsigned kFeedbackNumberBits = 16;
+/// The packets below `Feedback::largest_number` that `Feedback::missing_mask` describes.
+inline constexpr unsigned kFeedbackWindowSize = 28;
+inline constexpr std::size_t kMaxArrivalCount = 4;
+inline constexpr std::size_t kMaxResponseCount = 8;
+/// The limit of `ArrivalReport::age` and `ChallengeResponse::delay`.
+inline constexpr Duration kMaxReportedAge = std::chrono::milliseconds(255);
+
+/// 64 random bits, sent once to one destination.
+enum class ChallengeToken : std::uint64_t {};
+
+struct ChallengeResponse {
+  ChallengeToken token{};
+  /// The time for which the response was deferred, in whole milliseconds. If nonzero, the response
+  /// may return over another path.
+  Duration delay{};
+};
+
+struct ArrivalReport {
+  std::uint8_t number_offset = 0;  ///< `Feedback::largest_number` minus the packet's number.
+  Duration age{};                  ///< From the arrival to the timestamp, in whole milliseconds.
+};
+
+/// The realtime packets that had arrived at the time of the payload's timestamp.
+struct Feedback {
+  std::uint16_t largest_number = 0;  ///< Truncated.
+  std::uint32_t missing_mask = 0;    ///< Bit i: packet `largest_number` - 1 - i has not arrived.
+  absl::InlinedVector<ArrivalReport, kMaxArrivalCount> arrivals;
+};
+
+struct VoiceFrame {
+  CallNumber call{};
+  std::uint16_t sequence = 0;  ///< Truncated.
+  bool ends_talkspurt = false;
+  /// No earlier frame can still arrive, so the receiver does not wait for one.
+  bool has_no_predecessor = false;
+  Duration age{};  ///< From the submission to the timestamp, in whole ticks.
+  ByteView payload;
+};
+
+/// The highest versions of the peer's state that the sender has received.
+struct StateAcknowledgement {
+  std::uint32_t candidate_version = 0;
+  std::uint32_t call_version = 0;
+};
+
+/// The plaintext of a packet in PacketSpace::kRealtime. Views point into the packet.
+struct RealtimePayload {
+  LinkId sender_link{};
+  std::uint32_t timestamp = 0;  ///< The sender's clock in ticks, truncated.
+
+  /// Asks for feedback at once, over the reverse path.
+  bool requests_feedback = false;
+  /// The sender doubts its paths, so replies should not all take one route. With feedback, also
+  /// says that a frame is overdue.
+  bool is_urgent = false;
+  /// The response to `challenge` may be deferred so that it shares a packet with others.
+  bool allows_deferral = false;
+  /// The sender hears nothing and asks to be challenged.
+  bool requests_challenge = false;
+  /// The sender has stopped submitting frames.
+  bool ends_talkspurt = false;
+  bool closes_connection = false;
+
+  std::optional<ChallengeToken> challenge;
+  absl::InlinedVector<ChallengeResponse, 2> responses;
+  std::optional<Feedback> feedback;
+  std::optional<StateAcknowledgement> acknowledgement;
+  ByteView candidate_set;  ///< Encoded; empty if absent.
+  ByteView call_list;      ///< Encoded; empty if absent.
+  absl::InlinedVector<VoiceFrame, 2> frames;
+};
+
+/// Returns an upper bound of the encoded size of `payload`.
+[[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
+/// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
+[[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {
+  return payload_size + 12;
+}
+
+void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer);
+[[nodiscard]] std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded);
+
+}  // namespace roamlink
