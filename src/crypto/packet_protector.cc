@@ -37,7 +37,7 @@ MutableByteView PacketProtector::seal_packet(PacketSpace space, bool has_media,
                                              MutableByteView buffer, std::size_t payload_size,
                                              TimePoint now) {
   if (key_update_time_ == kNever) key_update_time_ = now + kKeyUpdateInterval;
-  if (now >= key_update_time_ && send_generation_ == receive_generation_) advance_send_key(now);
+  if (now >= key_update_time_ && send_generation_ == receive_generation_) advance_send_key();
 
   const std::uint64_t packet_number = get_or_create_space(space).next_packet_number++;
   ByteWriter writer(buffer);
@@ -94,10 +94,9 @@ PacketProtector::SpaceState& PacketProtector::get_or_create_space(PacketSpace sp
   return (*transfer_spaces_)[to_underlying(space) - 1];
 }
 
-void PacketProtector::advance_send_key(TimePoint now) {
+void PacketProtector::advance_send_key() {
   send_key_ = derive_next_key(send_key_);
   ++send_generation_;
-  key_update_time_ = now + kKeyUpdateInterval;
 }
 
 bool PacketProtector::decrypt_packet(const PacketHeader& header, std::uint64_t packet_number,
@@ -124,7 +123,10 @@ bool PacketProtector::decrypt_packet(const PacketHeader& header, std::uint64_t p
   previous_receive_key_ = preceding_key;
   receive_key_ = key;
   receive_generation_ = generation;
-  if (send_generation_ < generation) advance_send_key(now);
+  if (send_generation_ < generation) advance_send_key();
+  // Restarted even if this side was ahead, so that delayed packets of the previous generation
+  // arrive before the next update discards its key.
+  key_update_time_ = now + kKeyUpdateInterval;
   return true;
 }
 

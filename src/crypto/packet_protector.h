@@ -27,8 +27,8 @@ enum class OpenError : std::uint8_t {
 /// Encrypts and decrypts the packets of one connection, rejects replays and updates the keys.
 ///
 /// Each direction has a chain of keys, numbered by generation; the key phase bit is the parity.
-/// A sender advances when the peer has, or after `kKeyUpdateInterval` if it is not already ahead
-/// of the peer. It is therefore never more than two generations ahead of what the peer has
+/// A sender advances when the peer has, or `kKeyUpdateInterval` after it saw the peer reach its
+/// generation. It is therefore never more than two generations ahead of what the peer has
 /// received, whatever is lost. Packet numbers continue across generations.
 class PacketProtector {
  public:
@@ -63,7 +63,7 @@ class PacketProtector {
 
   [[nodiscard]] const SpaceState& get_space(PacketSpace space) const;
   SpaceState& get_or_create_space(PacketSpace space);
-  void advance_send_key(TimePoint now);
+  void advance_send_key();
   /// Tries each generation that `header.key_phase` can denote, and advances to a newer one.
   [[nodiscard]] bool decrypt_packet(const PacketHeader& header, std::uint64_t packet_number,
                                     MutableByteView packet, TimePoint now);

@@ -1,0 +1,128 @@
+#include "platform/fleet/fleet_directory.h"
+
+#include "crypto/random_sources.h"
+#include "platform/fleet/state_directory.h"
+#include "support/result_matchers.h"
+#include "support/temporary_directory.h"
+#include "support/test_fleet.h"
+
+namespace roamlink::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+class FleetDirectoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_THAT(FleetDirectory::create(path, make_server_specs(3), random), IsOk());
+    ASSERT_THAT(enroll({{"alice"}}), IsOk());
+  }
+
+  Result<std::vector<std::string>> enroll(const std::vector<Enrollment>& enrollments,
+                                          ExistingNamePolicy policy = ExistingNamePolicy::kFail) {
+    return FleetDirectory::open(path).value().enroll_devices(enrollments, policy, random);
+  }
+
+  [[nodiscard]] DeviceIdentity load_device(std::string_view name) const {
+    return load_device_identity(get_device_directory(path, name)).value();
+  }
+
+  [[nodiscard]] ServerIdentity load_server(std::string_view name) const {
+    return load_server_identity(get_server_directory(path, name)).value();
+  }
+
+  SeededRandom random{1};
+  TemporaryDirectory directory;
+  fs::path path = directory.get_path() / "parent" / "fleet";
+};
+
+TEST_F(FleetDirectoryTest, MembersShareAuthorityAndSecrets) {
+  ASSERT_THAT(enroll({{"bob"}}), IsOk());
+  const DeviceIdentity alice = load_device("alice");
+  const DeviceIdentity bob = load_device("bob");
+  const ServerIdentity server = load_server("server1");
+  EXPECT_EQ(alice.device_id, compute_device_id("alice"));
+  EXPECT_EQ(alice.beacon_key, bob.beacon_key);
+  EXPECT_LT(alice.certificate.serial, bob.certificate.serial);
+  EXPECT_TRUE(verify_certificate(alice.certificate, server.authority_key));
+  EXPECT_EQ(server.server_id, ServerId{1});
+  EXPECT_EQ(server.pool_secret, load_server("server2").pool_secret);
+  EXPECT_NE(server.pool_secret, alice.beacon_key);
+  EXPECT_NE(server.private_key, load_server("server2").private_key);
+}
+
+TEST_F(FleetDirectoryTest, RepeatedCommandsKeepKeys) {
+  const DeviceIdentity alice = load_device("alice");
+  EXPECT_THAT(FleetDirectory::create(path, make_server_specs(1), random),
+              IsError(ErrorCode::kAlreadyExists, "already holds a fleet"));
+  EXPECT_THAT(enroll({{"bob"}, {"alice"}}), IsError(ErrorCode::kAlreadyExists, "'alice'"));
+  EXPECT_FALSE(fs::exists(get_device_directory(path, "bob")));
+  EXPECT_THAT(enroll({{"bob"}, {"alice"}}, ExistingNamePolicy::kSkip).value(), ElementsAre("bob"));
+  EXPECT_EQ(load_device("alice").private_key, alice.private_key);
+  EXPECT_EQ(load_device("bob").authority_key, alice.authority_key);
+}
+
+TEST_F(FleetDirectoryTest, RemembersDeviceWhoseDirectoryWasMoved) {
+  fs::remove_all(get_device_directory(path, "alice"));
+  EXPECT_THAT(enroll({{"alice"}}), IsError(ErrorCode::kAlreadyExists, "'alice'"));
+  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"alice"}}), IsOk());
+}
+
+TEST_F(FleetDirectoryTest, ReplacementRevokesOldCertificate) {
+  const Certificate old_certificate = load_device("alice").certificate;
+  ASSERT_THAT(enroll({{"alice"}}, ExistingNamePolicy::kReplace), IsOk());
+  const DeviceIdentity alice = load_device("alice");
+  for (const auto& pool_map : {alice.pool_map, load_server("server0").pool_map}) {
+    EXPECT_TRUE(pool_map->is_revoked(old_certificate));
+    EXPECT_FALSE(pool_map->is_revoked(alice.certificate));
+  }
+  EXPECT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kReplace),
+              IsError(ErrorCode::kNotFound, "'bob'"));
+}
+
+TEST_F(FleetDirectoryTest, RejectsKeyOfAnotherDevice) {
+  EXPECT_THAT(enroll({{"bob", load_device("alice").certificate.public_key}}),
+              IsError(ErrorCode::kAlreadyExists, "'alice'"));
+}
+
+TEST_F(FleetDirectoryTest, OpenInstallsOnlyCommittedStagedDirectories) {
+  // The state after a crash: alice is committed, bob is only staged, and carol is half written.
+  fs::create_directories(path / "staging" / "carol");
+  fs::rename(get_device_directory(path, "alice"), path / "staging" / "alice");
+  ASSERT_THAT(create_state_directory(path / "staging" / "bob",
+                                     load_fleet_authority(path)->issue_device("bob", random)),
+              IsOk());
+
+  ASSERT_THAT(FleetDirectory::open(path), IsOk());
+  EXPECT_EQ(load_device("alice").certificate.name, "alice");
+  EXPECT_FALSE(fs::exists(path / "staging"));
+  EXPECT_THAT(enroll({{"bob"}, {"carol"}}), IsOk());
+}
+
+TEST_F(FleetDirectoryTest, PublishesMapWithNewServer) {
+  FleetDirectory fleet = FleetDirectory::open(path).value();
+  PoolMapContents contents = fleet.get_authority().get_pool_map()->get_contents();
+  fleet.get_authority().append_server(contents, make_server_specs(4).back(), ServerState::kJoining);
+  ASSERT_THAT(fleet.publish_pool_map(contents), IsOk());
+  EXPECT_EQ(load_server("server3").pool_map->get_epoch(), 2U);
+  EXPECT_EQ(load_server("server0").pool_map->get_epoch(), 2U);
+}
+
+TEST_F(FleetDirectoryTest, LoadErrorsNameTheCause) {
+  const fs::path alice_path = get_device_directory(path, "alice");
+  const fs::path server_path = get_server_directory(path, "server0");
+  EXPECT_THAT(load_device_identity(path), IsError(ErrorCode::kNotFound, "roamlink fleet enroll"));
+  EXPECT_THAT(load_device_identity(server_path), IsError(ErrorCode::kNotFound, "server 'server0'"));
+  EXPECT_THAT(FleetDirectory::open(alice_path),
+              IsError(ErrorCode::kNotFound, "roamlink fleet init"));
+
+  ASSERT_THAT(store_pool_map(server_path, *create_test_fleet(random).get_pool_map()), IsOk());
+  EXPECT_THAT(load_server_identity(server_path), IsError(ErrorCode::kCorruptData, "another fleet"));
+  fs::copy_file(server_path / kPrivateKeyFileName, alice_path / kPrivateKeyFileName,
+                fs::copy_options::overwrite_existing);
+  EXPECT_THAT(load_device_identity(alice_path), IsError(ErrorCode::kCorruptData, "private key"));
+}
+
+}  // namespace
+}  // namespace roamlink::test
