@@ -104,7 +104,7 @@ void add_fleet_command(CLI::App& app) {
       options, run_init);
   init.add_option("--server", options->servers,
                   "A server, which uses four ports from PORT. Three or more tolerate a crash")
-      ->type_name("NAME=HOST:PORT[,zone=ZONE]")
+      ->type_name("NAME=HOST:PORT[,zone=ZONE][,tls_port=PORT]")
       ->required();
 
   CLI::App& enroll =

@@ -75,7 +75,8 @@ void FleetAuthority::append_server(PoolMapContents& contents, const ServerSpec& 
        .base_port = spec.addresses.empty() ? std::uint16_t{0} : spec.addresses.front().get_port(),
        .addresses = spec.addresses,
        .public_key = derive_public_key(derive_server_key(id)),
-       .state = state});
+       .state = state,
+       .tls_port = spec.tls_port});
 }
 
 Result<void> FleetAuthority::publish_pool_map(PoolMapContents contents) {

@@ -17,6 +17,7 @@ struct ServerSpec {
   std::string zone;
   std::string host;
   std::vector<SocketAddress> addresses;  ///< At least one, all with the base port.
+  std::uint16_t tls_port = 0;
 };
 
 /// Issues the certificates and pool maps of one fleet, in memory. Every key of the fleet except the

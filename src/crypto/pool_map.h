@@ -40,6 +40,7 @@ struct ServerInfo {
   std::vector<SocketAddress> addresses;
   PublicKey public_key{};
   ServerState state = ServerState::kActive;
+  std::uint16_t tls_port = 0;  ///< The TCP port for networks that block UDP, or 0 for none.
 
   [[nodiscard]] std::uint16_t get_port(ServerPort port) const {
     return static_cast<std::uint16_t>(base_port + to_underlying(port));

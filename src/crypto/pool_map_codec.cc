@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <numeric>
 #include <set>
 
 namespace roamlink {
@@ -50,6 +51,13 @@ Result<void> validate_server(const ServerInfo& server) {
   return {};
 }
 
+std::vector<std::uint16_t> list_ports(const ServerInfo& server) {
+  std::vector<std::uint16_t> ports(kServerPortCount);
+  std::iota(ports.begin(), ports.end(), server.base_port);
+  if (server.tls_port != 0) ports.push_back(server.tls_port);
+  return ports;
+}
+
 Result<void> validate_servers(const std::vector<ServerInfo>& servers) {
   std::set<std::string_view> names;
   std::map<SocketAddress, std::string_view> port_owners;
@@ -59,11 +67,12 @@ Result<void> validate_servers(const std::vector<ServerInfo>& servers) {
       return make_invalid_error("server name '{}' is used twice", server.name);
     }
     for (const SocketAddress& address : server.addresses) {
-      for (std::uint16_t offset = 0; offset < kServerPortCount; ++offset) {
-        const SocketAddress service = address.with_port(server.base_port + offset);
+      for (const std::uint16_t port : list_ports(server)) {
+        const SocketAddress service = address.with_port(port);
         if (const auto [owner, is_new] = port_owners.emplace(service, server.name); !is_new) {
           return make_invalid_error(
-              "servers '{}' and '{}' both use {}: each uses {} consecutive ports from its PORT",
+              "servers '{}' and '{}' both use {}: each uses {} consecutive ports from its PORT, "
+              "and its tls_port",
               owner->second, server.name, service.to_string(), kServerPortCount);
         }
       }
@@ -80,6 +89,7 @@ void encode_server(const ServerInfo& server, ByteWriter& writer) {
   writer.write_sized_bytes(as_byte_view(server.host));
   writer.write_bytes(server.public_key);
   writer.write(server.base_port);
+  writer.write(server.tls_port);
   writer.write(server.addresses.size(), 1);
   for (const SocketAddress& address : server.addresses) writer.write_address(address);
 }
@@ -93,6 +103,7 @@ ServerInfo decode_server(ByteReader& reader) {
   server.host = as_string_view(reader.read_sized_bytes(kMaxHostSize));
   server.public_key = reader.read_array<sizeof(PublicKey)>();
   server.base_port = reader.read<std::uint16_t>();
+  server.tls_port = reader.read<std::uint16_t>();
   server.addresses.resize(reader.read<std::uint8_t>());
   for (SocketAddress& address : server.addresses) address = reader.read_address();
   return server;

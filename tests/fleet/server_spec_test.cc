@@ -9,11 +9,13 @@ namespace {
 using testing::ElementsAre;
 
 TEST(ServerSpecTest, ParsesLiteralsAndHostNames) {
-  const ServerSpec spec = resolve_server_spec("a=[::1]:7400,zone=east").value();
+  const ServerSpec spec = resolve_server_spec("a=[::1]:7400,tls_port=443,zone=east").value();
+  EXPECT_EQ(spec.tls_port, 443);
   EXPECT_EQ(spec.name, "a");
   EXPECT_EQ(spec.zone, "east");
   EXPECT_EQ(spec.host, "::1");
   EXPECT_THAT(spec.addresses, ElementsAre(parse_address("[::1]:7400")));
+  EXPECT_EQ(resolve_server_spec("a=[::1]:7400,zone=east,tls_port=443").value().zone, "east");
   EXPECT_THAT(resolve_server_spec("a=127.0.0.2:1").value().addresses,
               ElementsAre(parse_address("127.0.0.2:1")));
   EXPECT_EQ(resolve_server_spec("a=localhost:7400").value().addresses.front(),

@@ -58,6 +58,11 @@ Result<std::vector<SocketAddress>> resolve_host(const std::string& host, std::ui
   });
 }
 
+bool parse_port(const std::string& text, std::uint16_t& port) {
+  return std::from_chars(text.data(), text.data() + text.size(), port).ec == std::errc() &&
+         port != 0;
+}
+
 bool is_unicast(const SocketAddress& address) {
   return address.get_scope() != AddressScope::kMulticast &&
          std::ranges::any_of(address.get_ip(), [](std::uint8_t byte) { return byte != 0; });
@@ -66,20 +71,23 @@ bool is_unicast(const SocketAddress& address) {
 }  // namespace
 
 Result<ServerSpec> resolve_server_spec(std::string_view text) {
-  const std::regex pattern(R"(([^=]*)=(\[[^\]]+\]|[\w.-]+):(\d+)(?:,zone=(.+))?)");
+  const std::regex pattern(
+      R"(([^=]*)=(\[[^\]]+\]|[\w.-]+):(\d+)(?:,zone=([^,]+)|,tls_port=(\d+)){0,2})");
   std::match_results<std::string_view::const_iterator> fields;
   if (text.size() > kMaxSpecSize || !std::regex_match(text.begin(), text.end(), fields, pattern)) {
-    return make_spec_error(text,
-                           "expected NAME=HOST:PORT[,zone=ZONE], such as a=192.0.2.1:7400 or "
-                           "b=[2001:db8::1]:7400,zone=east");
+    return make_spec_error(
+        text,
+        "expected NAME=HOST:PORT[,zone=ZONE][,tls_port=PORT], such as a=192.0.2.1:7400 or "
+        "b=[2001:db8::1]:7400,zone=east");
   }
   ServerSpec spec{.name = fields[1], .zone = fields[4], .host = fields[2]};
   if (auto result = validate_name(spec.name, "server"); !result) {
     return tl::unexpected(result.error());
   }
   std::uint16_t port = 0;
-  if (std::from_chars(fields[3].first, fields[3].second, port).ec != std::errc() || port == 0) {
-    return make_spec_error(text, "PORT is out of range");
+  if (!parse_port(fields[3], port) ||
+      (fields[5].matched && !parse_port(fields[5], spec.tls_port))) {
+    return make_spec_error(text, "a port must be from 1 to 65535");
   }
   Result<std::vector<SocketAddress>> addresses = resolve_host(spec.host, port);
   if (!addresses) return tl::unexpected(addresses.error());

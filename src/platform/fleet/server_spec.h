@@ -6,8 +6,9 @@
 
 namespace roamlink {
 
-/// Parses "NAME=HOST:PORT[,zone=ZONE]". HOST is an IPv4 literal, an IPv6 literal in brackets or a
-/// host name. Blocks while it resolves a host name. IPv4 addresses come first in the result.
+/// Parses "NAME=HOST:PORT[,zone=ZONE][,tls_port=PORT]". HOST is an IPv4 literal, an IPv6 literal in
+/// brackets or a host name. Blocks while it resolves a host name. IPv4 addresses come first in the
+/// result.
 [[nodiscard]] Result<ServerSpec> resolve_server_spec(std::string_view text);
 
 }  // namespace roamlink

@@ -32,8 +32,7 @@ Result<Membership> load_membership(const std::filesystem::path& directory) {
         const Membership membership{decode_certificate(reader).value_or(Certificate{}),
                                     reader.read_array<sizeof(AuthorityKey)>(),
                                     reader.read_array<sizeof(SymmetricKey)>()};
-        if (!reader.is_complete() ||
-            !verify_certificate(membership.certificate, membership.authority_key)) {
+        if (!reader.is_complete()) {
           return make_corrupt_file_error(path, kIdentityFormat);
         }
         return membership;
