@@ -43,4 +43,21 @@ PoolKeys derive_pool_keys(const SymmetricKey& pool_secret, std::uint32_t serial,
           derive_registry_key(pool_secret, serial, device)};
 }
 
+Bytes encode_pool_keys(const PoolKeys& keys) {
+  Bytes encoded(sizeof(PoolKeys));
+  ByteWriter writer(encoded);
+  writer.write_bytes(keys.forwarding_key);
+  writer.write_bytes(keys.binding_key);
+  writer.write_bytes(keys.registry_key);
+  return encoded;
+}
+
+std::optional<PoolKeys> decode_pool_keys(ByteView encoded) {
+  constexpr std::size_t kKeySize = sizeof(SymmetricKey);
+  ByteReader reader(encoded);
+  const PoolKeys keys{reader.read_array<kKeySize>(), reader.read_array<kKeySize>(),
+                      reader.read_array<kKeySize>()};
+  return reader.is_complete() ? std::optional(keys) : std::nullopt;
+}
+
 }  // namespace roamlink

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/ids.h"
 #include "crypto/primitives.h"
@@ -28,5 +29,8 @@ struct PoolKeys {
                                                std::uint32_t serial, DeviceId device);
 [[nodiscard]] PoolKeys derive_pool_keys(const SymmetricKey& pool_secret, std::uint32_t serial,
                                         DeviceId device);
+
+[[nodiscard]] Bytes encode_pool_keys(const PoolKeys& keys);
+[[nodiscard]] std::optional<PoolKeys> decode_pool_keys(ByteView encoded);
 
 }  // namespace roamlink

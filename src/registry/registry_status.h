@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,5 +36,10 @@ struct RegistryStatus {
 
   [[nodiscard]] bool is_recovering() const { return !unmerged_servers.empty(); }
 };
+
+/// Truncates the list of servers and the error, so that the result fits in one datagram.
+[[nodiscard]] Bytes encode_registry_status(const RegistryStatus& status);
+/// Ignores trailing fields, which a later release may add.
+[[nodiscard]] std::optional<RegistryStatus> decode_registry_status(ByteView encoded);
 
 }  // namespace roamlink

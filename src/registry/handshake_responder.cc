@@ -1,0 +1,84 @@
+#include "registry/handshake_responder.h"
+
+#include <array>
+
+#include "base/random.h"
+#include "crypto/noise.h"
+#include "crypto/pool_key.h"
+
+namespace roamlink {
+namespace {
+
+/// A handshake takes about 0.3 ms, so these allow 30% of the thread and a burst of 40 ms.
+constexpr double kHandshakesPerSecond = 1000;
+constexpr double kHandshakeBurstCount = 128;
+constexpr double kCookielessShare = 0.5;
+/// A cookie is valid in the period of its creation and in the next one.
+constexpr Duration kCookiePeriod = 30s;
+
+}  // namespace
+
+HandshakeResponder::HandshakeResponder(const PoolView& pool, ReplySender& replies,
+                                       RandomSource& random, RegistryCounters& counters)
+    : pool_(pool),
+      replies_(replies),
+      random_(random),
+      counters_(counters),
+      cookie_key_(generate_random<SymmetricKey>(random)),
+      total_budget_(kHandshakesPerSecond, kHandshakeBurstCount),
+      cookieless_budget_(kCookielessShare * kHandshakesPerSecond,
+                         kCookielessShare * kHandshakeBurstCount) {}
+
+bool HandshakeResponder::handle_request_within_budget(const Route& route,
+                                                      const UnsealedRegistryDatagram& request,
+                                                      TimePoint now) {
+  const std::uint64_t cookie = compute_cookie(route.remote, now);
+  const bool has_cookie = request.cookie == cookie ||
+                          request.cookie == compute_cookie(route.remote, now - kCookiePeriod);
+  if (!has_cookie && !cookieless_budget_.try_consume(1, now)) {
+    replies_.send_unsealed(
+        route,
+        {.type = RegistryDatagramType::kCookie, .request_id = request.request_id, .cookie = cookie});
+    return true;
+  }
+  if (!total_budget_.try_consume(1, now)) return false;
+  handle_request(route, request);
+  return true;
+}
+
+void HandshakeResponder::handle_request(const Route& route,
+                                        const UnsealedRegistryDatagram& request) {
+  const ServerIdentity& identity = pool_.get_identity();
+  const std::optional<NoiseResponder> responder = NoiseResponder::read_initiation(
+      identity.get_key_pair(), as_byte_view(kPoolHandshakePrologue), request.noise_message);
+  const std::optional<Certificate> certificate =
+      responder ? decode_certificate(responder->get_payload()) : std::nullopt;
+  if (!certificate || certificate->public_key != responder->get_remote_static_key() ||
+      certificate->role != CertificateRole::kDevice ||
+      !verify_certificate(*certificate, identity.authority_key)) {
+    ++counters_.dropped_datagrams.unauthenticated_count;
+    return;
+  }
+  // An empty payload tells the device that it is revoked.
+  Bytes payload;
+  if (!pool_.get_map()->is_revoked(*certificate)) {
+    ++counters_.handshake_count;
+    payload = encode_pool_keys(derive_pool_keys(identity.pool_secret, certificate->serial,
+                                                compute_device_id(certificate->name)));
+  }
+  replies_.send_unsealed(route,
+                         {.type = RegistryDatagramType::kHandshakeReply,
+                          .request_id = request.request_id,
+                          .noise_message = responder->write_response(payload, random_).response});
+}
+
+std::uint64_t HandshakeResponder::compute_cookie(const SocketAddress& address,
+                                                 TimePoint time) const {
+  std::array<std::uint8_t, 32> buffer{};
+  ByteWriter writer(buffer);
+  writer.write(time.time_since_epoch() / kCookiePeriod);
+  writer.write_address(address);
+  return compute_short_mac(cookie_key_, writer.get_written());
+}
+
+}  // namespace roamlink

@@ -1,0 +1,64 @@
+#include "registry/pool_view.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+bool has_majority(const HomeServers& homes, const ServerSet& voters) {
+  const auto vote_count = std::ranges::count_if(
+      homes, [&](ServerId home) { return absl::c_linear_search(voters, home); });
+  return 2 * vote_count > std::ssize(homes);
+}
+
+}  // namespace
+
+void insert_server(ServerSet& servers, ServerId server) {
+  if (!absl::c_linear_search(servers, server)) servers.push_back(server);
+}
+
+bool Placement::has_replica(ServerId server) const {
+  return absl::c_linear_search(old_homes, server) || absl::c_linear_search(new_homes, server);
+}
+
+ServerSet Placement::get_replicas() const {
+  ServerSet replicas(old_homes.begin(), old_homes.end());
+  for (const ServerId home : new_homes) insert_server(replicas, home);
+  return replicas;
+}
+
+bool Placement::is_quorum(const ServerSet& voters) const {
+  return has_majority(old_homes, voters) && (new_homes.empty() || has_majority(new_homes, voters));
+}
+
+PoolView::PoolView(std::shared_ptr<const ServerIdentity> identity)
+    : identity_(std::move(identity)) {
+  set_map(identity_->pool_map);
+}
+
+void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
+  map_ = std::move(map);
+  const ServerInfo* own_info = map_->find_server(get_own_id());
+  is_member_ = own_info != nullptr && own_info->state != ServerState::kLost;
+  is_membership_changing_ = false;
+  peers_.clear();
+  for (const ServerInfo& server : map_->get_servers()) {
+    is_membership_changing_ |= server.state != ServerState::kActive;
+    if (is_member_ && server.id != get_own_id() && server.state != ServerState::kLost) {
+      peers_.push_back(server.id);
+    }
+  }
+}
+
+bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }
+
+Placement PoolView::compute_placement(DeviceId device) const {
+  Placement placement{.old_homes = map_->get_home_servers(device)};
+  if (is_membership_changing_) placement.new_homes = map_->get_next_home_servers(device);
+  return placement;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <vector>
+
+#include "crypto/identity.h"
+
+namespace roamlink {
+
+using ServerSet = absl::InlinedVector<ServerId, 2 * kHomeServerCount>;
+
+/// Adds `server` unless `servers` has it.
+void insert_server(ServerSet& servers, ServerId server);
+
+/// The replicas of one record. During a membership change they are the old and the new homes.
+struct Placement {
+  HomeServers old_homes;
+  HomeServers new_homes;  ///< Empty if they are the old homes.
+
+  [[nodiscard]] bool has_replica(ServerId server) const;
+  [[nodiscard]] ServerSet get_replicas() const;
+  /// Returns whether `voters` holds a majority of the old homes and a majority of the new homes.
+  [[nodiscard]] bool is_quorum(const ServerSet& voters) const;
+};
+
+/// One server's view of the pool under its current map.
+class PoolView {
+ public:
+  explicit PoolView(std::shared_ptr<const ServerIdentity> identity);
+
+  void set_map(std::shared_ptr<const PoolMap> map);
+
+  [[nodiscard]] const ServerIdentity& get_identity() const { return *identity_; }
+  [[nodiscard]] ServerId get_own_id() const { return identity_->server_id; }
+  [[nodiscard]] const std::shared_ptr<const PoolMap>& get_map() const { return map_; }
+  [[nodiscard]] std::uint64_t get_epoch() const { return map_->get_epoch(); }
+  [[nodiscard]] bool is_membership_changing() const { return is_membership_changing_; }
+  /// Returns false if this server was removed or declared lost.
+  [[nodiscard]] bool is_member() const { return is_member_; }
+  /// Returns the other servers that are not lost, in ascending order; none for a non-member.
+  [[nodiscard]] const std::vector<ServerId>& get_peers() const { return peers_; }
+  [[nodiscard]] bool is_peer(ServerId server) const;
+  [[nodiscard]] Placement compute_placement(DeviceId device) const;
+
+ private:
+  std::shared_ptr<const ServerIdentity> identity_;
+  std::shared_ptr<const PoolMap> map_;
+  std::vector<ServerId> peers_;
+  bool is_membership_changing_ = false;
+  bool is_member_ = false;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,115 @@
+#include "registry/record_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+/// The typical size of the fields of an encoded record other than its certificate and content.
+constexpr std::size_t kRecordHeaderSize = 20;
+/// Avoids frequent compaction of a small table.
+constexpr std::size_t kMinReplacedEntryCount = 1024;
+
+std::size_t estimate_size(const RecordView& record) {
+  return kRecordHeaderSize + record.certificate.size() + record.content.size();
+}
+
+}  // namespace
+
+StoredRecord::StoredRecord(const RecordView& record) : view_(record) {
+  bytes_.reserve(record.certificate.size() + record.content.size());
+  bytes_.assign(record.certificate.begin(), record.certificate.end());
+  bytes_.insert(bytes_.end(), record.content.begin(), record.content.end());
+  view_.age.reset();
+  view_.certificate = ByteView(bytes_).first(record.certificate.size());
+  view_.content = ByteView(bytes_).last(record.content.size());
+}
+
+std::optional<Duration> RecordEntry::get_age(TimePoint now) const {
+  if (!arrival_time) return std::nullopt;
+  return now - *arrival_time;
+}
+
+RecordView RecordEntry::get_view(TimePoint now) const {
+  RecordView view = record->get_view();
+  view.age = get_age(now);
+  return view;
+}
+
+const RecordEntry* RecordTable::apply_record(const RecordView& record, TimePoint now) {
+  const auto index = indices_.find(record.device);
+  const bool is_new_device = index == indices_.end();
+  RecordEntry entry;
+  if (is_new_device) {
+    entry.placement = pool_.compute_placement(record.device);
+    if (!entry.placement.has_replica(pool_.get_own_id())) return nullptr;
+  } else if (entries_[index->second].get_version() >= record.version) {
+    return &entries_[index->second];
+  }
+  // `record` may point into the entry that it replaces, so it is copied first.
+  entry.record = std::make_shared<const StoredRecord>(record);
+  entry.sequence = ++last_sequence_;
+  if (record.age) entry.arrival_time = now - *record.age;
+  live_size_ += estimate_size(record);
+  if (is_new_device) {
+    indices_.emplace(record.device, entries_.size());
+  } else {
+    RecordEntry& replaced = entries_[std::exchange(index->second, entries_.size())];
+    entry.placement = std::move(replaced.placement);
+    release_record(replaced);
+  }
+  entries_.push_back(std::move(entry));
+  if (entries_.size() > 2 * indices_.size() + kMinReplacedEntryCount) remove_replaced_entries();
+  return &entries_.back();
+}
+
+bool RecordTable::merge_listed_version(const replication::ListEntry& listed, TimePoint now) {
+  const auto index = indices_.find(listed.device);
+  if (index == indices_.end()) return false;
+  RecordEntry& entry = entries_[index->second];
+  if (!entry.arrival_time && listed.age && entry.get_version() == listed.version) {
+    entry.arrival_time = now - *listed.age;
+  }
+  return entry.get_version() >= listed.version;
+}
+
+void RecordTable::update_placements() {
+  for (RecordEntry& entry : entries_) {
+    if (!entry.record) continue;
+    const DeviceId device = entry.record->get_view().device;
+    entry.placement = pool_.compute_placement(device);
+    if (entry.placement.has_replica(pool_.get_own_id())) continue;
+    indices_.erase(device);
+    release_record(entry);
+  }
+  remove_replaced_entries();
+}
+
+const RecordEntry* RecordTable::find_entry(DeviceId device) const {
+  const auto index = indices_.find(device);
+  return index == indices_.end() ? nullptr : &entries_[index->second];
+}
+
+std::uint64_t RecordTable::get_version(DeviceId device) const {
+  const RecordEntry* entry = find_entry(device);
+  return entry == nullptr ? 0 : entry->get_version();
+}
+
+std::span<const RecordEntry> RecordTable::get_changes(std::uint64_t cursor) const {
+  return {std::ranges::upper_bound(entries_, cursor, {}, &RecordEntry::sequence), entries_.end()};
+}
+
+void RecordTable::release_record(RecordEntry& entry) {
+  live_size_ -= estimate_size(entry.record->get_view());
+  entry.record.reset();
+}
+
+void RecordTable::remove_replaced_entries() {
+  std::erase_if(entries_, [](const RecordEntry& entry) { return !entry.record; });
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    indices_[entries_[index].record->get_view().device] = index;
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "registry/pool_view.h"
+#include "wire/replication_messages.h"
+
+namespace roamlink {
+
+/// One immutable version of a device's record.
+class StoredRecord {
+ public:
+  explicit StoredRecord(const RecordView& record);
+  StoredRecord(const StoredRecord&) = delete;
+  StoredRecord& operator=(const StoredRecord&) = delete;
+
+  /// The age of the result is absent.
+  [[nodiscard]] const RecordView& get_view() const { return view_; }
+
+ private:
+  Bytes bytes_;
+  RecordView view_;  ///< Points into `bytes_`.
+};
+
+struct RecordEntry {
+  /// The position of this change among all changes since the server's start, from 1.
+  std::uint64_t sequence = 0;
+  std::shared_ptr<const StoredRecord> record;  ///< Null after a later entry replaced this one.
+  std::optional<TimePoint> arrival_time;       ///< When the pool first received this version.
+  Placement placement;
+
+  [[nodiscard]] std::uint64_t get_version() const { return record->get_view().version; }
+  [[nodiscard]] std::optional<Duration> get_age(TimePoint now) const;
+  /// Returns the record with its age.
+  [[nodiscard]] RecordView get_view(TimePoint now) const;
+};
+
+/// The newest applied version of each record that this server replicates, in the order of change.
+/// Commits, merges and anti-entropy all read that order from a cursor. Any non-const method
+/// invalidates pointers and spans.
+class RecordTable {
+ public:
+  explicit RecordTable(const PoolView& pool) : pool_(pool) {}
+
+  /// Stores `record` if it is newer and this server is one of its replicas. Returns the device's
+  /// entry, or null if it has none.
+  const RecordEntry* apply_record(const RecordView& record, TimePoint now);
+  /// Sets the age if the table has `listed.version` with an unknown age. Returns whether the table
+  /// has that version or a newer one.
+  bool merge_listed_version(const replication::ListEntry& listed, TimePoint now);
+  /// Recomputes the placements under a new map, and drops the records that moved away.
+  void update_placements();
+
+  [[nodiscard]] const RecordEntry* find_entry(DeviceId device) const;
+  /// Returns 0 if the table has no record of `device`.
+  [[nodiscard]] std::uint64_t get_version(DeviceId device) const;
+  /// Returns the entries with a sequence above `cursor`, replaced ones included.
+  [[nodiscard]] std::span<const RecordEntry> get_changes(std::uint64_t cursor) const;
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] std::size_t get_record_count() const { return indices_.size(); }
+  /// Returns about the size of all records when encoded.
+  [[nodiscard]] std::size_t get_live_size() const { return live_size_; }
+
+ private:
+  void release_record(RecordEntry& entry);
+  void remove_replaced_entries();
+
+  const PoolView& pool_;
+  std::vector<RecordEntry> entries_;
+  absl::flat_hash_map<DeviceId, std::size_t> indices_;
+  std::uint64_t last_sequence_ = 0;
+  std::size_t live_size_ = 0;
+};
+
+}  // namespace roamlink

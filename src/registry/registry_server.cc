@@ -1,0 +1,189 @@
+#include "registry/registry_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "base/random.h"
+#include "registry/map_exchange.h"
+#include "registry/request_handler.h"
+
+namespace roamlink {
+
+class RegistryServer::Implementation {
+ public:
+  Implementation(std::shared_ptr<const ServerIdentity> identity, RegistryStorage& storage,
+                 DatagramSink& client_sink, DatagramSink& replication_sink, RandomSource& random,
+                 const RegistryOptions& options, TimePoint now)
+      : pool_(std::move(identity)),
+        table_(pool_),
+        log_(storage, pool_, table_, options.commit_interval, now),
+        transport_(pool_, pool_.get_own_id(), replication_sink, random,
+                   counters_.dropped_datagrams),
+        context_{.pool = pool_,
+                 .table = table_,
+                 .log = log_,
+                 .transport = transport_,
+                 .random = random,
+                 .counters = counters_,
+                 .start_id = generate_random<std::uint64_t>(random) | 1,  // 0 means unknown.
+                 .next_request_id = generate_random<std::uint64_t>(random)},
+        map_exchange_(pool_, transport_),
+        synchronizer_(context_, now),
+        voter_(context_, synchronizer_),
+        replies_(pool_, client_sink, random),
+        coordinator_(context_, synchronizer_, voter_, replies_),
+        requests_(context_, coordinator_, replies_, options.is_shedding_enabled) {}
+
+  void handle_client_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
+                              TimePoint now) {
+    input_time_ = std::min(input_time_, now);
+    requests_.handle_datagram(route, datagram, queueing_delay, now);
+  }
+
+  void handle_replication_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+    const std::optional<ReplicationHeader> header = transport_.open_datagram(datagram, messages_);
+    if (!header) return;
+    input_time_ = std::min(input_time_, now);
+    if (auto map = map_exchange_.handle_datagram(route, *header, messages_, now)) {
+      adopt_pool_map(std::move(map), now);
+    }
+    // Votes and merges count only within one epoch.
+    const bool is_from_peer = header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender);
+    for (const ReplicationMessage& message : messages_) {
+      if (const auto* request = std::get_if<replication::StatusRequest>(&message)) {
+        transport_.send_reply(
+            route, header->sender,
+            replication::StatusReply{request->request_id, encode_registry_status(get_status())});
+      } else if (is_from_peer) {
+        dispatch_message(header->sender, message, now);
+      }
+    }
+  }
+
+  void advance(TimePoint now) {
+    input_time_ = kNever;
+    log_.poll_commit(now);
+    synchronizer_.advance(now);
+    deliver_votes(now);
+    coordinator_.advance(now);
+    deliver_votes(now);
+    log_.start_commit(now);
+    transport_.flush_messages();
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min({input_time_, log_.get_next_timeout(), synchronizer_.get_next_timeout(),
+                     coordinator_.get_next_timeout()});
+  }
+
+  void adopt_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
+    if (map->get_epoch() <= pool_.get_epoch()) return;
+    input_time_ = std::min(input_time_, now);
+    transport_.flush_messages();
+    const bool has_same_servers = map->get_servers() == pool_.get_map()->get_servers();
+    pool_.set_map(std::move(map));
+    if (!has_same_servers) {
+      table_.update_placements();
+      synchronizer_.restart_merges(now);
+    }
+    for (const ServerId peer : pool_.get_peers()) {
+      transport_.queue_message(peer, replication::EpochNotice{});
+    }
+    voter_.discard_votes();
+    coordinator_.restart_operations(now);
+  }
+
+  [[nodiscard]] const std::shared_ptr<const PoolMap>& get_pool_map() const {
+    return pool_.get_map();
+  }
+
+  [[nodiscard]] RegistryStatus get_status() const {
+    RegistryStatus status{.epoch = pool_.get_epoch(),
+                          .record_count = table_.get_record_count(),
+                          .unmerged_servers = synchronizer_.get_unmerged_servers(),
+                          .is_handoff_complete = synchronizer_.is_handoff_complete(),
+                          .storage_error = log_.get_error(),
+                          .counters = counters_};
+    status.counters.commit_count = log_.get_commit_count();
+    return status;
+  }
+
+ private:
+  void dispatch_message(ServerId peer, const ReplicationMessage& message, TimePoint now) {
+    std::visit(
+        Overloaded{
+            [&](const replication::Forward& forward) { voter_.handle_forward(peer, forward, now); },
+            [&](const replication::Read& read) {
+              if (auto reply = voter_.answer_read(read, now)) transport_.queue_message(peer, *reply);
+            },
+            [&](const auto& other) {
+              if constexpr (requires { coordinator_.handle_message(peer, other, now); }) {
+                coordinator_.handle_message(peer, other, now);
+              } else if constexpr (requires { synchronizer_.handle_message(peer, other, now); }) {
+                synchronizer_.handle_message(peer, other, now);
+              }
+            }},
+        message);
+  }
+
+  void deliver_votes(TimePoint now) {
+    while (const std::optional<Voter::Vote> vote = voter_.poll_vote()) {
+      if (vote->coordinator == pool_.get_own_id()) {
+        coordinator_.handle_message(vote->coordinator, vote->confirmation, now);
+      } else {
+        transport_.queue_message(vote->coordinator, vote->confirmation);
+      }
+    }
+  }
+
+  RegistryCounters counters_;
+  PoolView pool_;
+  RecordTable table_;
+  WriteLog log_;
+  PeerTransport transport_;
+  ReplicaContext context_;
+  MapExchange map_exchange_;
+  Synchronizer synchronizer_;
+  Voter voter_;
+  ReplySender replies_;
+  Coordinator coordinator_;
+  RequestHandler requests_;
+  std::vector<ReplicationMessage> messages_;
+  TimePoint input_time_ = kNever;  ///< Of the first input since the last `advance`.
+};
+
+RegistryServer::RegistryServer(std::shared_ptr<const ServerIdentity> identity,
+                               RegistryStorage& storage, DatagramSink& client_sink,
+                               DatagramSink& replication_sink, RandomSource& random,
+                               const RegistryOptions& options, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(identity), storage, client_sink,
+                                                       replication_sink, random, options, now)) {}
+
+RegistryServer::~RegistryServer() = default;
+
+void RegistryServer::handle_client_datagram(const Route& route, MutableByteView datagram,
+                                            Duration queueing_delay, TimePoint now) {
+  implementation_->handle_client_datagram(route, datagram, queueing_delay, now);
+}
+
+void RegistryServer::handle_replication_datagram(const Route& route, MutableByteView datagram,
+                                                 TimePoint now) {
+  implementation_->handle_replication_datagram(route, datagram, now);
+}
+
+void RegistryServer::advance(TimePoint now) { implementation_->advance(now); }
+
+TimePoint RegistryServer::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+void RegistryServer::adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {
+  implementation_->adopt_pool_map(std::move(pool_map), now);
+}
+
+const std::shared_ptr<const PoolMap>& RegistryServer::get_pool_map() const {
+  return implementation_->get_pool_map();
+}
+
+RegistryStatus RegistryServer::get_status() const { return implementation_->get_status(); }
+
+}  // namespace roamlink

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "crypto/sealed_datagram.h"
+#include "registry/pool_view.h"
+#include "wire/registry_messages.h"
+
+namespace roamlink {
+
+/// Where and how to answer one authenticated request.
+struct Requester {
+  Route route;
+  SymmetricKey key{};
+  std::uint64_t request_id = 0;
+};
+
+class ReplySender {
+ public:
+  ReplySender(const PoolView& pool, DatagramSink& sink, RandomSource& random)
+      : pool_(pool), sink_(sink), nonces_(random) {}
+
+  /// Fills in the request id and the epoch.
+  void send_reply(const Requester& requester, RegistryReply reply) {
+    reply.request_id = requester.request_id;
+    reply.epoch = pool_.get_epoch();
+    SealedDatagramWriter datagram;
+    datagram.get_writer().write(RegistryDatagramType::kReply);
+    datagram.begin_plaintext(nonces_.generate_nonce());
+    encode_registry_reply(reply, datagram.get_writer());
+    sink_.send_datagram(requester.route, TrafficClass::kRegistration,
+                        datagram.seal_datagram(requester.key));
+  }
+
+  void send_unsealed(const Route& route, const UnsealedRegistryDatagram& datagram) {
+    sink_.send_datagram(route, TrafficClass::kRegistration, encode_unsealed_datagram(datagram));
+  }
+
+ private:
+  const PoolView& pool_;
+  DatagramSink& sink_;
+  NonceSequence nonces_;
+};
+
+}  // namespace roamlink

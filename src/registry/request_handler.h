@@ -1,0 +1,42 @@
+#pragma once
+
+#include "registry/coordinator.h"
+#include "registry/device_limiter.h"
+#include "registry/handshake_responder.h"
+#include "registry/load_shedder.h"
+
+namespace roamlink {
+
+/// Admits, authenticates and dispatches the datagrams of devices.
+class RequestHandler {
+ public:
+  RequestHandler(ReplicaContext& context, Coordinator& coordinator, ReplySender& replies,
+                 bool is_shedding_enabled);
+
+  void handle_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
+                       TimePoint now);
+
+ private:
+  void handle_handshake(const Route& route, ByteView datagram, Duration queueing_delay,
+                        TimePoint now);
+  void handle_sealed_request(const Route& route, const RegistryRequestHeader& header,
+                             AeadNonce nonce, MutableByteView datagram, TimePoint now);
+  void dispatch_request(const Requester& requester, const RegistryRequestHeader& header,
+                        const RegistryRequest& request, TimePoint now);
+  void handle_update(const Requester& requester, const RegistryRequestHeader& header,
+                     const RegistryRequest& request, TimePoint now);
+  [[nodiscard]] bool is_replica(DeviceId device) const;
+  [[nodiscard]] bool should_shed(Duration queueing_delay, bool is_urgent, TimePoint now);
+  void shed_request(const Route& route, std::uint64_t request_id, TimePoint now);
+
+  ReplicaContext& context_;
+  Coordinator& coordinator_;
+  ReplySender& replies_;
+  bool is_shedding_enabled_;
+  LoadShedder shedder_;
+  TokenBucket retry_after_budget_;
+  HandshakeResponder handshakes_;
+  DeviceLimiter device_limiter_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,139 @@
+#include "registry/write_log.h"
+
+#include <array>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+constexpr std::uint8_t kBatchFormatVersion = 1;
+/// Bounds the time that one commit takes after a backlog.
+constexpr std::size_t kMaxChangeSizePerCommit = 4 << 20;
+/// Adds under a millisecond to a commit, and still outpaces the changes of any storm.
+constexpr std::size_t kMaxRewriteSizePerCommit = 256 << 10;
+/// Avoids frequent rewrites of a small table.
+constexpr std::size_t kMinObsoleteSize = 4 << 20;
+constexpr Duration kFailedCommitRetryInterval = 200ms;
+
+Bytes encode_batch_header(ByteView encoded_map) {
+  constexpr std::size_t kMaxFieldSize = 11;
+  Bytes header(kMaxFieldSize + encoded_map.size());
+  ByteWriter writer(header);
+  writer.write(kBatchFormatVersion);
+  writer.write_sized_bytes(encoded_map);
+  header.resize(writer.get_size());
+  return header;
+}
+
+}  // namespace
+
+WriteLog::WriteLog(RegistryStorage& storage, PoolView& pool, RecordTable& table,
+                   Duration commit_interval, TimePoint now)
+    : storage_(storage),
+      pool_(pool),
+      table_(table),
+      commit_interval_(commit_interval),
+      next_commit_time_(now) {
+  storage_.load_batches([&](std::uint64_t index, ByteView batch) {
+    progress_.next_index = index + 1;
+    progress_.stored_size += batch.size();
+    load_batch(batch, now);
+  });
+  // A killed process may have left batches that are readable but not synchronized. They count as
+  // durable only after the first commit, which is due because `progress_.epoch` is 0.
+  progress_.cursor = table_.get_last_sequence();
+}
+
+void WriteLog::load_batch(ByteView batch, TimePoint now) {
+  ByteReader reader(batch);
+  if (reader.read<std::uint8_t>() != kBatchFormatVersion) return;
+  if (const ByteView encoded = reader.read_sized_bytes(kMaxPoolMapSize); !encoded.empty()) {
+    auto map = PoolMap::decode(encoded, pool_.get_identity().authority_key);
+    if (map && (*map)->get_epoch() > pool_.get_epoch()) {
+      pool_.set_map(*std::move(map));
+      table_.update_placements();
+    }
+  }
+  while (reader.get_remaining_size() > 0) {
+    const RecordView record = decode_record(reader);
+    if (reader.is_valid()) table_.apply_record(record, now);
+  }
+}
+
+void WriteLog::poll_commit(TimePoint now) {
+  if (!pending_progress_) return;
+  const std::optional<Result<void>> result = storage_.poll_commit(now);
+  if (!result) return;
+  if (*result) {
+    progress_ = *pending_progress_;
+    error_.clear();
+    ++commit_count_;
+  } else {
+    error_ = result->error().message;
+    next_commit_time_ = now + kFailedCommitRetryInterval;
+  }
+  pending_progress_.reset();
+}
+
+void WriteLog::start_commit(TimePoint now) {
+  if (pending_progress_ || now < next_commit_time_ || !has_work()) return;
+  next_commit_time_ = now + commit_interval_;
+  storage_.start_commit(build_commit(pending_progress_.emplace(progress_)), now);
+}
+
+TimePoint WriteLog::get_next_timeout() const {
+  if (pending_progress_) return storage_.get_completion_time();
+  return has_work() ? next_commit_time_ : kNever;
+}
+
+bool WriteLog::has_work() const {
+  return !is_durable(table_.get_last_sequence()) || !is_map_durable() || progress_.rewrite;
+}
+
+StorageCommit WriteLog::build_commit(Progress& progress) const {
+  StorageCommit commit{.index = progress.next_index++};
+  const bool starts_rewrite =
+      !progress.rewrite && progress.stored_size > 2 * table_.get_live_size() + kMinObsoleteSize;
+  if (starts_rewrite) {
+    progress.rewrite = {.end_sequence = progress.cursor,
+                        .first_index = commit.index,
+                        .obsolete_size = progress.stored_size};
+  }
+  const bool writes_map = starts_rewrite || !is_map_durable();
+  commit.batch = encode_batch_header(writes_map ? pool_.get_map()->get_encoded() : ByteView());
+  progress.epoch = pool_.get_epoch();
+
+  const std::uint64_t last_sequence = table_.get_last_sequence();
+  progress.cursor =
+      append_records(commit.batch, progress.cursor, last_sequence, kMaxChangeSizePerCommit);
+  if (progress.cursor == last_sequence) progress.durable_sequence = last_sequence;
+
+  if (auto& rewrite = progress.rewrite) {
+    rewrite->cursor = append_records(commit.batch, rewrite->cursor, rewrite->end_sequence,
+                                     kMaxRewriteSizePerCommit);
+    if (rewrite->cursor == rewrite->end_sequence && progress.cursor == last_sequence) {
+      commit.first_retained_index = rewrite->first_index;
+      progress.stored_size -= rewrite->obsolete_size;
+      rewrite.reset();
+    }
+  }
+  progress.stored_size += commit.batch.size();
+  return commit;
+}
+
+std::uint64_t WriteLog::append_records(Bytes& batch, std::uint64_t cursor,
+                                       std::uint64_t end_sequence, std::size_t max_size) const {
+  const std::size_t max_batch_size = batch.size() + max_size;
+  std::array<std::uint8_t, kMaxEncodedRecordSize> buffer{};
+  for (const RecordEntry& entry : table_.get_changes(cursor)) {
+    if (entry.sequence > end_sequence) break;
+    if (batch.size() >= max_batch_size) return entry.sequence - 1;
+    if (!entry.record) continue;
+    ByteWriter writer(buffer);
+    encode_record(entry.record->get_view(), writer);
+    batch.insert(batch.end(), writer.get_written().begin(), writer.get_written().end());
+  }
+  return end_sequence;
+}
+
+}  // namespace roamlink

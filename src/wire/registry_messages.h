@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "wire/byte_io.h"
+
+// The messages between a device and the registry. See docs/formats/registry.md. Decoded messages
+// point into their input.
+
+namespace roamlink {
+
+enum class RegistryDatagramType : std::uint8_t {
+  kHandshakeRequest = 0x50,
+  kHandshakeReply = 0x51,
+  kCookie = 0x52,
+  kRetryAfter = 0x53,
+  kRequest = 0x54,
+  kUrgentRequest = 0x55,  ///< From a device that has no path to its peers.
+  kReply = 0x56,
+  kReplication = 0x60,
+};
+
+/// A version is `generation * kVersionsPerGeneration + sequence`, which is readable in decimal.
+inline constexpr std::uint64_t kVersionsPerGeneration = 1'000'000;
+inline constexpr std::size_t kMaxRecordContentSize = 640;
+inline constexpr std::size_t kMaxRecordCertificateSize = 255;
+/// Keeps every registry datagram within the minimum IPv6 MTU.
+inline constexpr std::size_t kMaxPoolMapChunkSize = 1100;
+/// The Noise prologue of the pool key handshake.
+inline constexpr std::string_view kPoolHandshakePrologue = "roamlink pool key 1";
+
+/// The datagrams that are not sealed under a registry key.
+struct UnsealedRegistryDatagram {
+  RegistryDatagramType type{};
+  std::uint64_t request_id = 0;
+  std::uint64_t cookie = 0;  ///< kHandshakeRequest (0 if the device has none) and kCookie.
+  Duration retry_delay{};    ///< kRetryAfter.
+  ByteView noise_message;    ///< kHandshakeRequest and kHandshakeReply.
+};
+
+/// The cleartext prefix of a sealed request.
+struct RegistryRequestHeader {
+  bool is_urgent = false;
+  ServerId server{};
+  std::uint32_t serial = 0;
+  DeviceId device{};
+};
+inline constexpr std::size_t kRegistryRequestHeaderSize = 15;
+
+enum class RegistryRequestKind : std::uint8_t { kUpdate, kLookup, kReadVersion, kReadPoolMap };
+
+struct RegistryRequest {
+  RegistryRequestKind kind{};
+  std::uint64_t version = 0;  ///< kUpdate.
+  ByteView certificate;       ///< kUpdate. If empty, the server keeps the one that it has.
+  ByteView content;           ///< kUpdate.
+  DeviceId peer{};            ///< kLookup.
+  std::uint64_t offset = 0;   ///< kReadPoolMap.
+};
+
+/// A part of an encoded pool map. The enclosing message has the epoch.
+struct PoolMapChunk {
+  std::uint64_t total_size = 0;
+  std::uint64_t offset = 0;
+  ByteView bytes;
+};
+
+enum class RegistryReplyStatus : std::uint8_t {
+  kVersion,  ///< `version` is durable on a quorum. For kReadVersion it is 0 without a record.
+  kRecord,
+  kStaleRecord,
+  kNotFound,
+  kUnavailable,
+  kWrongServer,
+  kCertificateRequired,
+  kSuperseded,  ///< The pool holds a higher version than that of the update.
+  kRevoked,
+  kPoolMapChunk,
+};
+
+struct RegistryReply {
+  std::uint64_t request_id = 0;
+  RegistryReplyStatus status{};
+  std::uint64_t epoch = 0;
+  std::uint64_t version = 0;
+  Duration age{};        ///< kStaleRecord.
+  ByteView certificate;  ///< kRecord and kStaleRecord.
+  ByteView content;      ///< kRecord and kStaleRecord.
+  PoolMapChunk chunk;    ///< kPoolMapChunk.
+};
+
+/// Durations are whole milliseconds on the wire, rounded up so that an age is never understated.
+void encode_duration(Duration duration, ByteWriter& writer);
+[[nodiscard]] Duration decode_duration(ByteReader& reader);
+
+void encode_pool_map_chunk(const PoolMapChunk& chunk, ByteWriter& writer);
+[[nodiscard]] PoolMapChunk decode_pool_map_chunk(ByteReader& reader);
+
+[[nodiscard]] Bytes encode_unsealed_datagram(const UnsealedRegistryDatagram& datagram);
+[[nodiscard]] std::optional<UnsealedRegistryDatagram> decode_unsealed_datagram(ByteView bytes);
+
+void encode_request_header(const RegistryRequestHeader& header, ByteWriter& writer);
+[[nodiscard]] std::optional<RegistryRequestHeader> decode_request_header(ByteView datagram);
+
+void encode_registry_request(const RegistryRequest& request, ByteWriter& writer);
+[[nodiscard]] std::optional<RegistryRequest> decode_registry_request(ByteView plaintext);
+
+void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer);
+[[nodiscard]] std::optional<RegistryReply> decode_registry_reply(ByteView plaintext);
+
+}  // namespace roamlink

@@ -1,0 +1,195 @@
+#include "wire/replication_messages.h"
+
+#include <concepts>
+#include <type_traits>
+#include <utility>
+
+#include "wire/datagram_type.h"
+
+namespace roamlink {
+namespace {
+
+using namespace replication;  // NOLINT(google-build-using-namespace)
+
+template <typename Value, typename Expected>
+concept ConstOrMutable = std::same_as<std::remove_const_t<Value>, Expected>;
+
+// Each `visit_fields` states the layout of one structure, for FieldWriter and FieldReader alike.
+
+void visit_fields(ConstOrMutable<RecordView> auto& record, auto& codec) {
+  codec.code_fixed(record.device);
+  codec.code_fixed(record.serial);
+  codec.code_value(record.version);
+  codec.code_value(record.age);
+  codec.code_bytes(record.certificate, kMaxRecordCertificateSize);
+  codec.code_bytes(record.content, kMaxRecordContentSize);
+}
+void visit_fields(ConstOrMutable<Forward> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_value(message.record);
+}
+void visit_fields(ConstOrMutable<Confirmation> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_value(message.version);
+}
+void visit_fields(ConstOrMutable<Read> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.device);
+  codec.code_value(message.known_version);
+}
+void visit_fields(ConstOrMutable<ReadReply> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.is_known_version_durable);
+  codec.code_value(message.newer_record);
+}
+void visit_fields(ConstOrMutable<ListRequest> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.start_id);
+  codec.code_value(message.cursor);
+}
+void visit_fields(ConstOrMutable<ListEntry> auto& entry, auto& codec) {
+  codec.code_fixed(entry.device);
+  codec.code_value(entry.version);
+  codec.code_value(entry.age);
+}
+void visit_fields(ConstOrMutable<ListPage> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.start_id);
+  codec.code_value(message.begin_cursor);
+  codec.code_value(message.end_cursor);
+  codec.code_fixed(message.end);
+  codec.code_fixed(message.is_sender_recovered);
+  codec.code_list(message.entries, kMaxListEntryCount);
+}
+void visit_fields(ConstOrMutable<DeviceId> auto& device, auto& codec) { codec.code_fixed(device); }
+void visit_fields(ConstOrMutable<FetchRequest> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_list(message.devices, kMaxFetchDeviceCount);
+}
+void visit_fields(ConstOrMutable<RecordCopy> auto& message, auto& codec) {
+  codec.code_value(message.record);
+}
+void visit_fields(ConstOrMutable<FetchEnd> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.start_id);
+}
+void visit_fields(ConstOrMutable<EpochNotice> auto& /*message*/, auto& /*codec*/) {}
+void visit_fields(ConstOrMutable<MapRequest> auto& message, auto& codec) {
+  codec.code_value(message.offset);
+}
+void visit_fields(ConstOrMutable<MapReply> auto& message, auto& codec) {
+  codec.code_value(message.chunk);
+}
+void visit_fields(ConstOrMutable<StatusRequest> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+}
+void visit_fields(ConstOrMutable<StatusReply> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_bytes(message.status, kMaxEncodedStatusSize);
+}
+
+struct FieldWriter {
+  ByteWriter& writer;
+
+  void code_fixed(auto value) { writer.write(value); }
+  void code_bytes(ByteView bytes, std::size_t /*max_size*/) { writer.write_sized_bytes(bytes); }
+  void code_list(const auto& values, std::size_t /*max_count*/) {
+    writer.write_varint(values.size());
+    for (const auto& value : values) code_value(value);
+  }
+  void code_value(const std::uint64_t& value) { writer.write_varint(value); }
+  void code_value(const Duration& value) { encode_duration(value, writer); }
+  void code_value(const PoolMapChunk& chunk) { encode_pool_map_chunk(chunk, writer); }
+  template <typename Value>
+  void code_value(const std::optional<Value>& value) {
+    writer.write(value.has_value());
+    if (value) code_value(*value);
+  }
+  void code_value(const auto& structure) { visit_fields(structure, *this); }
+};
+
+struct FieldReader {
+  ByteReader& reader;
+
+  template <typename Value>
+  void code_fixed(Value& value) {
+    value = reader.read<Value>();
+  }
+  void code_bytes(ByteView& bytes, std::size_t max_size) {
+    bytes = reader.read_sized_bytes(max_size);
+  }
+  void code_list(auto& values, std::size_t max_count) {
+    const std::uint64_t count = reader.read_varint();
+    if (count > max_count) return reader.invalidate();
+    values.resize(count);
+    for (auto& value : values) code_value(value);
+  }
+  void code_value(std::uint64_t& value) { value = reader.read_varint(); }
+  void code_value(Duration& value) { value = decode_duration(reader); }
+  void code_value(PoolMapChunk& chunk) { chunk = decode_pool_map_chunk(reader); }
+  template <typename Value>
+  void code_value(std::optional<Value>& value) {
+    if (reader.read<bool>()) code_value(value.emplace());
+  }
+  void code_value(auto& structure) { visit_fields(structure, *this); }
+};
+
+template <std::size_t... Index>
+std::optional<ReplicationMessage> create_message(std::size_t type,
+                                                 std::index_sequence<Index...> /*indices*/) {
+  std::optional<ReplicationMessage> message;
+  ((type == Index ? void(message.emplace(std::in_place_index<Index>)) : void()), ...);
+  return message;
+}
+
+}  // namespace
+
+void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer) {
+  writer.write(RegistryDatagramType::kReplication);
+  writer.write(kWireVersion);
+  writer.write(header.sender);
+  writer.write(header.recipient);
+  writer.write(header.epoch);
+}
+
+std::optional<ReplicationHeader> decode_replication_header(ByteView datagram) {
+  ByteReader reader(datagram);
+  if (reader.read<RegistryDatagramType>() != RegistryDatagramType::kReplication ||
+      reader.read<std::uint8_t>() != kWireVersion) {
+    return std::nullopt;
+  }
+  const ReplicationHeader header{.sender = reader.read<ServerId>(),
+                                 .recipient = reader.read<ServerId>(),
+                                 .epoch = reader.read<std::uint64_t>()};
+  return reader.is_valid() ? std::optional(header) : std::nullopt;
+}
+
+void encode_record(const RecordView& record, ByteWriter& writer) {
+  FieldWriter{writer}.code_value(record);
+}
+
+RecordView decode_record(ByteReader& reader) {
+  RecordView record;
+  FieldReader{reader}.code_value(record);
+  return record;
+}
+
+void encode_replication_message(const ReplicationMessage& message, ByteWriter& writer) {
+  writer.write(message.index(), 1);
+  std::visit([&](const auto& fields) { FieldWriter{writer}.code_value(fields); }, message);
+}
+
+std::optional<ReplicationMessage> decode_replication_message(ByteReader& reader) {
+  std::optional<ReplicationMessage> message =
+      create_message(reader.read<std::uint8_t>(),
+                     std::make_index_sequence<std::variant_size_v<ReplicationMessage>>());
+  if (message) {
+    std::visit([&](auto& fields) { FieldReader{reader}.code_value(fields); }, *message);
+  } else {
+    reader.invalidate();
+  }
+  if (!reader.is_valid()) message.reset();
+  return message;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "wire/registry_messages.h"
+
+// The messages between servers. One datagram carries any number of them. See
+// docs/formats/registry.md. Decoded messages point into their input.
+
+namespace roamlink {
+
+/// The sender id of an operator's tool. No server has it.
+inline constexpr ServerId kOperatorId{0xffff};
+
+/// The cleartext prefix of a sealed replication datagram.
+struct ReplicationHeader {
+  ServerId sender{};
+  ServerId recipient{};
+  std::uint64_t epoch = 0;  ///< Of the sender's pool map.
+};
+inline constexpr std::size_t kReplicationHeaderSize = 14;
+
+struct RecordView {
+  DeviceId device{};
+  std::uint32_t serial = 0;
+  std::uint64_t version = 0;
+  /// The time since the pool first received this version; absent if that is unknown.
+  std::optional<Duration> age;
+  ByteView certificate;
+  ByteView content;
+};
+inline constexpr std::size_t kMaxEncodedRecordSize =
+    36 + kMaxRecordCertificateSize + kMaxRecordContentSize;
+
+namespace replication {
+
+/// Asks a replica to store `record` and to confirm when it is durable.
+struct Forward {
+  std::uint64_t request_id = 0;
+  RecordView record;
+};
+struct Confirmation {
+  std::uint64_t request_id = 0;
+  std::uint64_t version = 0;  ///< The replica's, which is at least the forwarded one.
+};
+struct Read {
+  std::uint64_t request_id = 0;
+  DeviceId device{};
+  std::uint64_t known_version = 0;
+};
+struct ReadReply {
+  std::uint64_t request_id = 0;
+  /// The replica has exactly `Read::known_version` on its disk.
+  bool is_known_version_durable = false;
+  std::optional<RecordView> newer_record;
+};
+/// Asks for the versions of the shared records that changed after `cursor`. If `start_id` is not
+/// that of the recipient's current start, the list begins at 0.
+struct ListRequest {
+  std::uint64_t request_id = 0;
+  std::uint64_t start_id = 0;
+  std::uint64_t cursor = 0;
+};
+struct ListEntry {
+  DeviceId device{};
+  std::uint64_t version = 0;
+  std::optional<Duration> age;
+};
+enum class PageEnd : std::uint8_t {
+  kMore,   ///< Another page follows.
+  kBurst,  ///< The last page for this request.
+  kLog,    ///< No later change exists.
+};
+/// Covers the changes with a sequence number in (`begin_cursor`, `end_cursor`].
+struct ListPage {
+  std::uint64_t request_id = 0;
+  std::uint64_t start_id = 0;
+  std::uint64_t begin_cursor = 0;
+  std::uint64_t end_cursor = 0;
+  PageEnd end{};
+  bool is_sender_recovered = false;
+  std::vector<ListEntry> entries;
+};
+/// Answered by a RecordCopy for each device, and then a FetchEnd.
+struct FetchRequest {
+  std::uint64_t request_id = 0;
+  std::vector<DeviceId> devices;
+};
+struct RecordCopy {
+  RecordView record;
+};
+struct FetchEnd {
+  std::uint64_t request_id = 0;
+  std::uint64_t start_id = 0;
+};
+/// Has no fields: the header carries the epoch.
+struct EpochNotice {};
+struct MapRequest {
+  std::uint64_t offset = 0;
+};
+struct MapReply {
+  PoolMapChunk chunk;
+};
+struct StatusRequest {
+  std::uint64_t request_id = 0;
+};
+struct StatusReply {
+  std::uint64_t request_id = 0;
+  ByteView status;  ///< See `encode_registry_status`.
+};
+
+}  // namespace replication
+
+/// The index of an alternative is its type on the wire, so only append to this list.
+using ReplicationMessage =
+    std::variant<replication::Forward, replication::Confirmation, replication::Read,
+                 replication::ReadReply, replication::ListRequest, replication::ListPage,
+                 replication::FetchRequest, replication::RecordCopy, replication::FetchEnd,
+                 replication::EpochNotice, replication::MapRequest, replication::MapReply,
+                 replication::StatusRequest, replication::StatusReply>;
+
+/// Limits that make a message fit in one datagram whatever its values are.
+inline constexpr std::size_t kMaxListEntryCount = 52;
+inline constexpr std::size_t kMaxFetchDeviceCount = 128;
+inline constexpr std::size_t kMaxEncodedStatusSize = 1200;
+
+void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer);
+[[nodiscard]] std::optional<ReplicationHeader> decode_replication_header(ByteView datagram);
+
+void encode_record(const RecordView& record, ByteWriter& writer);
+[[nodiscard]] RecordView decode_record(ByteReader& reader);
+
+void encode_replication_message(const ReplicationMessage& message, ByteWriter& writer);
+/// Decodes the next message. A failure invalidates `reader`.
+[[nodiscard]] std::optional<ReplicationMessage> decode_replication_message(ByteReader& reader);
+
+}  // namespace roamlink
