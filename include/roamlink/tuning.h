@@ -34,6 +34,9 @@ struct Tuning {
   /// the promise that media goes only to verified addresses. For testing checkers only; see
   /// journal/defences.md.
   bool skips_leases = false;
+  /// Makes a handshake before every update and retries at a fixed interval. It gains nothing: turn
+  /// it on only to reproduce a collapse of the pool. See journal/registry-overload.md.
+  bool uses_naive_registry_client = false;
 };
 
 }  // namespace roamlink

@@ -82,10 +82,11 @@ class RegistryServer::Implementation {
     input_time_ = std::min(input_time_, now);
     transport_.flush_messages();
     const bool has_same_servers = map->get_servers() == pool_.get_map()->get_servers();
+    const bool has_skipped_epoch = map->get_epoch() > pool_.get_epoch() + 1;
     pool_.set_map(std::move(map));
     if (!has_same_servers) {
       table_.update_placements();
-      synchronizer_.restart_merges(now);
+      synchronizer_.restart_merges(has_skipped_epoch, now);
     }
     for (const ServerId peer : pool_.get_peers()) {
       transport_.queue_message(peer, replication::EpochNotice{});

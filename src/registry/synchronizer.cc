@@ -16,7 +16,8 @@ Synchronizer::Synchronizer(ReplicaContext& context, TimePoint now) : context_(co
   create_streams(now);
 }
 
-void Synchronizer::restart_merges(TimePoint now) {
+void Synchronizer::restart_merges(bool has_skipped_epoch, TimePoint now) {
+  if (has_skipped_epoch) is_recovered_ = false;
   streams_.clear();
   create_streams(now);
 }

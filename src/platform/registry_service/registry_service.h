@@ -17,6 +17,9 @@ struct RegistryServiceConfig {
   /// The local addresses to bind, at most one per address family. Their ports are ignored.
   std::vector<SocketAddress> bind_addresses;
   RegistryOptions options;
+  /// The minimum time between two reads of drained sockets. A wakeup costs more than a request, so
+  /// this trades latency under load for CPU. An idle server answers at once.
+  Duration poll_interval = 4ms;
   /// Called on the registry thread with each map that is newer than the one in `identity`.
   std::function<void(std::shared_ptr<const PoolMap>)> handle_pool_map;
 };
@@ -25,6 +28,7 @@ struct RegistryServiceConfig {
 class RegistryService {
  public:
   /// Fails if a port is in use or the database cannot be opened.
+  /// Precondition: the map of `config.identity` has the server.
   [[nodiscard]] static Result<std::unique_ptr<RegistryService>> start(RegistryServiceConfig config);
   virtual ~RegistryService() = default;
 

@@ -1,0 +1,66 @@
+#include "directory/record_publisher.h"
+
+namespace roamlink {
+
+static_assert(kMaxRecordSize == kMaxRecordContentSize);
+static_assert(kMaxCertificateSize <= kMaxRecordCertificateSize);
+
+void RecordPublisher::publish_record(ByteView content, bool has_path) {
+  content_.assign(content.begin(), content.end());
+  is_urgent_ = !has_path;
+  if (version_ == 0 && phase_ == Phase::kIdle) {
+    enter_phase(Phase::kReadingVersion);
+  } else if (phase_ == Phase::kIdle || phase_ == Phase::kPublishing) {
+    start_update();
+  }
+}
+
+void RecordPublisher::enter_phase(Phase phase) {
+  phase_ = phase;
+  sends_certificate_ = phase == Phase::kClaimingGeneration;
+  retry_ = {};
+}
+
+void RecordPublisher::start_update() {
+  if (++version_ % kVersionsPerGeneration == 0) return enter_phase(Phase::kClaimingGeneration);
+  if (phase_ != Phase::kPublishing) return enter_phase(Phase::kPublishing);
+  retry_.attempts.clear();
+  retry_.restart_rotation();
+}
+
+void RecordPublisher::handle_reply(const RegistryReply& reply) {
+  if (reply.status == RegistryReplyStatus::kSuperseded) {
+    // A copy of this device's state directory is running, or has run, elsewhere.
+    enter_phase(Phase::kReadingVersion);
+  } else if (reply.status == RegistryReplyStatus::kCertificateRequired && !sends_certificate_) {
+    sends_certificate_ = true;
+    retry_ = {.server_offset = retry_.server_offset + retry_.datagram_count - 1};
+  }
+  if (reply.status != RegistryReplyStatus::kVersion) return;
+  if (phase_ == Phase::kReadingVersion) {
+    version_ = (std::max(version_, reply.version) / kVersionsPerGeneration + 1) *
+               kVersionsPerGeneration;
+    enter_phase(Phase::kClaimingGeneration);
+  } else if (phase_ == Phase::kClaimingGeneration) {
+    start_update();
+  } else {
+    enter_phase(Phase::kIdle);
+    channel_.events.emplace_back(directory_event::RecordAcknowledged{version_});
+  }
+}
+
+void RecordPublisher::advance(TimePoint now) {
+  if (phase_ == Phase::kIdle || now < retry_.timeout) return;
+  const Bytes certificate =
+      sends_certificate_ ? encode_certificate(channel_.identity.certificate) : Bytes();
+  const RegistryRequest request{.kind = phase_ == Phase::kReadingVersion
+                                            ? RegistryRequestKind::kReadVersion
+                                            : RegistryRequestKind::kUpdate,
+                                .version = version_,
+                                .certificate = certificate,
+                                .content = phase_ == Phase::kPublishing ? content_ : ByteView()};
+  channel_.send_request(retry_, channel_.get_home_servers(channel_.identity.device_id), request,
+                        is_urgent_, now);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,341 @@
+#include "directory/registry_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "crypto/pool_map_download.h"
+#include "directory/lookup_queue.h"
+#include "directory/pool_handshake.h"
+#include "directory/record_publisher.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::string_view kPoolMapCacheKey = "pool-map";
+constexpr std::size_t kReplyPrefixSize = 1;
+/// After this many unanswered datagrams of an update, its home servers may all have been replaced,
+/// so the device asks the other servers for a newer map.
+constexpr unsigned kMapProbeDatagramCount = 9;
+
+std::shared_ptr<const PoolMap> load_newest_pool_map(const DeviceIdentity& identity,
+                                                    StateCache& cache) {
+  if (const std::optional<Bytes> encoded = cache.load_value(kPoolMapCacheKey)) {
+    auto cached = PoolMap::decode(*encoded, identity.authority_key);
+    if (cached && (*cached)->get_epoch() > identity.pool_map->get_epoch()) return *std::move(cached);
+  }
+  return identity.pool_map;
+}
+
+bool is_progress(RegistryReplyStatus status) {
+  using enum RegistryReplyStatus;
+  return status == kVersion || status == kRecord || status == kNotFound || status == kPoolMapChunk;
+}
+
+}  // namespace
+
+class RegistryClient::Implementation {
+ public:
+  Implementation(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                 DropCounters& drop_counters)
+      : identity_(std::move(identity)),
+        random_(random),
+        cache_(cache),
+        drop_counters_(drop_counters),
+        is_naive_(tuning.uses_naive_registry_client),
+        channel_{.identity = *identity_,
+                 .sink = sink,
+                 .pool_map = load_newest_pool_map(*identity_, cache),
+                 .scheduler = RetryScheduler(random, is_naive_),
+                 .nonces = NonceSequence(random),
+                 .keys = load_pool_keys(cache, identity_->certificate)},
+        publisher_(channel_),
+        lookups_(channel_) {
+    if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
+  }
+
+  void add_link(LinkId link, const LinkConfig& config, TimePoint now) {
+    if (channel_.scheduler.add_link(link, config, now)) restart_requests(now);
+  }
+
+  void set_link_health(LinkId link, std::optional<Duration> server_rtt, bool is_responsive,
+                       TimePoint now) {
+    if (channel_.scheduler.set_link_health(link, server_rtt, is_responsive, now)) {
+      restart_requests(now);
+    }
+  }
+
+  void handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
+    if (epoch <= std::max(announced_epoch_, channel_.pool_map->get_epoch())) return;
+    announced_epoch_ = epoch;
+    if (!map_request_) map_request_ = std::make_unique<MapRequest>();
+    next_timeout_ = std::min(next_timeout_, now);
+  }
+
+  bool adopt_pool_map(ByteView encoded, TimePoint now) {
+    auto map = PoolMap::decode(encoded, identity_->authority_key);
+    if (!map || (*map)->get_epoch() <= channel_.pool_map->get_epoch()) return false;
+    // Attempts point into the old map.
+    visit_requests([](RetryState& retry) { retry.attempts.clear(); });
+    channel_.pool_map = *std::move(map);
+    if (channel_.pool_map->get_epoch() >= announced_epoch_) map_request_.reset();
+    cache_.store_value(kPoolMapCacheKey, encoded);
+    channel_.events.emplace_back(directory_event::PoolMapChanged{});
+    restart_requests(now);
+    return true;
+  }
+
+  void publish_record(ByteView content, bool has_path, TimePoint now) {
+    if (is_naive_ && !handshake_) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
+    publisher_.publish_record(content, has_path);
+    run_requests(now);
+  }
+
+  void start_lookup(DeviceId peer, TimePoint now) {
+    lookups_.start_lookup(peer, now);
+    run_requests(now);
+  }
+
+  void handle_datagram(MutableByteView datagram, TimePoint now) {
+    if (const auto unsealed = decode_unsealed_datagram(datagram)) {
+      if (!handle_unsealed_datagram(*unsealed, now)) ++drop_counters_.unauthenticated_count;
+    } else if (read_sealed_nonce(datagram, kReplyPrefixSize) &&
+               datagram.front() == to_underlying(RegistryDatagramType::kReply)) {
+      handle_sealed_datagram(datagram, now);
+    } else {
+      ++drop_counters_.malformed_count;
+    }
+    run_requests(now);
+  }
+
+  void advance(TimePoint now) {
+    if (now >= next_timeout_) run_requests(now);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+  [[nodiscard]] RegistryChannel& get_channel() { return channel_; }
+
+  std::optional<RegistryEvent> poll_event() {
+    if (event_index_ == channel_.events.size()) return std::nullopt;
+    RegistryEvent event = std::move(channel_.events[event_index_++]);
+    if (event_index_ == channel_.events.size()) {
+      channel_.events = {};
+      event_index_ = 0;
+    }
+    return event;
+  }
+
+ private:
+  struct MapRequest {
+    RetryState retry;
+    PoolMapDownload download;
+  };
+
+  template <typename Visitor>
+  void visit_requests(Visitor visit) {
+    if (handshake_) visit(handshake_->get_retry_state());
+    if (map_request_) visit(map_request_->retry);
+    if (RetryState* retry = publisher_.find_retry_state()) visit(*retry);
+    for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) visit(lookup.retry);
+  }
+
+  /// Sends at the next `advance`, so that several links added together cause one datagram.
+  void restart_requests(TimePoint now) {
+    visit_requests([&](RetryState& retry) {
+      retry.restart_rotation();
+      next_timeout_ = std::min(next_timeout_, now);
+    });
+  }
+
+  void run_requests(TimePoint now) {
+    next_timeout_ = kNever;
+    if (is_revoked_) {
+      return lookups_.fail_lookups({ErrorCode::kPermissionDenied,
+                                    "this device's certificate was revoked; enroll it again"});
+    }
+    lookups_.advance(now);
+    next_timeout_ = lookups_.get_next_timeout();
+    if (handshake_) {
+      handshake_->advance(now);
+      next_timeout_ = std::min(next_timeout_, handshake_->get_retry_state().timeout);
+      return;
+    }
+    if (const RetryState* retry = publisher_.find_retry_state()) {
+      const unsigned previous_count = retry->datagram_count;
+      publisher_.advance(now);
+      next_timeout_ = std::min(next_timeout_, retry->timeout);
+      if (!map_request_ && previous_count < kMapProbeDatagramCount &&
+          retry->datagram_count >= kMapProbeDatagramCount) {
+        map_request_ = std::make_unique<MapRequest>();
+      }
+    }
+    if (map_request_) {
+      if (now >= map_request_->retry.timeout) {
+        channel_.send_request(map_request_->retry, channel_.get_all_servers(),
+                              {.kind = RegistryRequestKind::kReadPoolMap,
+                               .offset = map_request_->download.get_offset()},
+                              /*is_urgent=*/false, now);
+      }
+      next_timeout_ = std::min(next_timeout_, map_request_->retry.timeout);
+    }
+  }
+
+  /// Returns false if the datagram answers no request.
+  bool handle_unsealed_datagram(const UnsealedRegistryDatagram& datagram, TimePoint now) {
+    if (datagram.type == RegistryDatagramType::kRetryAfter) {
+      bool has_match = false;
+      visit_requests([&](RetryState& retry) {
+        if (retry.find_attempt(datagram.request_id) == nullptr) return;
+        has_match = true;
+        channel_.scheduler.defer_request(retry, datagram.retry_delay, now);
+      });
+      return has_match;
+    }
+    if (!handshake_) return false;
+    if (datagram.type == RegistryDatagramType::kCookie) return handshake_->handle_cookie(datagram);
+    const auto completion = handshake_->handle_reply(datagram, now);
+    if (!completion) return false;
+    handshake_.reset();
+    is_revoked_ = !completion->keys;
+    if (completion->keys && !channel_.keys) {
+      channel_.keys = completion->keys;
+      store_pool_keys(cache_, identity_->certificate, *completion->keys);
+      channel_.events.emplace_back(registry_event::PoolKeysAcquired{});
+    }
+    return true;
+  }
+
+  void handle_sealed_datagram(MutableByteView datagram, TimePoint now) {
+    const std::optional<ByteView> plaintext =
+        channel_.keys
+            ? open_sealed_datagram(channel_.keys->registry_key, datagram, kReplyPrefixSize)
+            : std::nullopt;
+    const auto reply = plaintext ? decode_registry_reply(*plaintext) : std::nullopt;
+    if (!plaintext) {
+      ++drop_counters_.unauthenticated_count;
+    } else if (!reply) {
+      ++drop_counters_.malformed_count;
+    } else if (!dispatch_reply(*reply, now)) {
+      ++drop_counters_.replayed_count;
+    } else {
+      is_revoked_ |= reply->status == RegistryReplyStatus::kRevoked;
+      handle_pool_epoch(reply->epoch, now);
+    }
+  }
+
+  /// Returns false if the reply answers no pending request.
+  bool dispatch_reply(const RegistryReply& reply, TimePoint now) {
+    const auto match_attempt = [&](const RetryState* retry) {
+      const RequestAttempt* attempt =
+          retry != nullptr ? retry->find_attempt(reply.request_id) : nullptr;
+      if (attempt != nullptr && is_progress(reply.status)) {
+        channel_.scheduler.record_success(*attempt, now);
+      }
+      return attempt;
+    };
+    if (match_attempt(publisher_.find_retry_state()) != nullptr) {
+      publisher_.handle_reply(reply);
+      return true;
+    }
+    if (map_request_ && match_attempt(&map_request_->retry) != nullptr) {
+      if (reply.status == RegistryReplyStatus::kPoolMapChunk) handle_map_chunk(reply, now);
+      return true;
+    }
+    for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) {
+      if (const RequestAttempt* attempt = match_attempt(&lookup.retry)) {
+        lookups_.handle_reply(lookup, reply, attempt->send_time);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void handle_map_chunk(const RegistryReply& reply, TimePoint now) {
+    const std::uint64_t epoch = channel_.pool_map->get_epoch();
+    if (reply.epoch <= epoch) {
+      if (announced_epoch_ <= epoch) map_request_.reset();
+      return;
+    }
+    if (!map_request_->download.add_chunk(reply.epoch, reply.chunk)) return;
+    RetryState& retry = map_request_->retry;
+    if (const std::optional<Bytes> encoded = map_request_->download.take_encoded_map()) {
+      adopt_pool_map(*encoded, now);
+    } else {
+      retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
+    }
+  }
+
+  std::shared_ptr<const DeviceIdentity> identity_;
+  RandomSource& random_;
+  StateCache& cache_;
+  DropCounters& drop_counters_;
+  bool is_naive_;
+  bool is_revoked_ = false;
+  RegistryChannel channel_;
+  RecordPublisher publisher_;
+  LookupQueue lookups_;
+  std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
+  std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
+  std::uint64_t announced_epoch_ = 0;
+  std::size_t event_index_ = 0;
+  TimePoint next_timeout_ = kNever;
+};
+
+RegistryClient::RegistryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+                               RandomSource& random, StateCache& cache, const Tuning& tuning,
+                               DropCounters& drop_counters, TimePoint /*now*/)
+    : implementation_(std::make_unique<Implementation>(std::move(identity), sink, random, cache,
+                                                       tuning, drop_counters)) {}
+
+RegistryClient::~RegistryClient() = default;
+
+void RegistryClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
+  implementation_->add_link(link, config, now);
+}
+
+void RegistryClient::remove_link(LinkId link) {
+  implementation_->get_channel().scheduler.remove_link(link);
+}
+
+void RegistryClient::set_link_health(LinkId link, std::optional<Duration> server_rtt,
+                                     bool is_responsive, TimePoint now) {
+  implementation_->set_link_health(link, server_rtt, is_responsive, now);
+}
+
+const PoolKeys* RegistryClient::get_pool_keys() const {
+  const std::optional<PoolKeys>& keys = implementation_->get_channel().keys;
+  return keys ? &*keys : nullptr;
+}
+
+const PoolMap& RegistryClient::get_pool_map() const {
+  return *implementation_->get_channel().pool_map;
+}
+
+void RegistryClient::handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
+  implementation_->handle_pool_epoch(epoch, now);
+}
+
+bool RegistryClient::adopt_pool_map(ByteView encoded, TimePoint now) {
+  return implementation_->adopt_pool_map(encoded, now);
+}
+
+void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
+  implementation_->publish_record(content, has_path, now);
+}
+
+void RegistryClient::start_lookup(DeviceId peer, TimePoint now) {
+  implementation_->start_lookup(peer, now);
+}
+
+void RegistryClient::handle_datagram(const Route& /*route*/, MutableByteView datagram,
+                                     TimePoint now) {
+  implementation_->handle_datagram(datagram, now);
+}
+
+void RegistryClient::advance(TimePoint now) { implementation_->advance(now); }
+
+TimePoint RegistryClient::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+std::optional<RegistryEvent> RegistryClient::poll_event() { return implementation_->poll_event(); }
+
+}  // namespace roamlink

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "crypto/pool_map.h"
+#include "roamlink/environment.h"
+
+namespace roamlink {
+
+/// One datagram of a request.
+struct RequestAttempt {
+  std::uint64_t request_id = 0;
+  const ServerInfo* server = nullptr;  ///< Valid until the pool map changes.
+  Route route;
+  TimePoint send_time;
+};
+
+/// The progress of one request through servers, links and timeouts.
+struct RetryState {
+  enum class Step : std::uint8_t { kSend, kAwaitReply };
+
+  TimePoint timeout = kDistantPast;
+  Step step = Step::kSend;
+  bool is_deferred = false;  ///< A server asked the device to wait until `timeout`.
+  unsigned datagram_count = 0;
+  unsigned backoff_count = 0;
+  unsigned server_offset = 0;
+  std::vector<RequestAttempt> attempts;  ///< The latest ones, whose replies are accepted.
+
+  [[nodiscard]] const RequestAttempt* find_attempt(std::uint64_t request_id) const;
+  /// Makes the next datagram due at once, on the best link, unless the request is deferred.
+  void restart_rotation();
+};
+
+/// Decides when, over which link and to which server each registry request is sent.
+///
+/// A link can die silently and a server can be dead, so the first retries come after little more
+/// than one RTT and go two ways at once. A budget limits them; without it, retries back off
+/// exponentially with full jitter.
+class RetryScheduler {
+ public:
+  /// `is_naive` selects a fixed interval, with no budget and no backoff.
+  RetryScheduler(RandomSource& random, bool is_naive);
+
+  /// Returns whether the link or its addresses are new.
+  bool add_link(LinkId link, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId link);
+  /// Returns whether the link has become usable.
+  bool set_link_health(LinkId link, std::optional<Duration> server_rtt, bool is_responsive,
+                       TimePoint now);
+
+  /// Returns the attempts to make now, appended to `state.attempts` without their request ids, and
+  /// sets the next timeout. Precondition: `now` >= `state.timeout`.
+  [[nodiscard]] std::span<RequestAttempt> start_attempts(RetryState& state,
+                                                         std::span<const ServerInfo* const> servers,
+                                                         TimePoint now);
+  /// Records an authentic reply that completes a request or one of its steps.
+  void record_success(const RequestAttempt& attempt, TimePoint now);
+  /// Handles a server's request to wait for `retry_delay`.
+  void defer_request(RetryState& state, Duration retry_delay, TimePoint now);
+
+ private:
+  struct Link {
+    LinkId id{};
+    LinkKind kind{};
+    absl::InlinedVector<SocketAddress, 2> addresses;
+    std::optional<Duration> rtt;
+    bool is_responsive = true;
+    TimePoint evidence_time;  ///< When it got its addresses or last carried a reply.
+
+    /// Most mesh links reach no server, so one is trusted only after a server has answered on it.
+    [[nodiscard]] bool is_usable() const {
+      return is_responsive && (rtt || kind != LinkKind::kMesh);
+    }
+  };
+
+  [[nodiscard]] Link* find_link(LinkId id);
+  [[nodiscard]] std::optional<RequestAttempt> select_attempt(
+      RetryState& state, std::span<const ServerInfo* const> servers, TimePoint now) const;
+  [[nodiscard]] Duration compute_reply_timeout(LinkId link);
+  [[nodiscard]] Duration generate_backoff(RetryState& state);
+
+  RandomSource& random_;
+  bool is_naive_;
+  std::vector<Link> links_;
+  TokenBucket fast_retry_budget_;
+  /// The last server that left a first attempt unanswered. New requests start elsewhere.
+  ServerId avoided_server_{};
+  TimePoint avoidance_end_ = kDistantPast;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,99 @@
+#include "platform/registry_service/disk_storage.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "platform/fleet/file_io.h"
+
+namespace roamlink {
+
+Result<std::unique_ptr<DiskStorage>> DiskStorage::open(
+    const std::filesystem::path& data_directory) {
+  auto storage = std::make_unique<DiskStorage>(data_directory / "registry.db");
+  Result<void> result = create_private_directories(data_directory).and_then([&] {
+    return storage->read_database();
+  });
+  if (!result && result.error().code == ErrorCode::kCorruptData) {
+    result = storage->replace_damaged_database();
+  }
+  if (!result && result.error().code != ErrorCode::kLimitExceeded) {
+    return tl::unexpected(result.error());
+  }
+  storage->thread_ = std::jthread(std::bind_front(&DiskStorage::run_commits, storage.get()));
+  return storage;
+}
+
+Result<void> DiskStorage::read_database() {
+  return open_database().and_then([&] {
+    return database_->load_batches([&](std::uint64_t index, ByteView batch) {
+      loaded_batches_[index].assign(batch.begin(), batch.end());
+    });
+  });
+}
+
+Result<void> DiskStorage::replace_damaged_database() {
+  database_.reset();
+  for (const char* suffix : {"-wal", ""}) {
+    const std::string name = path_.string() + suffix;
+    if (std::rename(name.c_str(), (name + ".corrupt").c_str()) != 0 && errno != ENOENT) {
+      return make_file_error("rename", name);
+    }
+  }
+  for (auto& [index, batch] : loaded_batches_) {
+    if (Result<void> result = write_commit({.index = index, .batch = batch}); !result) {
+      // The server takes every loaded batch to be on its disk.
+      loaded_batches_.erase(loaded_batches_.find(index), loaded_batches_.end());
+      return result;
+    }
+  }
+  return {};
+}
+
+Result<void> DiskStorage::open_database() {
+  if (database_) return {};
+  return BatchDatabase::open(path_).and_then([&](BatchDatabase database) {
+    database_ = std::move(database);
+    return sync_directory(path_.parent_path());
+  });
+}
+
+void DiskStorage::load_batches(BatchVisitor visit_batch) {
+  while (!loaded_batches_.empty()) {
+    const auto node = loaded_batches_.extract(loaded_batches_.begin());
+    visit_batch(node.key(), node.mapped());
+  }
+}
+
+void DiskStorage::start_commit(StorageCommit commit, TimePoint /*now*/) {
+  {
+    const std::scoped_lock lock(mutex_);
+    commit_ = std::move(commit);
+  }
+  has_commit_.notify_one();
+}
+
+std::optional<Result<void>> DiskStorage::poll_commit(TimePoint /*now*/) {
+  const std::scoped_lock lock(mutex_);
+  if (result_) completion_.clear();
+  return std::exchange(result_, std::nullopt);
+}
+
+Result<void> DiskStorage::write_commit(const StorageCommit& commit) {
+  return open_database().and_then([&] { return database_->write_commit(commit); });
+}
+
+void DiskStorage::run_commits(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "registry-disk");
+  std::unique_lock lock(mutex_);
+  while (has_commit_.wait(lock, stop_token, [&] { return commit_.has_value(); })) {
+    const StorageCommit commit = *std::exchange(commit_, std::nullopt);
+    lock.unlock();
+    Result<void> result = write_commit(commit);
+    lock.lock();
+    result_ = std::move(result);
+    completion_.set();
+  }
+}
+
+}  // namespace roamlink

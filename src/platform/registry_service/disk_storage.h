@@ -1,0 +1,52 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "platform/io/event_loop.h"
+#include "platform/registry_service/batch_database.h"
+
+namespace roamlink {
+
+/// A RegistryStorage whose commits run on a thread of their own.
+class DiskStorage final : public RegistryStorage {
+ public:
+  /// Reads the database in `data_directory`. A damaged one gets the suffix ".corrupt", and its
+  /// intact batches are copied to a new one. If the disk is full, this succeeds and commits fail
+  /// until there is space.
+  [[nodiscard]] static Result<std::unique_ptr<DiskStorage>> open(
+      const std::filesystem::path& data_directory);
+  explicit DiskStorage(std::filesystem::path path) : path_(std::move(path)) {}
+
+  /// Returns a descriptor that is readable while `poll_commit` has a result.
+  [[nodiscard]] int get_descriptor() const { return completion_.get_descriptor(); }
+
+  void load_batches(BatchVisitor visit_batch) override;
+  void start_commit(StorageCommit commit, TimePoint now) override;
+  [[nodiscard]] std::optional<Result<void>> poll_commit(TimePoint now) override;
+  [[nodiscard]] TimePoint get_completion_time() const override { return kNever; }
+
+ private:
+  [[nodiscard]] Result<void> read_database();
+  [[nodiscard]] Result<void> replace_damaged_database();
+  [[nodiscard]] Result<void> open_database();
+  [[nodiscard]] Result<void> write_commit(const StorageCommit& commit);
+  void run_commits(const std::stop_token& stop_token);
+
+  std::filesystem::path path_;
+  std::optional<BatchDatabase> database_;  ///< Absent while it cannot be created.
+  std::map<std::uint64_t, Bytes> loaded_batches_;
+  std::mutex mutex_;
+  std::condition_variable_any has_commit_;
+  std::optional<StorageCommit> commit_;
+  std::optional<Result<void>> result_;
+  Notification completion_;
+  std::jthread thread_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,129 @@
+#include "platform/registry_service/registry_service.h"
+
+#include <pthread.h>
+
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "crypto/random_sources.h"
+#include "platform/registry_service/disk_storage.h"
+#include "platform/registry_service/port_sockets.h"
+#include "platform/registry_service/wait_for_input.h"
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kStatusInterval = 100ms;
+constexpr std::size_t kReceiveBatchSize = 64;
+/// Limits on the reads between two calls of `advance`. Replication completes work that was already
+/// admitted, so it gets more.
+constexpr int kMaxReplicationReadCount = 16;
+constexpr int kMaxClientReadCount = 4;
+
+class ThreadedRegistryService final : public RegistryService {
+ public:
+  ThreadedRegistryService(RegistryServiceConfig config, PortSockets client_sockets,
+                          PortSockets replication_sockets, std::unique_ptr<DiskStorage> storage)
+      : config_(std::move(config)),
+        client_sockets_(std::move(client_sockets)),
+        replication_sockets_(std::move(replication_sockets)),
+        storage_(std::move(storage)),
+        server_(config_.identity, *storage_, client_sockets_, replication_sockets_, random_,
+                config_.options, read_clock()),
+        reported_map_(config_.identity->pool_map),
+        status_(server_.get_status()),
+        thread_(std::bind_front(&ThreadedRegistryService::run_loop, this)) {}
+
+  [[nodiscard]] RegistryStatus get_status() const override {
+    const std::scoped_lock lock(status_mutex_);
+    return status_;
+  }
+
+ private:
+  void run_loop(const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "registry");
+    std::vector<int> descriptors = client_sockets_.get_descriptors();
+    std::ranges::copy(replication_sockets_.get_descriptors(), std::back_inserter(descriptors));
+    descriptors.push_back(storage_->get_descriptor());
+    while (!stop_token.stop_requested()) {
+      const TimePoint start_time = read_clock();
+      const bool has_more = receive_datagrams();
+      server_.advance(read_clock());
+      replication_sockets_.flush_datagrams();
+      client_sockets_.flush_datagrams();
+      publish_state(start_time);
+      if (has_more) continue;
+      std::this_thread::sleep_for(start_time + config_.poll_interval - read_clock());
+      wait_for_input(descriptors, std::min(server_.get_next_timeout(), next_status_time_));
+    }
+  }
+
+  /// Returns whether more datagrams may be queued.
+  bool receive_datagrams() {
+    // The clock is read after each system call, so a pause of the process never makes an age
+    // smaller than it is.
+    std::optional<TimePoint> now;
+    const auto handle_replication = [&](const Route& route, MutableByteView payload, Duration) {
+      if (!now) now = read_clock();
+      server_.handle_replication_datagram(route, payload, *now);
+    };
+    const auto handle_client = [&](const Route& route, MutableByteView payload, Duration delay) {
+      if (!now) now = read_clock();
+      server_.handle_client_datagram(route, payload, delay, *now);
+    };
+    const auto drain_sockets = [&](PortSockets& sockets, int max_read_count, const auto& handle) {
+      for (int count = 0; count < max_read_count; ++count) {
+        now.reset();
+        if (!sockets.receive_datagrams(batch_, handle)) return false;
+      }
+      return true;
+    };
+    const bool has_more = drain_sockets(replication_sockets_, kMaxReplicationReadCount, handle_replication);
+    return drain_sockets(client_sockets_, kMaxClientReadCount, handle_client) || has_more;
+  }
+
+  void publish_state(TimePoint now) {
+    if (server_.get_pool_map() != reported_map_) {
+      reported_map_ = server_.get_pool_map();
+      if (config_.handle_pool_map) config_.handle_pool_map(reported_map_);
+    }
+    if (now < next_status_time_) return;
+    next_status_time_ = now + kStatusInterval;
+    RegistryStatus status = server_.get_status();
+    const std::scoped_lock lock(status_mutex_);
+    status_ = std::move(status);
+  }
+
+  RegistryServiceConfig config_;
+  PortSockets client_sockets_;
+  PortSockets replication_sockets_;
+  std::unique_ptr<DiskStorage> storage_;
+  SystemRandom random_;
+  RegistryServer server_;
+  ReceiveBatch batch_{kReceiveBatchSize};
+  std::shared_ptr<const PoolMap> reported_map_;
+  TimePoint next_status_time_ = kDistantPast;
+  mutable std::mutex status_mutex_;
+  RegistryStatus status_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RegistryService>> RegistryService::start(RegistryServiceConfig config) {
+  const ServerInfo& server = *config.identity->pool_map->find_server(config.identity->server_id);
+  auto client_sockets =
+      PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kRegistry));
+  if (!client_sockets) return tl::unexpected(client_sockets.error());
+  auto replication_sockets =
+      PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kReplication));
+  if (!replication_sockets) return tl::unexpected(replication_sockets.error());
+  auto storage = DiskStorage::open(config.data_directory);
+  if (!storage) return tl::unexpected(storage.error());
+  return std::make_unique<ThreadedRegistryService>(std::move(config), *std::move(client_sockets),
+                                                   *std::move(replication_sockets),
+                                                   *std::move(storage));
+}
+
+}  // namespace roamlink
