@@ -44,7 +44,8 @@ class NonceWindow {
 /// Builds one sealed datagram: write the prefix, call `begin_plaintext`, write it, and seal.
 class SealedDatagramWriter {  // NOLINT(*-member-init): `buffer_` is written before it is read.
  public:
-  SealedDatagramWriter() : writer_(MutableByteView(buffer_).first(kMaxDatagramSize - kAeadTagSize)) {}
+  SealedDatagramWriter()
+      : writer_(MutableByteView(buffer_).first(kMaxDatagramSize - kAeadTagSize)) {}
   SealedDatagramWriter(const SealedDatagramWriter&) = delete;
   SealedDatagramWriter& operator=(const SealedDatagramWriter&) = delete;
 

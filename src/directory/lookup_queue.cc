@@ -75,7 +75,8 @@ void LookupQueue::advance(TimePoint now) {
 TimePoint LookupQueue::get_next_timeout() const {
   TimePoint timeout = kNever;
   for (const Lookup& lookup : active_lookups_) {
-    timeout = std::min({timeout, get_deadline(lookup), channel_.keys ? lookup.retry.timeout : kNever});
+    timeout =
+        std::min({timeout, get_deadline(lookup), channel_.keys ? lookup.retry.timeout : kNever});
   }
   return timeout;
 }

@@ -54,7 +54,8 @@ std::optional<PoolHandshake::Completion> PoolHandshake::handle_reply(
   const RequestAttempt* attempt = retry_.find_attempt(datagram.request_id);
   if (attempt == nullptr) return std::nullopt;
   const std::optional<NoiseInitiator>& initiator = handshakes_[attempt->server->id].initiator;
-  const auto completion = initiator ? initiator->read_response(datagram.noise_message) : std::nullopt;
+  const auto completion =
+      initiator ? initiator->read_response(datagram.noise_message) : std::nullopt;
   if (!completion) return std::nullopt;
   channel_.scheduler.record_success(*attempt, now);
   return Completion{decode_pool_keys(completion->payload)};

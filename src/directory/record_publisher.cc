@@ -38,8 +38,8 @@ void RecordPublisher::handle_reply(const RegistryReply& reply) {
   }
   if (reply.status != RegistryReplyStatus::kVersion) return;
   if (phase_ == Phase::kReadingVersion) {
-    version_ = (std::max(version_, reply.version) / kVersionsPerGeneration + 1) *
-               kVersionsPerGeneration;
+    version_ =
+        (std::max(version_, reply.version) / kVersionsPerGeneration + 1) * kVersionsPerGeneration;
     enter_phase(Phase::kClaimingGeneration);
   } else if (phase_ == Phase::kClaimingGeneration) {
     start_update();

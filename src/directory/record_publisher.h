@@ -17,7 +17,9 @@ class RecordPublisher {
 
   void publish_record(ByteView content, bool has_path);
   /// Returns null if no request is pending.
-  [[nodiscard]] RetryState* find_retry_state() { return phase_ == Phase::kIdle ? nullptr : &retry_; }
+  [[nodiscard]] RetryState* find_retry_state() {
+    return phase_ == Phase::kIdle ? nullptr : &retry_;
+  }
   /// Precondition: `reply` answers an attempt of the pending request.
   void handle_reply(const RegistryReply& reply);
   void advance(TimePoint now);

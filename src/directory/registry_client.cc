@@ -21,7 +21,8 @@ std::shared_ptr<const PoolMap> load_newest_pool_map(const DeviceIdentity& identi
                                                     StateCache& cache) {
   if (const std::optional<Bytes> encoded = cache.load_value(kPoolMapCacheKey)) {
     auto cached = PoolMap::decode(*encoded, identity.authority_key);
-    if (cached && (*cached)->get_epoch() > identity.pool_map->get_epoch()) return *std::move(cached);
+    if (cached && (*cached)->get_epoch() > identity.pool_map->get_epoch())
+      return *std::move(cached);
   }
   return identity.pool_map;
 }
@@ -150,8 +151,8 @@ class RegistryClient::Implementation {
   void run_requests(TimePoint now) {
     next_timeout_ = kNever;
     if (is_revoked_) {
-      return lookups_.fail_lookups({ErrorCode::kPermissionDenied,
-                                    "this device's certificate was revoked; enroll it again"});
+      return lookups_.fail_lookups(
+          {ErrorCode::kPermissionDenied, "this device's certificate was revoked; enroll it again"});
     }
     lookups_.advance(now);
     next_timeout_ = lookups_.get_next_timeout();

@@ -87,7 +87,8 @@ void Coordinator::send_forwards(std::uint64_t request_id, const Operation& opera
                                 TimePoint now) {
   replication::Forward forward{request_id, operation.record->get_view()};
   const RecordEntry* entry = context_.table.find_entry(operation.device);
-  if (entry != nullptr && entry->record == operation.record) forward.record.age = entry->get_age(now);
+  if (entry != nullptr && entry->record == operation.record)
+    forward.record.age = entry->get_age(now);
   for (const ServerId replica : operation.placement.get_replicas()) {
     if (absl::c_linear_search(operation.durable_voters, replica)) continue;
     if (replica == context_.pool.get_own_id()) {

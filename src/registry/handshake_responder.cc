@@ -36,9 +36,9 @@ bool HandshakeResponder::handle_request_within_budget(const Route& route,
   const bool has_cookie = request.cookie == cookie ||
                           request.cookie == compute_cookie(route.remote, now - kCookiePeriod);
   if (!has_cookie && !cookieless_budget_.try_consume(1, now)) {
-    replies_.send_unsealed(
-        route,
-        {.type = RegistryDatagramType::kCookie, .request_id = request.request_id, .cookie = cookie});
+    replies_.send_unsealed(route, {.type = RegistryDatagramType::kCookie,
+                                   .request_id = request.request_id,
+                                   .cookie = cookie});
     return true;
   }
   if (!total_budget_.try_consume(1, now)) return false;

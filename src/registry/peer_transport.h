@@ -21,8 +21,8 @@ class PeerTransport {
   PeerTransport(const PoolView& pool, ServerId sender, DatagramSink& sink, RandomSource& random,
                 DropCounters& drop_counters);
 
-  /// Queues `message` until its datagram is full or `flush_messages` is called. The datagram carries
-  /// the epoch at the time of this call. Precondition: the map has `recipient`.
+  /// Queues `message` until its datagram is full or `flush_messages` is called. The datagram
+  /// carries the epoch at the time of this call. Precondition: the map has `recipient`.
   void queue_message(ServerId recipient, const ReplicationMessage& message);
   void flush_messages();
   /// Sends `message` at once to a sender that may be missing from the map.

@@ -116,7 +116,8 @@ class RegistryServer::Implementation {
         Overloaded{
             [&](const replication::Forward& forward) { voter_.handle_forward(peer, forward, now); },
             [&](const replication::Read& read) {
-              if (auto reply = voter_.answer_read(read, now)) transport_.queue_message(peer, *reply);
+              if (auto reply = voter_.answer_read(read, now))
+                transport_.queue_message(peer, *reply);
             },
             [&](const auto& other) {
               if constexpr (requires { coordinator_.handle_message(peer, other, now); }) {

@@ -40,7 +40,8 @@ void Synchronizer::handle_message(ServerId peer, const replication::ListRequest&
   std::size_t page_count = 0;
   for (const RecordEntry& entry : context_.table.get_changes(page.begin_cursor)) {
     if (!entry.record || !entry.placement.has_replica(peer)) continue;
-    page.entries.push_back({entry.record->get_view().device, entry.get_version(), entry.get_age(now)});
+    page.entries.push_back(
+        {entry.record->get_view().device, entry.get_version(), entry.get_age(now)});
     if (page.entries.size() < kMaxListEntryCount) continue;
     page.end_cursor = entry.sequence;
     page.end = ++page_count == kMaxPageCountPerRequest ? PageEnd::kBurst : PageEnd::kMore;
@@ -93,7 +94,8 @@ void Synchronizer::advance(TimePoint now) {
 }
 
 bool Synchronizer::is_caught_up(const Placement& placement) const {
-  if (!context_.pool.is_member() || !placement.has_replica(context_.pool.get_own_id())) return false;
+  if (!context_.pool.is_member() || !placement.has_replica(context_.pool.get_own_id()))
+    return false;
   return is_recovered_ || std::ranges::all_of(placement.get_replicas(), [&](ServerId replica) {
            const auto stream = streams_.find(replica);
            return stream == streams_.end() || stream->second.is_merged();

@@ -24,8 +24,8 @@ void Voter::handle_forward(ServerId coordinator, const replication::Forward& for
 std::optional<replication::ReadReply> Voter::answer_read(const replication::Read& read,
                                                          TimePoint now) const {
   const RecordEntry* entry = context_.table.find_entry(read.device);
-  if (!synchronizer_.is_caught_up(entry != nullptr ? entry->placement
-                                                   : context_.pool.compute_placement(read.device))) {
+  if (!synchronizer_.is_caught_up(
+          entry != nullptr ? entry->placement : context_.pool.compute_placement(read.device))) {
     return std::nullopt;
   }
   replication::ReadReply reply{.request_id = read.request_id};

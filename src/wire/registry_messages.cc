@@ -152,7 +152,8 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
     reply.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
     reply.content = reader.read_sized_bytes(kMaxRecordContentSize);
   }
-  if (reply.status == RegistryReplyStatus::kPoolMapChunk) reply.chunk = decode_pool_map_chunk(reader);
+  if (reply.status == RegistryReplyStatus::kPoolMapChunk)
+    reply.chunk = decode_pool_map_chunk(reader);
   return reader.is_complete() ? std::optional(reply) : std::nullopt;
 }
 

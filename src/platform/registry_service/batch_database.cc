@@ -88,9 +88,10 @@ Result<void> BatchDatabase::write_commit(const StorageCommit& commit) {
   if (commit.first_retained_index == 0) return insert_batch(commit);
   const std::string deletion =
       fmt::format("BEGIN; DELETE FROM batches WHERE id < {}", commit.first_retained_index);
-  Result<void> result = execute_sql(deletion.c_str())
-                            .and_then([&] { return insert_batch(commit); })
-                            .and_then([&] { return execute_sql("COMMIT"); });
+  Result<void> result =
+      execute_sql(deletion.c_str()).and_then([&] { return insert_batch(commit); }).and_then([&] {
+        return execute_sql("COMMIT");
+      });
   // SQLite rolls back by itself after some errors, and then this statement fails harmlessly.
   if (!result) std::ignore = execute_sql("ROLLBACK");
   return result;
@@ -124,9 +125,9 @@ tl::unexpected<Error> BatchDatabase::make_database_error() const {
   // The statements are constant, so a generic error means that the stored schema is damaged.
   const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
   const ErrorCode other_code = code == SQLITE_FULL ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
-  return make_error(
-      is_corrupt ? ErrorCode::kCorruptData : other_code,
-      fmt::format("cannot use database '{}': {}", path_.string(), sqlite3_errmsg(connection_.get())));
+  return make_error(is_corrupt ? ErrorCode::kCorruptData : other_code,
+                    fmt::format("cannot use database '{}': {}", path_.string(),
+                                sqlite3_errmsg(connection_.get())));
 }
 
 }  // namespace roamlink

@@ -11,9 +11,8 @@ namespace roamlink {
 Result<std::unique_ptr<DiskStorage>> DiskStorage::open(
     const std::filesystem::path& data_directory) {
   auto storage = std::make_unique<DiskStorage>(data_directory / "registry.db");
-  Result<void> result = create_private_directories(data_directory).and_then([&] {
-    return storage->read_database();
-  });
+  Result<void> result =
+      create_private_directories(data_directory).and_then([&] { return storage->read_database(); });
   if (!result && result.error().code == ErrorCode::kCorruptData) {
     result = storage->replace_damaged_database();
   }

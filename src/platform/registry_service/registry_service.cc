@@ -79,7 +79,8 @@ class ThreadedRegistryService final : public RegistryService {
       }
       return true;
     };
-    const bool has_more = drain_sockets(replication_sockets_, kMaxReplicationReadCount, handle_replication);
+    const bool has_more =
+        drain_sockets(replication_sockets_, kMaxReplicationReadCount, handle_replication);
     return drain_sockets(client_sockets_, kMaxClientReadCount, handle_client) || has_more;
   }
 
