@@ -6,7 +6,7 @@
 namespace roamlink {
 namespace {
 
-// An answer also counts for later media of its slot, so the limit is shortened by one slot.
+// Media may be noted up to one slot after its send time, so the limit is shortened by one slot.
 constexpr Duration kSlotDuration = 8ms;
 constexpr std::int64_t kLastSlot = 63;
 // Twice the longest one-way delay with which a frame meets the default deadline.
@@ -31,7 +31,10 @@ void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt)
 
 void Lease::record_media(TimePoint now) {
   if (unanswered_slots_ == 0) first_slot_time_ = now;
-  unanswered_slots_ |= get_slot_bit(now - first_slot_time_);
+  const std::uint64_t slot_bit = get_slot_bit(now - first_slot_time_);
+// An answer clears a whole slot, so a later packet of the same slot is also noted in the next.
+const bool shares_slot = (unanswered_slots_ & slot_bit) != 0 && now != last_media_time_;
+unanswered_slots_ |= shares_slot ? slot_bit | slot_bit << 1 : slot_bit;
   last_media_time_ = now;
 }
 

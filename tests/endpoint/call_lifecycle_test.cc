@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+#include "support/result_matchers.h"
+
+namespace roamlink::test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+auto IsClosedBy(CloseReason reason) { return Field(&CallClosedEvent::reason, reason); }
+
+class CallLifecycleTest : public ::testing::Test {
+ protected:
+  std::uint32_t get_handshake_count(const Phone& phone) const {
+    return phone.core->get_status(network.now).peers.at(0).handshake_count;
+  }
+
+  LocalNetwork network;
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+};
+
+TEST_F(CallLifecycleTest, ConnectsWithoutServerAndCarriesFramesBothWays) {
+  const CallId call = alice.core->open_call("bob", {.label = "opus"}, network.now).value();
+  network.run_for(200ms);
+  ASSERT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
+  const IncomingCallEvent incoming = bob.get_events<IncomingCallEvent>().at(0);
+  EXPECT_EQ(incoming.peer, "alice");
+  EXPECT_EQ(incoming.options.label, "opus");
+  network.talk(alice, call, 500);
+  network.talk(bob, incoming.call, 500);
+  EXPECT_THAT(bob.deliveries, SizeIs(500));
+  EXPECT_THAT(alice.deliveries, SizeIs(500));
+}
+
+TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
+  const CallId call = network.connect(alice, bob);
+  ASSERT_THAT(alice.core->send_frame(call, Bytes(80), {}, network.now), IsOk());
+  alice.core->close_call(call, network.now);
+  network.run_for(1s);
+  EXPECT_THAT(bob.deliveries, SizeIs(1));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kLocalClose)));
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
+  EXPECT_THAT(alice.core->send_frame(call, {}, {}, network.now), IsError(ErrorCode::kClosed, "closed"));
+}
+
+TEST_F(CallLifecycleTest, CalleeCanDecline) {
+  network.connect(alice, bob);
+  bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
+  network.run_for(1s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+}
+
+TEST_F(CallLifecycleTest, IdleConnectionIsReusedAndLaterDeleted) {
+  alice.core->close_call(network.connect(alice, bob), network.now);
+  network.run_for(60s);
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 10);
+  EXPECT_THAT(bob.deliveries, SizeIs(10));
+  EXPECT_EQ(get_handshake_count(alice), 1);
+  alice.core->close_call(call, network.now);
+  network.run_for(125s);
+  EXPECT_THAT(alice.core->get_status(network.now).peers, IsEmpty());
+  EXPECT_THAT(bob.core->get_status(network.now).peers, IsEmpty());
+}
+
+TEST_F(CallLifecycleTest, RestartedPeerResetsOldCallAndAnswersNewOne) {
+  network.connect(alice, bob);
+  network.restart_phone(bob);
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 10);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
+  EXPECT_THAT(bob.deliveries, SizeIs(10));
+}
+
+TEST_F(CallLifecycleTest, RestartedCallerReplacesItsOldConnection) {
+  network.connect(alice, bob);
+  network.restart_phone(alice);
+  network.talk(alice, network.connect(alice, bob), 10);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
+  EXPECT_THAT(bob.deliveries, SizeIs(10));
+}
+
+TEST_F(CallLifecycleTest, OfflinePeerIsReportedUnreachable) {
+  ASSERT_THAT(alice.core->open_call("carol", {}, network.now), IsOk());
+  network.run_for(11s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+  EXPECT_THAT(alice.core->get_status(network.now).peers, IsEmpty());
+}
+
+TEST_F(CallLifecycleTest, RefusesInvalidArguments) {
+  EndpointCore& core = *alice.core;
+  EXPECT_THAT(core.open_call("alice", {}, network.now), IsError(ErrorCode::kInvalidArgument, "this device"));
+  EXPECT_THAT(core.open_call("../x", {}, network.now), IsError(ErrorCode::kInvalidArgument, "../x"));
+  EXPECT_THAT(core.open_call("bob", {.deadline = 1ms}, network.now),
+              IsError(ErrorCode::kInvalidArgument, "deadline"));
+  EXPECT_THAT(core.add_link(LinkId{16}, {}, network.now), IsError(ErrorCode::kInvalidArgument, "id 16"));
+  const CallId call = network.connect(alice, bob);
+  EXPECT_THAT(core.send_frame(call, Bytes(kMaxFrameSize + 1), {}, network.now),
+              IsError(ErrorCode::kLimitExceeded, "961"));
+  for (std::size_t count = 1; count < kMaxCallsPerPeer; ++count) {
+    ASSERT_THAT(core.open_call("bob", {.label = std::string(32, 'x')}, network.now), IsOk());
+  }
+  EXPECT_THAT(core.open_call("bob", {}, network.now), IsError(ErrorCode::kLimitExceeded, "16 calls"));
+  ASSERT_THAT(core.send_frame(call, Bytes(kMaxFrameSize), {}, network.now), IsOk());
+  network.run_for(1s);
+  EXPECT_THAT(bob.deliveries, SizeIs(1));
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(kMaxCallsPerPeer));
+}
+
+TEST_F(CallLifecycleTest, ReplayedTruncatedAndCorruptDatagramsChangeNothing) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 20);
+  network.run_for(15s);
+  const std::size_t event_count = alice.events.size() + bob.events.size();
+  for (const auto& [receiver, datagram] : std::vector(network.history)) {
+    for (std::size_t index = 0; index <= datagram.payload.size(); ++index) {
+      Bytes truncated(datagram.payload.begin(), datagram.payload.begin() + static_cast<std::ptrdiff_t>(index));
+      receiver->core->handle_datagram(datagram.route, truncated, network.now);
+      Bytes corrupt = datagram.payload;
+      corrupt[index % corrupt.size()] ^= 1;
+      receiver->core->handle_datagram(datagram.route, corrupt, network.now);
+    }
+  }
+  network.talk(alice, call, 20);
+  EXPECT_THAT(bob.deliveries, SizeIs(40));
+  EXPECT_EQ(alice.events.size() + bob.events.size(), event_count);
+  EXPECT_EQ(get_handshake_count(bob), 1);
+  const DropCounters drops = bob.core->get_status(network.now).dropped_datagrams;
+  EXPECT_GT(drops.malformed_count, 0);
+  EXPECT_GT(drops.unauthenticated_count, 0);
+  EXPECT_GE(drops.replayed_count, 20);
+}
+
+TEST(SimultaneousOpenTest, MergesIntoOneConnectionAtAnyOffset) {
+  for (Duration offset = -45ms; offset <= 45ms; offset += 2500us) {
+    SCOPED_TRACE(to_milliseconds(offset));
+    LocalNetwork network;
+    Phone& first = network.add_phone(offset < 0ms ? "alice" : "bob");
+    Phone& second = network.add_phone(offset < 0ms ? "bob" : "alice");
+    const CallId first_call = first.core->open_call(second.identity->certificate.name, {}, network.now).value();
+    network.run_for(std::chrono::abs(offset));
+    network.talk(second, network.connect(second, first), 5);
+    network.talk(first, first_call, 5);
+    for (const Phone* phone : {&first, &second}) {
+      EXPECT_THAT(phone->deliveries, SizeIs(5));
+      EXPECT_THAT(phone->get_events<CallClosedEvent>(), IsEmpty());
+      EXPECT_EQ(phone->core->get_status(network.now).peers.at(0).handshake_count, 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roamlink::test

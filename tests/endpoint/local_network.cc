@@ -1,0 +1,96 @@
+#include "endpoint/local_network.h"
+
+#include <gtest/gtest.h>
+
+namespace roamlink::test {
+namespace {
+
+SocketAddress get_address(const Phone& phone, LinkId link) {
+  return {Bytes{10, to_underlying(link), 0, phone.host_number}, 4000};
+}
+
+}  // namespace
+
+Phone& LocalNetwork::add_phone(const std::string& name) {
+  Phone& phone = phones_.emplace_back();
+  phone.identity = std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_));
+  phone.host_number = static_cast<std::uint8_t>(phones_.size());
+  restart_phone(phone);
+  return phone;
+}
+
+void LocalNetwork::restart_phone(Phone& phone) {
+  phone.core.reset();
+  phone.storage.discard_tasks();
+  phone.core = std::make_unique<EndpointCore>(
+      phone.identity, EndpointEnvironment{phone.sink, random_, phone.cache, phone.storage},
+      EndpointSettings{}, now);
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const auto link = static_cast<LinkId>(index);
+    const LinkConfig config{fmt::format("link{}", index), segments[index].kind, {get_address(phone, link)}};
+    ASSERT_TRUE(phone.core->add_link(link, config, now));
+  }
+}
+
+void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& datagram) {
+  const auto& [link, destination] = datagram.route;
+  const Segment& segment = segments.at(to_underlying(link));
+  for (Phone& receiver : phones_) {
+    const bool is_addressed = destination == get_address(receiver, link) ||
+                              destination.get_scope() == AddressScope::kMulticast;
+    if (!is_addressed || &receiver == &sender || !segment.is_up) continue;
+    const Route route{link, get_address(sender, link)};
+    transits_.emplace(now + segment.delay,
+                      Transit{&receiver, {route, datagram.traffic_class, datagram.payload}});
+  }
+}
+
+void LocalNetwork::advance_phone(Phone& phone) {
+  phone.core->advance(now);
+  while (std::optional<Event> event = phone.core->poll_event()) {
+    const auto* ready = std::get_if<FrameReadyEvent>(&*event);
+    if (ready == nullptr) {
+      phone.events.push_back(std::move(*event));
+      continue;
+    }
+    while (const auto frame = phone.core->receive_frame(ready->call, now)) {
+      phone.deliveries.push_back({ready->call, frame->sequence, now});
+    }
+  }
+  for (const RecordedDatagram& datagram : phone.sink.take_datagrams()) route_datagram(phone, datagram);
+}
+
+void LocalNetwork::run_for(Duration duration) {
+  const TimePoint end_time = now + duration;
+  for (int step_count = 0;; ++step_count) {
+    ASSERT_LT(step_count, 1'000'000) << "a timer does not advance";
+    for (; !transits_.empty() && transits_.begin()->first <= now; transits_.erase(transits_.begin())) {
+      Transit& transit = transits_.begin()->second;
+      history.push_back(transit);
+      transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload, now);
+    }
+    TimePoint next_time = end_time;
+    for (Phone& phone : phones_) {
+      advance_phone(phone);
+      next_time = std::min(next_time, phone.core->get_next_timeout());
+    }
+    if (now == end_time) return;
+    if (!transits_.empty()) next_time = std::min(next_time, transits_.begin()->first);
+    now = std::max(now, next_time);
+  }
+}
+
+void LocalNetwork::talk(Phone& phone, CallId call, int frame_count) {
+  for (int index = 0; index < frame_count; ++index) {
+    ASSERT_TRUE(phone.core->send_frame(call, Bytes(80), {}, now));
+    run_for(20ms);
+  }
+}
+
+CallId LocalNetwork::connect(Phone& caller, const Phone& callee) {
+  const CallId call = caller.core->open_call(callee.identity->certificate.name, {}, now).value();
+  run_for(5s);
+  return call;
+}
+
+}  // namespace roamlink::test

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time_util.h"
+#include "crypto/random_sources.h"
+#include "roamlink/endpoint_core.h"
+#include "support/memory_state_cache.h"
+#include "support/recording_sink.h"
+#include "support/test_fleet.h"
+#include "virtual_storage/virtual_transfer_storage.h"
+
+namespace roamlink::test {
+
+/// A broadcast domain. Every phone has one link on it, whose id is the segment's index.
+struct Segment {
+  LinkKind kind = LinkKind::kMesh;
+  Duration delay = 5ms;
+  bool is_up = true;
+};
+
+struct Delivery {
+  CallId call{};
+  std::uint64_t sequence = 0;
+  TimePoint time;
+};
+
+struct Phone {
+  std::shared_ptr<const DeviceIdentity> identity;
+  std::uint8_t host_number = 0;
+  RecordingSink sink;
+  MemoryStateCache cache;
+  VirtualTransferStorage storage;
+  std::unique_ptr<EndpointCore> core;
+  std::vector<Event> events;  ///< Except FrameReadyEvent.
+  std::vector<Delivery> deliveries;
+
+  template <typename EventType>
+  [[nodiscard]] std::vector<EventType> get_events() const {
+    std::vector<EventType> matches;
+    for (const Event& event : events) {
+      if (const auto* match = std::get_if<EventType>(&event)) matches.push_back(*match);
+    }
+    return matches;
+  }
+};
+
+/// Runs phones in virtual time on segments that reach no server.
+class LocalNetwork {
+ public:
+  struct Transit {
+    Phone* receiver = nullptr;
+    RecordedDatagram datagram;  ///< With the route as the receiver sees it.
+  };
+
+  explicit LocalNetwork(std::vector<Segment> initial_segments = {Segment{}})
+      : segments(std::move(initial_segments)) {}
+
+  Phone& add_phone(const std::string& name);
+  /// Replaces the phone's Endpoint, as after a crash.
+  void restart_phone(Phone& phone);
+  void run_for(Duration duration);
+  /// Submits one frame on `call` every 20 ms.
+  void talk(Phone& phone, CallId call, int frame_count);
+  /// Opens a call and runs until both ends have settled. Returns its id at the caller.
+  CallId connect(Phone& caller, const Phone& callee);
+
+  std::vector<Segment> segments;
+  TimePoint now{1000s};
+  std::vector<Transit> history;  ///< Every datagram that was delivered.
+
+ private:
+  void advance_phone(Phone& phone);
+  void route_datagram(const Phone& sender, const RecordedDatagram& datagram);
+
+  SeededRandom random_{1};
+  FleetAuthority fleet_ = create_test_fleet(random_);
+  std::deque<Phone> phones_;
+  std::multimap<TimePoint, Transit> transits_;
+};
+
+}  // namespace roamlink::test

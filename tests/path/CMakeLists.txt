@@ -1,0 +1,1 @@
+roamlink_add_test(path roamlink_path)

@@ -1,0 +1,73 @@
+#include "path/clock_offset.h"
+
+#include <gtest/gtest.h>
+
+#include "crypto/random_sources.h"
+
+namespace roamlink {
+namespace {
+
+/// A peer whose clock has an offset and drifts, and the local estimate of it.
+struct ClockPair {
+  Duration offset = -12345678ms;
+  std::int64_t drift_ppm = 0;
+  TimePoint now{1000s};
+  ClockOffset clock{now - 200ms};
+
+  [[nodiscard]] std::uint32_t get_peer_timestamp(TimePoint time) const {
+    const Duration drift = time.time_since_epoch() / 1'000'000 * drift_ppm;
+    return ClockOffset::make_timestamp(time + offset + drift) % (1 << 20);
+  }
+
+  /// Exchanges a challenge and its response. Returns how much older the response appears than it is.
+  Duration exchange_packets(Duration outbound_delay, Duration inbound_delay) {
+    const TimePoint send_time = now;
+    now += outbound_delay + inbound_delay;
+    const PeerTime time = clock.record_inbound(get_peer_timestamp(now - inbound_delay), now);
+    clock.record_outbound(send_time, time);
+    return now - clock.to_local_time(time) - inbound_delay;
+  }
+};
+
+TEST(ClockOffsetTest, MarginCoversDriftJitterAndAsymmetryForAnHour) {
+  for (const std::int64_t drift_ppm : {-200, 0, 200}) {
+    ClockPair pair{.drift_ppm = drift_ppm};
+    SeededRandom random(7);
+    for (int round = 0; round < 900; ++round) {
+      const Duration error = pair.exchange_packets(30ms + random() % 4000 * 1us, 55ms + random() % 4000 * 1us);
+      ASSERT_GE(error + pair.clock.get_deadline_margin(), Duration{}) << "round " << round;
+      ASSERT_LE(error, 2ms);
+      pair.now += 4s;
+    }
+  }
+}
+
+TEST(ClockOffsetTest, MarginIsSmallOnFastPathAndCappedOnSlowPath) {
+  ClockPair fast_pair;
+  ClockPair slow_pair;
+  fast_pair.exchange_packets(2ms, 2ms);
+  slow_pair.exchange_packets(300ms, 300ms);
+  EXPECT_LT(fast_pair.clock.get_deadline_margin(), 4ms);
+  EXPECT_EQ(slow_pair.clock.get_deadline_margin(), 16ms);
+}
+
+TEST(ClockOffsetTest, QueueInOneDirectionDoesNotMoveOffset) {
+  ClockPair pair;
+  pair.exchange_packets(20ms, 20ms);
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 320ms)), 2ms);
+  }
+}
+
+TEST(ClockOffsetTest, RecoversFromClockStepWithinTwoExchanges) {
+  for (const Duration step : {Duration(-5s), Duration(5s)}) {
+    ClockPair pair;
+    pair.exchange_packets(20ms, 20ms);
+    pair.offset += step;
+    pair.exchange_packets(20ms, 20ms);
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 20ms)), 2ms);
+  }
+}
+
+}  // namespace
+}  // namespace roamlink

@@ -1,0 +1,91 @@
+#include "path/lease.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "crypto/random_sources.h"
+
+namespace roamlink {
+namespace {
+
+constexpr TimePoint kStart{100s};
+
+Lease make_granted_lease(Duration rtt = 100ms) {
+  Lease lease;
+  lease.grant(kStart, kStart + kDirectLeaseDuration, rtt);
+  return lease;
+}
+
+TEST(LeaseTest, IsValidOnlyBetweenGrantAndExpiry) {
+  EXPECT_FALSE(Lease().is_valid(kStart));
+  EXPECT_TRUE(make_granted_lease().is_valid(kStart + 4999ms));
+  EXPECT_FALSE(make_granted_lease().is_valid(kStart + 5s));
+}
+
+TEST(LeaseTest, LateAnswerDoesNotReviveSuspendedLease) {
+  Lease lease = make_granted_lease();
+  lease.record_media(kStart + 1s);
+  EXPECT_FALSE(lease.is_valid(kStart + 1300ms));
+  lease.record_answer(kStart + 1s, kStart + 1310ms);
+  EXPECT_FALSE(lease.is_valid(kStart + 1310ms));
+
+  lease.grant(kStart + 1320ms, kStart + 6s, 100ms);
+  EXPECT_TRUE(lease.is_valid(kStart + 1420ms));
+}
+
+TEST(LeaseTest, ChallengeOlderThanUnansweredMediaDoesNotReviveLease) {
+  Lease lease = make_granted_lease();
+  lease.record_media(kStart + 1s);
+  lease.grant(kStart + 990ms, kStart + 6s, 100ms);
+  EXPECT_FALSE(lease.is_valid(kStart + 1300ms));
+}
+
+TEST(LeaseTest, LimitCountsFromFirstMediaAfterAnsweredOne) {
+Lease lease = make_granted_lease();
+lease.record_media(kStart + 1s);
+lease.record_media(kStart + 1080ms);
+lease.record_answer(kStart + 1s, kStart + 1200ms);
+EXPECT_TRUE(lease.is_valid(kStart + 1360ms));
+EXPECT_FALSE(lease.is_valid(kStart + 1380ms));
+}
+
+TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
+  Lease slow_lease = make_granted_lease(1200ms);
+  Lease voice_lease = make_granted_lease(220ms);
+  slow_lease.record_media(kStart + 2s);
+  voice_lease.record_media(kStart + 2s);
+  EXPECT_TRUE(slow_lease.is_valid(kStart + 3500ms));
+  EXPECT_FALSE(voice_lease.is_valid(kStart + 2300ms));
+}
+
+TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
+  SeededRandom random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    Lease lease;
+    lease.grant(kStart, kNever, 100ms);
+    std::deque<TimePoint> unanswered_times;
+TimePoint answered_time = kStart;
+    for (TimePoint now = kStart; lease.is_valid(now); now += 1ms * (1 + random() % 25)) {
+      if (random() % 4 != 0 || unanswered_times.empty()) {
+        lease.record_media(now);
+        unanswered_times.push_back(now);
+      } else {
+        const auto answered = unanswered_times.begin() +
+                              static_cast<std::ptrdiff_t>(random() % unanswered_times.size());
+        answered_time = *answered;
+lease.record_answer(answered_time, now);
+        unanswered_times.erase(unanswered_times.begin(), answered + 1);
+      }
+      if (unanswered_times.empty()) {
+        ASSERT_EQ(lease.get_end_time(), kNever);
+      } else {
+        ASSERT_LE(lease.get_end_time(), unanswered_times.front() + kUnansweredMediaLimit);
+        ASSERT_GE(lease.get_end_time(), answered_time + kUnansweredMediaLimit - 16ms);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roamlink

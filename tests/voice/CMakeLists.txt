@@ -1,0 +1,1 @@
+roamlink_add_test(voice roamlink_voice)
