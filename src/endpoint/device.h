@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "endpoint/datagram_dispatcher.h"
-#include "endpoint/record_publisher.h"
+#include "endpoint/candidate_publisher.h"
 #include "roamlink/endpoint_core.h"
 
 namespace roamlink {
@@ -55,7 +55,7 @@ class Device : private PeerConnector {
   EventQueue events_;
   DirectoryClient directory_;
   LocalLinks links_{directory_};
-  RecordPublisher publisher_{directory_, links_};
+  CandidatePublisher publisher_{directory_, links_};
   PathContext path_context_;
   PeerDirectory peers_;
   ConnectionTable connections_;

@@ -7,9 +7,9 @@
 namespace roamlink {
 
 /// Keeps the device's record in the registry equal to its candidate set.
-class RecordPublisher {
+class CandidatePublisher {
  public:
-  RecordPublisher(DirectoryClient& directory, const LocalLinks& links)
+  CandidatePublisher(DirectoryClient& directory, const LocalLinks& links)
       : directory_(directory), links_(links) {}
 
   /// `has_new_address` is true if the application or the system changed a link.
