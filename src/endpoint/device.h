@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "endpoint/datagram_dispatcher.h"
 #include "endpoint/candidate_publisher.h"
+#include "endpoint/datagram_dispatcher.h"
 #include "roamlink/endpoint_core.h"
 
 namespace roamlink {

@@ -32,9 +32,9 @@ void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt)
 void Lease::record_media(TimePoint now) {
   if (unanswered_slots_ == 0) first_slot_time_ = now;
   const std::uint64_t slot_bit = get_slot_bit(now - first_slot_time_);
-// An answer clears a whole slot, so a later packet of the same slot is also noted in the next.
-const bool shares_slot = (unanswered_slots_ & slot_bit) != 0 && now != last_media_time_;
-unanswered_slots_ |= shares_slot ? slot_bit | slot_bit << 1 : slot_bit;
+  // An answer clears a whole slot, so a later packet of the same slot is also noted in the next.
+  const bool shares_slot = (unanswered_slots_ & slot_bit) != 0 && now != last_media_time_;
+  unanswered_slots_ |= shares_slot ? slot_bit | slot_bit << 1 : slot_bit;
   last_media_time_ = now;
 }
 

@@ -43,16 +43,19 @@ TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
   alice.core->close_call(call, network.now);
   network.run_for(1s);
   EXPECT_THAT(bob.deliveries, SizeIs(1));
-  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kLocalClose)));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kLocalClose)));
   EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
-  EXPECT_THAT(alice.core->send_frame(call, {}, {}, network.now), IsError(ErrorCode::kClosed, "closed"));
+  EXPECT_THAT(alice.core->send_frame(call, {}, {}, network.now),
+              IsError(ErrorCode::kClosed, "closed"));
 }
 
 TEST_F(CallLifecycleTest, CalleeCanDecline) {
   network.connect(alice, bob);
   bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
   network.run_for(1s);
-  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
   EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
@@ -74,7 +77,8 @@ TEST_F(CallLifecycleTest, RestartedPeerResetsOldCallAndAnswersNewOne) {
   network.restart_phone(bob);
   const CallId call = network.connect(alice, bob);
   network.talk(alice, call, 10);
-  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
   EXPECT_THAT(bob.deliveries, SizeIs(10));
 }
 
@@ -82,31 +86,37 @@ TEST_F(CallLifecycleTest, RestartedCallerReplacesItsOldConnection) {
   network.connect(alice, bob);
   network.restart_phone(alice);
   network.talk(alice, network.connect(alice, bob), 10);
-  EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerRestarted)));
   EXPECT_THAT(bob.deliveries, SizeIs(10));
 }
 
 TEST_F(CallLifecycleTest, OfflinePeerIsReportedUnreachable) {
   ASSERT_THAT(alice.core->open_call("carol", {}, network.now), IsOk());
   network.run_for(11s);
-  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
   EXPECT_THAT(alice.core->get_status(network.now).peers, IsEmpty());
 }
 
 TEST_F(CallLifecycleTest, RefusesInvalidArguments) {
   EndpointCore& core = *alice.core;
-  EXPECT_THAT(core.open_call("alice", {}, network.now), IsError(ErrorCode::kInvalidArgument, "this device"));
-  EXPECT_THAT(core.open_call("../x", {}, network.now), IsError(ErrorCode::kInvalidArgument, "../x"));
+  EXPECT_THAT(core.open_call("alice", {}, network.now),
+              IsError(ErrorCode::kInvalidArgument, "this device"));
+  EXPECT_THAT(core.open_call("../x", {}, network.now),
+              IsError(ErrorCode::kInvalidArgument, "../x"));
   EXPECT_THAT(core.open_call("bob", {.deadline = 1ms}, network.now),
               IsError(ErrorCode::kInvalidArgument, "deadline"));
-  EXPECT_THAT(core.add_link(LinkId{16}, {}, network.now), IsError(ErrorCode::kInvalidArgument, "id 16"));
+  EXPECT_THAT(core.add_link(LinkId{16}, {}, network.now),
+              IsError(ErrorCode::kInvalidArgument, "id 16"));
   const CallId call = network.connect(alice, bob);
   EXPECT_THAT(core.send_frame(call, Bytes(kMaxFrameSize + 1), {}, network.now),
               IsError(ErrorCode::kLimitExceeded, "961"));
   for (std::size_t count = 1; count < kMaxCallsPerPeer; ++count) {
     ASSERT_THAT(core.open_call("bob", {.label = std::string(32, 'x')}, network.now), IsOk());
   }
-  EXPECT_THAT(core.open_call("bob", {}, network.now), IsError(ErrorCode::kLimitExceeded, "16 calls"));
+  EXPECT_THAT(core.open_call("bob", {}, network.now),
+              IsError(ErrorCode::kLimitExceeded, "16 calls"));
   ASSERT_THAT(core.send_frame(call, Bytes(kMaxFrameSize), {}, network.now), IsOk());
   network.run_for(1s);
   EXPECT_THAT(bob.deliveries, SizeIs(1));
@@ -120,7 +130,8 @@ TEST_F(CallLifecycleTest, ReplayedTruncatedAndCorruptDatagramsChangeNothing) {
   const std::size_t event_count = alice.events.size() + bob.events.size();
   for (const auto& [receiver, datagram] : std::vector(network.history)) {
     for (std::size_t index = 0; index <= datagram.payload.size(); ++index) {
-      Bytes truncated(datagram.payload.begin(), datagram.payload.begin() + static_cast<std::ptrdiff_t>(index));
+      Bytes truncated(datagram.payload.begin(),
+                      datagram.payload.begin() + static_cast<std::ptrdiff_t>(index));
       receiver->core->handle_datagram(datagram.route, truncated, network.now);
       Bytes corrupt = datagram.payload;
       corrupt[index % corrupt.size()] ^= 1;
@@ -143,7 +154,8 @@ TEST(SimultaneousOpenTest, MergesIntoOneConnectionAtAnyOffset) {
     LocalNetwork network;
     Phone& first = network.add_phone(offset < 0ms ? "alice" : "bob");
     Phone& second = network.add_phone(offset < 0ms ? "bob" : "alice");
-    const CallId first_call = first.core->open_call(second.identity->certificate.name, {}, network.now).value();
+    const CallId first_call =
+        first.core->open_call(second.identity->certificate.name, {}, network.now).value();
     network.run_for(std::chrono::abs(offset));
     network.talk(second, network.connect(second, first), 5);
     network.talk(first, first_call, 5);

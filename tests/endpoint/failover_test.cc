@@ -58,7 +58,9 @@ TEST(FailoverTest, CopiesBoundGapWhenPathsAreSlow) {
   }
 }
 
-TEST(FailoverTest, TalkspurtSurvivesFailureDuringSilence) { EXPECT_LE(measure_gap(50ms, 80ms, 0), 1); }
+TEST(FailoverTest, TalkspurtSurvivesFailureDuringSilence) {
+  EXPECT_LE(measure_gap(50ms, 80ms, 0), 1);
+}
 
 TEST(FailoverTest, ReturnsToBetterPathAndAvoidsFlappingOne) {
   CallFixture fixture({{LinkKind::kWifi, 5ms}, {LinkKind::kMesh, 40ms}});

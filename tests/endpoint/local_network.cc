@@ -27,7 +27,8 @@ void LocalNetwork::restart_phone(Phone& phone) {
       EndpointSettings{}, now);
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const auto link = static_cast<LinkId>(index);
-    const LinkConfig config{fmt::format("link{}", index), segments[index].kind, {get_address(phone, link)}};
+    const LinkConfig config{
+        fmt::format("link{}", index), segments[index].kind, {get_address(phone, link)}};
     ASSERT_TRUE(phone.core->add_link(link, config, now));
   }
 }
@@ -57,17 +58,20 @@ void LocalNetwork::advance_phone(Phone& phone) {
       phone.deliveries.push_back({ready->call, frame->sequence, now});
     }
   }
-  for (const RecordedDatagram& datagram : phone.sink.take_datagrams()) route_datagram(phone, datagram);
+  for (const RecordedDatagram& datagram : phone.sink.take_datagrams())
+    route_datagram(phone, datagram);
 }
 
 void LocalNetwork::run_for(Duration duration) {
   const TimePoint end_time = now + duration;
   for (int step_count = 0;; ++step_count) {
     ASSERT_LT(step_count, 1'000'000) << "a timer does not advance";
-    for (; !transits_.empty() && transits_.begin()->first <= now; transits_.erase(transits_.begin())) {
+    for (; !transits_.empty() && transits_.begin()->first <= now;
+         transits_.erase(transits_.begin())) {
       Transit& transit = transits_.begin()->second;
       history.push_back(transit);
-      transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload, now);
+      transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload,
+                                              now);
     }
     TimePoint next_time = end_time;
     for (Phone& phone : phones_) {

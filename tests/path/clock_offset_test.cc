@@ -19,7 +19,8 @@ struct ClockPair {
     return ClockOffset::make_timestamp(time + offset + drift) % (1 << 20);
   }
 
-  /// Exchanges a challenge and its response. Returns how much older the response appears than it is.
+  /// Exchanges a challenge and its response. Returns how much older the response appears than it
+  /// is.
   Duration exchange_packets(Duration outbound_delay, Duration inbound_delay) {
     const TimePoint send_time = now;
     now += outbound_delay + inbound_delay;
@@ -34,7 +35,8 @@ TEST(ClockOffsetTest, MarginCoversDriftJitterAndAsymmetryForAnHour) {
     ClockPair pair{.drift_ppm = drift_ppm};
     SeededRandom random(7);
     for (int round = 0; round < 900; ++round) {
-      const Duration error = pair.exchange_packets(30ms + random() % 4000 * 1us, 55ms + random() % 4000 * 1us);
+      const Duration error =
+          pair.exchange_packets(30ms + random() % 4000 * 1us, 55ms + random() % 4000 * 1us);
       ASSERT_GE(error + pair.clock.get_deadline_margin(), Duration{}) << "round " << round;
       ASSERT_LE(error, 2ms);
       pair.now += 4s;

@@ -42,12 +42,12 @@ TEST(LeaseTest, ChallengeOlderThanUnansweredMediaDoesNotReviveLease) {
 }
 
 TEST(LeaseTest, LimitCountsFromFirstMediaAfterAnsweredOne) {
-Lease lease = make_granted_lease();
-lease.record_media(kStart + 1s);
-lease.record_media(kStart + 1080ms);
-lease.record_answer(kStart + 1s, kStart + 1200ms);
-EXPECT_TRUE(lease.is_valid(kStart + 1360ms));
-EXPECT_FALSE(lease.is_valid(kStart + 1380ms));
+  Lease lease = make_granted_lease();
+  lease.record_media(kStart + 1s);
+  lease.record_media(kStart + 1080ms);
+  lease.record_answer(kStart + 1s, kStart + 1200ms);
+  EXPECT_TRUE(lease.is_valid(kStart + 1360ms));
+  EXPECT_FALSE(lease.is_valid(kStart + 1380ms));
 }
 
 TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
@@ -65,7 +65,7 @@ TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
     Lease lease;
     lease.grant(kStart, kNever, 100ms);
     std::deque<TimePoint> unanswered_times;
-TimePoint answered_time = kStart;
+    TimePoint answered_time = kStart;
     for (TimePoint now = kStart; lease.is_valid(now); now += 1ms * (1 + random() % 25)) {
       if (random() % 4 != 0 || unanswered_times.empty()) {
         lease.record_media(now);
@@ -74,7 +74,7 @@ TimePoint answered_time = kStart;
         const auto answered = unanswered_times.begin() +
                               static_cast<std::ptrdiff_t>(random() % unanswered_times.size());
         answered_time = *answered;
-lease.record_answer(answered_time, now);
+        lease.record_answer(answered_time, now);
         unanswered_times.erase(unanswered_times.begin(), answered + 1);
       }
       if (unanswered_times.empty()) {

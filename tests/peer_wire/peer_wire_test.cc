@@ -46,18 +46,18 @@ TEST(RealtimePayloadTest, VoicePacketAddsAtMost32Bytes) {
 
 TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   const Bytes blob{1, 2, 3};
-  const Bytes encoded = encode_payload(
-      {.sender_link = LinkId{15},
-       .timestamp = 0xfffff,
-       .is_urgent = true,
-       .ends_talkspurt = true,
-       .challenge = ChallengeToken{7},
-       .responses = {{ChallengeToken{8}, 255ms}},
-       .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}},
-       .acknowledgement = StateAcknowledgement{300, 1},
-       .candidate_set = blob,
-       .call_list = blob,
-       .frames = {{CallNumber{900}, 65535, true, true, 2s, blob}, {.sequence = 1}}});
+  const Bytes encoded =
+      encode_payload({.sender_link = LinkId{15},
+                      .timestamp = 0xfffff,
+                      .is_urgent = true,
+                      .ends_talkspurt = true,
+                      .challenge = ChallengeToken{7},
+                      .responses = {{ChallengeToken{8}, 255ms}},
+                      .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}},
+                      .acknowledgement = StateAcknowledgement{300, 1},
+                      .candidate_set = blob,
+                      .call_list = blob,
+                      .frames = {{CallNumber{900}, 65535, true, true, 2s, blob}, {.sequence = 1}}});
   const std::optional<RealtimePayload> decoded = decode_realtime_payload(encoded);
   ASSERT_TRUE(decoded);
   EXPECT_EQ(encode_payload(*decoded), encoded);
@@ -88,7 +88,8 @@ TEST(CandidateSetTest, OmitsLinksBeyondSizeLimit) {
 }
 
 TEST(CandidateSetTest, RejectsRepeatedLinkAndUnknownFormat) {
-  EXPECT_FALSE(decode_candidate_set(encode_candidate_set({1, {make_full_link(1), make_full_link(1)}})));
+  EXPECT_FALSE(
+      decode_candidate_set(encode_candidate_set({1, {make_full_link(1), make_full_link(1)}})));
   EXPECT_FALSE(decode_candidate_set(Bytes{2, 0}));
 }
 

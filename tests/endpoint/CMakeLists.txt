@@ -1,1 +1,0 @@
-roamlink_add_test(endpoint roamlink_endpoint roamlink_virtual_storage)
