@@ -8,5 +8,6 @@
 namespace roamlink {
 
 void add_fleet_command(CLI::App& app);
+void add_pool_command(CLI::App& app);
 
 }  // namespace roamlink

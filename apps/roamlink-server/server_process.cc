@@ -1,0 +1,102 @@
+#include "server_process.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "base/time_util.h"
+#include "bind_addresses.h"
+#include "common/output.h"
+#include "common/termination_signal.h"
+#include "platform/fleet/state_directory.h"
+#include "platform/registry_service/registry_service.h"
+#include "platform/relay_service/relay_service.h"
+
+namespace roamlink {
+namespace {
+
+constexpr auto kStatusPollInterval = 200ms;
+
+tl::unexpected<Error> make_start_error(const Error& cause, const ServerInfo& server) {
+  const std::string remedy =
+      cause.code == ErrorCode::kAlreadyExists
+          ? fmt::format("; it needs ports {} to {}, so stop the process that uses them, which may "
+                        "be another instance of this server",
+                        server.base_port, server.base_port + kServerPortCount - 1)
+          : "";
+  return make_error(ErrorCode::kUnavailable,
+                    fmt::format("cannot start server {}: {}{}", server.name, cause.message, remedy));
+}
+
+void log_status_change(const RegistryStatus& previous, const RegistryStatus& current) {
+  if (previous.is_recovering() && !current.is_recovering()) {
+    spdlog::info("event=recovery_completed record_count={}", current.record_count);
+  }
+  if (current.epoch != previous.epoch) {
+    spdlog::info("event=pool_map_changed epoch={}", current.epoch);
+  }
+  if (current.storage_error == previous.storage_error) return;
+  if (current.storage_error.empty()) {
+    spdlog::info("event=storage_recovered");
+  } else {
+    spdlog::error("event=storage_failed error={}", format_json(current.storage_error));
+  }
+}
+
+void announce_start(const ServerInfo& server, const PoolMap& pool_map, bool is_json) {
+  const std::string address = server.get_address(ServerPort::kRegistry).to_string();
+  spdlog::info("event=server_started name={} address={} epoch={} server_count={}", server.name,
+               address, pool_map.get_epoch(), pool_map.get_servers().size());
+  if (pool_map.get_servers().size() < kHomeServerCount) {
+    spdlog::warn(R"(event=small_pool detail="a pool of fewer than 3 servers tolerates no crash")");
+  }
+  print_record(is_json, {{"event", "ready"}, {"name", server.name}, {"address", address}},
+               fmt::format("Server {} is ready at {}", server.name, address));
+}
+
+}  // namespace
+
+Result<void> run_server(const ServerOptions& options) {
+  const TerminationSignal termination;
+  Result<ServerIdentity> loaded = load_server_identity(options.state_directory);
+  if (!loaded) return tl::unexpected(loaded.error());
+  const auto identity = std::make_shared<const ServerIdentity>(*std::move(loaded));
+  const ServerInfo* server = identity->pool_map->find_server(identity->server_id);
+  if (server == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      fmt::format("server {} was removed from the pool; see 'roamlink pool add'",
+                                  identity->certificate.name));
+  }
+  const auto bind_addresses = select_bind_addresses(*server, options.bind_ips);
+  if (!bind_addresses) return tl::unexpected(bind_addresses.error());
+
+  RelayServiceConfig relay_config;
+  for (const SocketAddress& address : *bind_addresses) {
+    relay_config.bind_addresses.push_back(address.with_port(server->get_port(ServerPort::kRelay)));
+  }
+  const auto relay = RelayService::start(*identity, relay_config);
+  if (!relay) return make_start_error(relay.error(), *server);
+  const auto registry = RegistryService::start(
+      {.identity = identity,
+       .data_directory = std::filesystem::path(options.state_directory) / "data",
+       .bind_addresses = *bind_addresses,
+       .handle_pool_map = [&](const std::shared_ptr<const PoolMap>& pool_map) {
+         (*relay)->set_pool_map(pool_map);
+       }});
+  if (!registry) return make_start_error(registry.error(), *server);
+  announce_start(*server, *identity->pool_map, options.is_json);
+
+  // Every start is a recovery, also one that completes before the first poll.
+  RegistryStatus status{.epoch = identity->pool_map->get_epoch(),
+                        .unmerged_servers = {identity->server_id}};
+  while (!termination.wait_for(kStatusPollInterval)) {
+    RegistryStatus current = (*registry)->get_status();
+    log_status_change(status, current);
+    status = std::move(current);
+  }
+  spdlog::info("event=server_stopping name={}", server->name);
+  return {};
+}
+
+}  // namespace roamlink

@@ -1,0 +1,33 @@
+#include "pool_command.h"
+
+#include "command.h"
+
+namespace roamlink {
+
+CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
+                              std::function<Result<void>(const PoolOptions&)> action) {
+  const auto options = std::make_shared<PoolOptions>();
+  CLI::App& command = add_command(pool, help);
+  command.add_option("--fleet-dir", options->fleet_directory, "The fleet directory")
+      ->type_name("DIR")
+      ->required();
+  add_json_flag(command, options->is_json);
+  set_action(command, [options, run_action = std::move(action)] { return run_action(*options); });
+  return command;
+}
+
+void add_pool_command(CLI::App& app) {
+  CLI::App& pool = add_command(app, {"pool", "Run and inspect the pool of rendezvous servers.",
+                                     "roamlink pool up --fleet-dir fleet\n"
+                                     "roamlink pool status --fleet-dir fleet"});
+  add_pool_subcommand(pool,
+                      {"up", "Run every server of the pool on this machine, one process each.",
+                       "roamlink pool up --fleet-dir fleet"},
+                      run_pool_up);
+  add_pool_subcommand(pool,
+                      {"status", "Show the state of every server. Fails if none answers.",
+                       "roamlink pool status --fleet-dir fleet --json"},
+                      run_pool_status);
+}
+
+}  // namespace roamlink

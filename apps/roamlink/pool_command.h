@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/program.h"
+
+namespace roamlink {
+
+/// The options of every subcommand of `roamlink pool`.
+struct PoolOptions {
+  std::string fleet_directory;
+  bool is_json = false;
+};
+
+/// Adds a subcommand with `--fleet-dir` and `--json`.
+CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
+                              std::function<Result<void>(const PoolOptions&)> action);
+
+/// Runs every server of the pool until a termination signal, or until none is left.
+[[nodiscard]] Result<void> run_pool_up(const PoolOptions& options);
+/// Prints the state of every server. Fails if none answers.
+[[nodiscard]] Result<void> run_pool_status(const PoolOptions& options);
+
+}  // namespace roamlink

@@ -1,0 +1,1 @@
+roamlink_add_module(relay_service roamlink_relay roamlink_platform_io)
