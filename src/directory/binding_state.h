@@ -36,6 +36,7 @@ class BindingState {
 
   /// The outstanding request fails at `timeout_time`, and is duplicated at `hedge_time`.
   void set_timers(TimePoint timeout_time, TimePoint hedge_time);
+  void set_hedge_time(TimePoint hedge_time) { hedge_time_ = hedge_time; }
   /// Returns true once when the outstanding request has timed out.
   bool poll_timeout(TimePoint now);
   /// Returns true once when the duplicate is due.
@@ -53,6 +54,9 @@ class BindingState {
   /// Returns whether the relay has answered, and no request has timed out since.
   [[nodiscard]] bool is_answering() const { return address_ && failure_count_ == 0; }
   [[nodiscard]] bool needs_certificate() const { return needs_certificate_; }
+  [[nodiscard]] std::int64_t get_unanswered_count() const {
+    return next_sequence_ - first_awaited_sequence_;
+  }
   /// Returns the number of consecutive timeouts.
   [[nodiscard]] unsigned get_failure_count() const { return failure_count_; }
   /// Returns the number of consecutive answers that asked for another request.

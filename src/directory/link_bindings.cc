@@ -306,6 +306,8 @@ void LinkBindings::advance(TimePoint now) {
         start_request(slot, now);
       }
     } else if (slot.state.poll_hedge(now)) {
+      // One burst of loss can take both the response to a request and the first duplicate.
+      if (slot.state.get_unanswered_count() == 1) slot.state.set_hedge_time(now + kHedgeDelay);
       if (const auto relay = find_relay_address(slot.state.get_binding().server)) {
         send_request(slot.state, *relay, now);
       }

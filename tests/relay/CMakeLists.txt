@@ -1,0 +1,1 @@
+roamlink_add_test(relay roamlink_relay roamlink_directory)
