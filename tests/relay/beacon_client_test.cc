@@ -1,0 +1,138 @@
+#include "directory/beacon_client.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "crypto/random_sources.h"
+#include "support/recording_sink.h"
+#include "support/test_fleet.h"
+
+namespace roamlink::test {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr LinkId kLink{1};
+
+struct Phone {
+  Phone(FleetAuthority& fleet, std::size_t index, RandomSource& random)
+      : address(parse_address(fmt::format("10.0.{}.{}:4000", index / 200, index % 200 + 1))),
+        context(std::make_shared<DeviceIdentity>(
+                    fleet.issue_device(fmt::format("phone{}", index), random)),
+                sink, random, drops, [&fleet]() -> const PoolMap& { return *fleet.get_pool_map(); }) {}
+
+  std::vector<directory_event::CertificateFound> take_events() {
+    std::vector<directory_event::CertificateFound> events;
+    while (auto event = context.poll_event()) {
+      events.push_back(std::get<directory_event::CertificateFound>(*event));
+    }
+    return events;
+  }
+
+  SocketAddress address;
+  RecordingSink sink;
+  DropCounters drops;
+  DirectoryContext context;
+  BeaconClient beacons{context};
+};
+
+/// Phones on one link with no delay.
+class BeaconClientTest : public ::testing::Test {
+ protected:
+  Phone& add_phone(FleetAuthority& fleet, LinkKind kind = LinkKind::kWifi) {
+    Phone& phone = phones_.emplace_back(fleet, phones_.size(), random_);
+    phone.beacons.add_link(kLink, {.kind = kind, .addresses = {phone.address}}, now_);
+    return phone;
+  }
+
+  void deliver_datagrams(Phone& sender) {
+    for (const RecordedDatagram& datagram : sender.sink.take_datagrams()) {
+      const bool is_multicast = datagram.route.remote == get_beacon_group(AddressFamily::kIpv4);
+      multicast_count_ += is_multicast ? 1 : 0;
+      for (Phone& phone : phones_) {
+        if (is_multicast || phone.address == datagram.route.remote) {
+          phone.beacons.handle_datagram({kLink, sender.address}, datagram.payload, now_);
+        }
+      }
+    }
+  }
+
+  SeededRandom random_{3};
+  FleetAuthority fleet_ = create_test_fleet(random_);
+  TimePoint now_{10s};
+  std::deque<Phone> phones_;
+  std::size_t multicast_count_ = 0;
+};
+
+TEST_F(BeaconClientTest, AnnouncesANewAddressToOthersButNotOnCellular) {
+  Phone& alice = add_phone(fleet_);
+  Phone& bob = add_phone(fleet_);
+  EXPECT_EQ(add_phone(fleet_, LinkKind::kCellular).beacons.get_next_timeout(), kNever);
+  alice.beacons.advance(alice.beacons.get_next_timeout());
+  deliver_datagrams(alice);
+
+  const auto events = bob.take_events();
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_EQ(events[0].certificate.name, "phone0");
+  EXPECT_EQ(events[0].local_route, (Route{kLink, alice.address}));
+  EXPECT_THAT(alice.take_events(), IsEmpty());
+}
+
+TEST_F(BeaconClientTest, OnlyTheQueriedPhoneAnswersAndByUnicast) {
+  Phone& alice = add_phone(fleet_);
+  Phone& bob = add_phone(fleet_);
+  Phone& carol = add_phone(fleet_);
+  alice.beacons.send_query(compute_device_id("phone1"), now_);
+  deliver_datagrams(alice);
+  EXPECT_THAT(carol.sink.get_datagrams(), IsEmpty());
+  deliver_datagrams(bob);
+
+  EXPECT_EQ(alice.take_events().at(0).certificate.name, "phone1");
+  EXPECT_THAT(carol.take_events(), IsEmpty());
+  EXPECT_EQ(multicast_count_, 1);
+}
+
+TEST_F(BeaconClientTest, IgnoresAnotherFleetARevokedPhoneAndDamagedBeacons) {
+  FleetAuthority other_fleet = create_test_fleet(random_);
+  Phone& alice = add_phone(fleet_);
+  Phone& stranger = add_phone(other_fleet);
+  Phone& bob = add_phone(fleet_);
+  bob.beacons.send_query(compute_device_id("phone0"), now_);
+  const Bytes query = bob.sink.get_datagrams().at(0).payload;
+  deliver_datagrams(bob);
+  ASSERT_THAT(alice.take_events(), SizeIs(1));
+  alice.sink.take_datagrams();
+
+  for (std::size_t index = 0; index < query.size(); ++index) {
+    Bytes altered = query;
+    altered[index] ^= 1;
+    alice.beacons.handle_datagram({kLink, bob.address}, altered, now_);
+    alice.beacons.handle_datagram({kLink, bob.address}, ByteView(query).first(index), now_);
+  }
+  ASSERT_TRUE(fleet_.revoke_serials({{bob.context.get_identity().certificate.serial}}));
+  for (Phone* sender : {&stranger, &bob}) {
+    sender->beacons.send_query(compute_device_id("phone0"), now_);
+    deliver_datagrams(*sender);
+  }
+  EXPECT_THAT(alice.take_events(), IsEmpty());
+  EXPECT_THAT(alice.sink.get_datagrams(), IsEmpty());
+  EXPECT_EQ(alice.drops.malformed_count + alice.drops.unauthenticated_count, 2 * query.size() + 2);
+}
+
+TEST_F(BeaconClientTest, MulticastRateOfACrowdedLinkDoesNotGrowWithItsPhones) {
+  constexpr int kPhoneCount = 300;
+  for (int count = 0; count < kPhoneCount; ++count) add_phone(fleet_);
+  // For 10 s, each phone asks every second for a peer that is elsewhere.
+  for (int step = 0; step < 10 * kPhoneCount; ++step, now_ += 1'000'000us / kPhoneCount) {
+    Phone& phone = phones_[step % kPhoneCount];
+    phone.beacons.send_query(DeviceId{1}, now_);
+    deliver_datagrams(phone);
+  }
+  EXPECT_GE(multicast_count_, 10 * 25);
+  EXPECT_LE(multicast_count_, 200 + 10 * 30);
+}
+
+}  // namespace
+}  // namespace roamlink::test
