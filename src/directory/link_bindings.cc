@@ -26,8 +26,8 @@ constexpr unsigned kMaxIncompleteCount = 4;
 constexpr unsigned kMaxInitialProbeCount = 4;
 
 constexpr Duration kIsolatedBurstInterval = 60s;
-// Matches the check interval of a held connection.
-constexpr double kRefreshesPerSecond = 2;
+// Matches the rate at which an endpoint probes a suspect link.
+constexpr double kRefreshesPerSecond = 2.5;
 constexpr double kRefreshBurstCount = 3;
 
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
