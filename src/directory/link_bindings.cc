@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "crypto/relay_authentication.h"
+#include "directory/server_address.h"
 
 namespace roamlink {
 namespace {
@@ -91,16 +92,7 @@ std::optional<SocketAddress> LinkBindings::find_relay_address(
     ServerId server, AddressFamily preferred_family) const {
   const ServerInfo* info = context_.get_pool_map().find_server(server);
   if (info == nullptr) return std::nullopt;
-  for (const AddressFamily family : {preferred_family, get_other_family(preferred_family)}) {
-    const std::optional<SocketAddress> local = find_local_address(family);
-    const std::optional<SocketAddress> relay = info->find_address(family, ServerPort::kRelay);
-    if (local && relay &&
-        (local->get_scope() != AddressScope::kLinkLocal ||
-         relay->get_scope() == AddressScope::kLinkLocal)) {
-      return relay;
-    }
-  }
-  return std::nullopt;
+  return select_server_address(config_.addresses, *info, ServerPort::kRelay, preferred_family);
 }
 
 LinkBindings::Slot* LinkBindings::find_slot(BindingId id) {
