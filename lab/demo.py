@@ -131,7 +131,9 @@ class Demo:
         """Check that the network about to fail is the one in use."""
         ratios = []
         for phone in (phone for pair in self.calls for phone in pair):
-            wifi_bytes, lte_bytes = (link.get_counters().sent_bytes for link in phone.links.values())
+            wifi_bytes, lte_bytes = (
+                link.get_counters().sent_bytes for link in phone.links.values()
+            )
             ratios.append(wifi_bytes / (wifi_bytes + lte_bytes))
         value = f"{min(ratios):.0%} to {max(ratios):.0%}"
         self.figures.append(Figure("Bytes on Wi-Fi before it failed, per phone", value))
@@ -171,7 +173,9 @@ class Demo:
 
     def _judge_file(self) -> Figure:
         received_path = self.phones["dave"].receive_directory / self.source_path.name
-        is_identical = received_path.exists() and filecmp.cmp(self.source_path, received_path, False)
+        is_identical = received_path.exists() and filecmp.cmp(
+            self.source_path, received_path, False
+        )
         value = "identical" if is_identical else "missing or different"
         return Figure("Received 20 MB file", value, "identical", is_identical)
 
@@ -247,7 +251,9 @@ def main() -> int:
         return 1
     print()
     print_figures(demo.figures)
-    print(f"\nTimeline:        {directory / 'timeline.html'}\nReceived audio:  {directory / 'audio'}")
+    print(
+        f"\nTimeline:        {directory / 'timeline.html'}\nReceived audio:  {directory / 'audio'}"
+    )
     return 0 if all(figure.is_met for figure in demo.figures) else 1
 
 

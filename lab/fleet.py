@@ -145,7 +145,9 @@ class Phone(Device):
                 return status
         raise LabError(f"{self.name} has no connection to {peer.name}")
 
-    def wait_for_path(self, peer: "Phone", *, is_relayed: bool | None = None, **fields: str) -> None:
+    def wait_for_path(
+        self, peer: "Phone", *, is_relayed: bool | None = None, **fields: str
+    ) -> None:
         """Wait for a leased path to `peer` whose `roamlink status` entry has `fields`."""
 
         def has_path() -> bool:
@@ -158,7 +160,13 @@ class Phone(Device):
 
         wait_until(has_path, f"a path from {self.name} with is_relayed={is_relayed} and {fields}")
 
-    def start_call(self, peer: "Phone", *options: object, is_talking: bool = True, timeout_s: float = DEFAULT_TIMEOUT_S) -> Call:
+    def start_call(
+        self,
+        peer: "Phone",
+        *options: object,
+        is_talking: bool = True,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> Call:
         """Call `peer`, with a voice probe at each end, and wait until the call is connected.
 
         A phone has one bridge for incoming calls, so it can be the callee of one call at a time.
@@ -225,7 +233,7 @@ class Fleet:
         wired: Network | None = None,
         start: bool = True,
     ) -> Phone:
-        """Enroll a phone with links on the given networks. With `start`, wait until it registers."""
+        """Enroll a phone with links on the given networks. With `start`, wait for its record."""
         phone = Phone(self.lab.sandbox, name, self.directory / "devices" / name)
         phone.add_links(wifi=wifi, lte=lte, mesh=mesh, wired=wired)
         self.run_command("enroll", name)

@@ -250,7 +250,7 @@ class Link:
         return read_capture(Path(self.port.capture_path))
 
     def _get_address(self, version: int) -> str:
-        return str([address.ip for address in self.addresses if address.version == version][0])
+        return next(str(address.ip) for address in self.addresses if address.version == version)
 
     def _apply_port(self) -> float:
         return self.host.sandbox.configure_ports(self.port)

@@ -72,7 +72,7 @@ class Process:
     def wait_for_event(
         self, name: str, *, since: float = 0, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> Event:
-        """Return the first event `name` read after the time `since`. Raises if the program exits."""
+        """Return the first event `name` read after `since`. Raises if the program exits."""
 
         def find_event() -> Event | None:
             has_finished = not self._reader.is_alive()
@@ -157,4 +157,6 @@ class Process:
 
     def _describe(self) -> str:
         stderr = self.stderr_path.read_text(errors="replace")[-MAX_ERROR_OUTPUT_LENGTH:]
-        return f"{self.command_line}\nlast events: {self.events[-3:]}\n{self.stderr_path}:\n{stderr}"
+        return (
+            f"{self.command_line}\nlast events: {self.events[-3:]}\n{self.stderr_path}:\n{stderr}"
+        )

@@ -63,7 +63,9 @@ class Recorder:
         lanes = []
         for name, samples in sorted(self._path_samples.items()):
             spans = []
-            for label, run in itertools.groupby(itertools.pairwise(samples), lambda pair: pair[0][1]):
+            for label, run in itertools.groupby(
+                itertools.pairwise(samples), lambda pair: pair[0][1]
+            ):
                 pairs = list(run)
                 spans.append(Span(pairs[0][0][0], pairs[-1][1][0], label or "no path", not label))
             lanes.append(Lane(name, spans))
@@ -79,7 +81,9 @@ class Recorder:
 
     def _sample_paths(self, phone: Phone) -> None:
         for peer in phone.run_command("status")["peers"]:
-            labels = [self._describe_path(path) for path in peer["paths"] if path["role"] == "active"]
+            labels = [
+                self._describe_path(path) for path in peer["paths"] if path["role"] == "active"
+            ]
             sample = (time.monotonic(), " + ".join(labels))
             self._path_samples[f"{phone.name} -> {peer['name']}"].append(sample)
 

@@ -33,7 +33,9 @@ run_linter() {
 }
 
 run_clang_tidy() {
-  printf '%s\n' "$@" | xargs --max-procs="${JOBS:-$(nproc)}" --max-args=1 \
+  # The benchmark peers are a separate project, outside the compilation database.
+  printf '%s\n' "$@" | grep -v '^bench/lab/peers/' | xargs --no-run-if-empty \
+    --max-procs="${JOBS:-$(nproc)}" --max-args=1 \
     clang-tidy-19 -p build --quiet --extra-arg=-Wno-unknown-warning-option \
     --extra-arg=-fno-caret-diagnostics
 }

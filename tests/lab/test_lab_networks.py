@@ -130,14 +130,16 @@ def test_one_way_failure_gives_a_gap_in_one_stream(lab):
 
 MULTICAST_PROGRAM = """
 import socket, struct, sys, time
-family, group = (socket.AF_INET6, "ff02::77") if sys.argv[1] == "6" else (socket.AF_INET, "239.1.1.1")
+version = sys.argv[1]
+family, group = {"6": (socket.AF_INET6, "ff02::77"), "4": (socket.AF_INET, "239.1.1.1")}[version]
 index = socket.if_nametoindex(sys.argv[2])
 beacon = socket.socket(family, socket.SOCK_DGRAM)
 beacon.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, sys.argv[2].encode())
 beacon.bind(("", 7001))
 request = socket.inet_pton(family, group)
 if family == socket.AF_INET6:
-    beacon.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, request + struct.pack("i", index))
+    request += struct.pack("i", index)
+    beacon.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, request)
 else:
     beacon.setsockopt(0, socket.IP_ADD_MEMBERSHIP, request + struct.pack("ii", 0, index))
 while True:
