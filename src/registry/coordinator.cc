@@ -40,6 +40,7 @@ void Coordinator::start_read(const Requester& requester, RegistryRequestKind kin
                    .kind = kind,
                    .device = device,
                    .placement = context_.pool.compute_placement(device),
+                   .start_time = now,
                    .known_version = context_.table.get_version(device)},
                   now);
 }
@@ -153,7 +154,7 @@ void Coordinator::advance(TimePoint now) {
     Operation& operation = found->second;
     const bool is_lookup = operation.kind == RegistryRequestKind::kLookup;
     if (++operation.tick_count >= (is_lookup ? kMaxLookupTickCount : kMaxTickCount)) {
-      finish_operation(tick.request_id, operation, build_timeout_reply(operation, now));
+      finish_operation(tick.request_id, operation, build_timeout_reply(operation));
       continue;
     }
     ticks_.push_back({now + kTickInterval, tick.request_id});
@@ -178,7 +179,7 @@ RegistryReply Coordinator::build_success_reply(const Operation& operation) {
   return make_record_reply(RegistryReplyStatus::kRecord, record);
 }
 
-RegistryReply Coordinator::build_timeout_reply(const Operation& operation, TimePoint now) {
+RegistryReply Coordinator::build_timeout_reply(const Operation& operation) {
   const RecordEntry* entry = context_.table.find_entry(operation.device);
   const std::optional<TimePoint> complete_time =
       synchronizer_.find_complete_time(operation.placement);
@@ -191,7 +192,8 @@ RegistryReply Coordinator::build_timeout_reply(const Operation& operation, TimeP
   RegistryReply reply =
       make_record_reply(RegistryReplyStatus::kStaleRecord, entry->record->get_view());
   // The arrival time alone would understate the age of an old update that was delayed in transit.
-  reply.age = now - std::min(*entry->arrival_time, *complete_time);
+  reply.age =
+      operation.start_time - std::min({*entry->arrival_time, *complete_time, operation.start_time});
   return reply;
 }
 

@@ -43,6 +43,7 @@ class Coordinator {
     Placement placement;
     /// The record that a quorum must store. Null during the read phase.
     std::shared_ptr<const StoredRecord> record;
+    TimePoint start_time;             ///< Of a read.
     std::uint64_t known_version = 0;  ///< The version in the table when the read phase began.
     ServerSet readers;
     ServerSet durable_voters;
@@ -62,7 +63,7 @@ class Coordinator {
   /// Ends the read phase if a quorum has answered. May erase `operation`.
   void evaluate_reads(std::uint64_t request_id, Operation& operation, TimePoint now);
   [[nodiscard]] RegistryReply build_success_reply(const Operation& operation);
-  [[nodiscard]] RegistryReply build_timeout_reply(const Operation& operation, TimePoint now);
+  [[nodiscard]] RegistryReply build_timeout_reply(const Operation& operation);
   void finish_operation(std::uint64_t request_id, const Operation& operation,
                         const RegistryReply& reply);
 

@@ -86,7 +86,7 @@ struct RegistryReply {
   RegistryReplyStatus status{};
   std::uint64_t epoch = 0;
   std::uint64_t version = 0;
-  Duration age{};        ///< kStaleRecord.
+  Duration age{};        ///< kStaleRecord: the age when the request arrived.
   ByteView certificate;  ///< kRecord and kStaleRecord.
   ByteView content;      ///< kRecord and kStaleRecord.
   PoolMapChunk chunk;    ///< kPoolMapChunk.

@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+roamlink_add_subdirectories()

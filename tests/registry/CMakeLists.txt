@@ -1,0 +1,1 @@
+roamlink_add_test(registry roamlink_registry_service roamlink_directory roamlink_pool_history)

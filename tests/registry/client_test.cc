@@ -1,0 +1,244 @@
+#include "pool_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using ClientTest = ThreeServerTest;
+
+TEST_F(ClientTest, RegistersInFourRoundTripsAndInThreeWithCachedKeys) {
+  pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 1ms : 40ms; };
+  TestDevice& device = pool.add_device(/*needs_handshake=*/true);
+  EXPECT_EQ(device.client->get_pool_keys(), nullptr);
+  EXPECT_NE(pool.run_update(device, 4 * 80ms + 20ms), 0);
+  pool.start_device(device);
+  EXPECT_NE(device.client->get_pool_keys(), nullptr);
+  EXPECT_NE(pool.run_update(device, 3 * 80ms + 20ms), 0);
+}
+
+TEST_F(ClientTest, RecoveringServerWithoutQuorumGivesPoolKeys) {
+  pool.stop_server(first);
+  pool.stop_server(second);
+  pool.restart_with_empty_disk(third);
+  const TestDevice& device = pool.add_device(/*needs_handshake=*/true);
+  EXPECT_TRUE(pool.run_until([&] { return device.client->get_pool_keys() != nullptr; }, 200ms));
+}
+
+TEST_F(ClientTest, DamagedCacheCausesNewHandshake) {
+  Bytes value = writer.cache.load_value("pool-keys-1").value();
+  value[70] ^= 1;
+  writer.cache.store_value("pool-keys-1", value);
+  writer.cache.store_value("pool-map", value);
+  pool.start_device(writer);
+  EXPECT_NE(pool.run_update(writer), 0);
+}
+
+TEST_F(ClientTest, ReachesPoolWithAnyOneDeadLinkAndAnyOneDeadServer) {
+  for (const Node dead_server : {first, second, third}) {
+    for (const LinkId dead_link : {LinkId{0}, LinkId{1}}) {
+      pool.should_hold = nullptr;
+      pool.start_device(writer);
+      writer.client->add_link(LinkId{1}, make_link_config(LinkKind::kCellular), pool.now);
+      pool.run_update(writer);
+      pool.should_hold = [&](const Packet& packet) {
+        return packet.has_endpoint(dead_server) ||
+               (!packet.is_replication() && packet.device_link == dead_link);
+      };
+      EXPECT_NE(pool.run_update(writer, 300ms), 0);
+    }
+  }
+}
+
+TEST_F(ClientTest, NewLinkCarriesPendingUpdateAtOnce) {
+  pool.run_update(writer);
+  pool.should_hold = [](const Packet& packet) {
+    return !packet.is_replication() && packet.device_link == LinkId{0};
+  };
+  EXPECT_EQ(pool.run_update(writer, 20s), 0);
+  writer.client->add_link(LinkId{1}, make_link_config(), pool.now);
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(writer); }, 30ms));
+}
+
+TEST_F(ClientTest, BacksOffWhilePoolIsDown) {
+  pool.should_hold = [&](const Packet& packet) { return packet.source == writer.node; };
+  pool.run_update(writer, 60s);
+  EXPECT_LT(pool.held_packets.size(), 120);
+  pool.should_hold = nullptr;
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(writer); }, 4s));
+}
+
+TEST_F(ClientTest, SupersededDeviceClaimsNewGeneration) {
+  pool.run_update(writer);
+  std::unique_ptr<RegistryClient> original = std::move(writer.client);
+  pool.start_device(writer);
+  EXPECT_EQ(pool.run_update(writer), 2'000'001);
+  writer.client = std::move(original);
+  EXPECT_EQ(pool.run_update(writer), 3'000'001);
+}
+
+TEST_F(ClientTest, EveryLookupOfBurstCompletes) {
+  pool.run_update(writer);
+  for (std::uint64_t index = 0; index < 2000; ++index) {
+    pool.start_lookup(reader, index % 100 == 0 ? writer.get_id() : DeviceId{index});
+  }
+  pool.run_for(1s);
+  EXPECT_EQ(pool.get_history(writer.get_id()).reads.size(), 20);
+  for (const auto& [peer, start_times] : reader.lookup_start_times) {
+    EXPECT_TRUE(start_times.empty());
+    EXPECT_NE(pool.get_history(peer).reads.back().outcome, load::ReadOutcome::kRefused);
+  }
+}
+
+TEST_F(ClientTest, LookupWithoutLinkFails) {
+  reader.client->remove_link(LinkId{0});
+  EXPECT_THAT(look_up_writer(), IsError(ErrorCode::kUnavailable, "answered"));
+}
+
+TEST_F(ClientTest, DamagedAndReplayedDatagramsAreCountedAndChangeNothing) {
+  std::vector<Packet> packets;
+  pool.should_hold = [&](const Packet& packet) {
+    packets.push_back(packet);
+    return false;
+  };
+  TestDevice& device = pool.add_device(/*needs_handshake=*/true);
+  const std::uint64_t version = pool.run_update(device);
+  std::ignore = pool.run_lookup(device, device.get_id());
+  pool.should_hold = nullptr;
+  const auto count_drops = [&] {
+    std::uint64_t count = 0;
+    for (const DropCounters& drops : {device.drops, pool.get_status(0).counters.dropped_datagrams,
+                                      pool.get_status(1).counters.dropped_datagrams,
+                                      pool.get_status(2).counters.dropped_datagrams}) {
+      count += drops.malformed_count + drops.unauthenticated_count + drops.replayed_count;
+    }
+    return count;
+  };
+
+  for (const Packet& original : packets) {
+    // A handshake request has unauthenticated fields and no effect on the server.
+    const bool is_handshake = original.payload[0] == 0x50;
+    for (std::size_t size = 0; size <= original.payload.size(); ++size) {
+      Packet truncated = original;
+      truncated.payload.resize(size);
+      Packet flipped = original;
+      flipped.payload[size % original.payload.size()] ^= 0x10;
+      const std::uint64_t previous_count = count_drops();
+      pool.deliver_packet(truncated);
+      pool.deliver_packet(flipped);
+      if (!is_handshake) {
+        ASSERT_EQ(count_drops(), previous_count + 2) << "size " << size;
+      }
+    }
+  }
+  EXPECT_THAT(pool.run_lookup(reader, device.get_id()), IsCurrentVersion(version));
+}
+
+TEST_F(ClientTest, DeviceCannotWriteAnotherDevicesRecord) {
+  const std::uint64_t version = pool.run_update(writer);
+  DeviceIdentity impostor = *reader.identity;
+  impostor.device_id = writer.get_id();
+  RegistryClient client(std::make_shared<const DeviceIdentity>(impostor), reader.sink, pool.random,
+                        reader.cache, reader.tuning, reader.drops, pool.now);
+  ASSERT_NE(client.get_pool_keys(), nullptr);
+  client.add_link(LinkId{0}, make_link_config(), pool.now);
+  client.publish_record(Bytes(10), /*has_path=*/true, pool.now);
+  pool.run_for(100ms);
+
+  EXPECT_EQ(pool.get_status(first).counters.dropped_datagrams.unauthenticated_count, 1);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(ClientTest, DeviceOfAnotherFleetGetsNoKeys) {
+  FleetAuthority other_fleet = create_test_fleet(pool.random);
+  DeviceIdentity foreign = other_fleet.issue_device("foreign", pool.random);
+  foreign.pool_map = pool.fleet.get_pool_map();
+  reader.identity = std::make_shared<const DeviceIdentity>(foreign);
+  pool.start_device(reader);
+  pool.run_for(1s);
+  EXPECT_EQ(reader.client->get_pool_keys(), nullptr);
+}
+
+TEST_F(ClientTest, RevokedDeviceIsShutOutAndItsReplacementRegisters) {
+  pool.run_update(writer);
+  const std::array serials{writer.identity->certificate.serial};
+  ASSERT_THAT(pool.fleet.revoke_serials(serials), IsOk());
+  pool.get_server(third).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(20ms);
+
+  EXPECT_EQ(pool.run_update(writer), 0);
+  EXPECT_THAT(pool.run_lookup(writer, reader.get_id()),
+              IsError(ErrorCode::kPermissionDenied, "revoked"));
+  writer.cache = {};
+  pool.start_device(writer);
+  EXPECT_THAT(pool.run_lookup(writer, reader.get_id()),
+              IsError(ErrorCode::kPermissionDenied, "revoked"));
+  EXPECT_EQ(writer.client->get_pool_keys(), nullptr);
+  EXPECT_THAT(look_up_writer(), IsError(ErrorCode::kNotFound, "revoked"));
+  pool.get_history(writer.get_id()).reads.clear();
+
+  writer.identity = std::make_shared<const DeviceIdentity>(
+      pool.fleet.issue_device(writer.identity->certificate.name, pool.random));
+  pool.start_device(writer);
+  EXPECT_EQ(pool.run_update(writer), 2'000'001);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(2'000'001U));
+}
+
+TEST_F(ClientTest, DownloadsAndCachesMapOfManyChunks) {
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  for (std::uint32_t serial = 1000; serial < 9000; ++serial) {
+    contents.revoked_serials.push_back(serial);
+  }
+  pool.should_hold = [&](const Packet&) { return pool.random() % 20 == 0; };
+  pool.publish_map(contents, third);
+  reader.client->handle_pool_epoch(2, pool.now);
+  ASSERT_TRUE(pool.run_until([&] { return reader.client->get_pool_map().get_epoch() == 2; }, 10s));
+  pool.start_device(reader);
+  EXPECT_TRUE(reader.client->get_pool_map().is_revoked(8999));
+  EXPECT_FALSE(reader.client->adopt_pool_map(reader.identity->pool_map->get_encoded(), pool.now));
+}
+
+TEST_F(ClientTest, StandingQueueShedsAllButUrgentUpdates) {
+  pool.run_update(writer);
+  pool.run_update(reader);
+  pool.queueing_delay = 30ms;
+  for (int index = 0; index < 300; ++index) {
+    pool.start_lookup(pool.add_device(), DeviceId(index));
+    pool.run_for(1ms);
+  }
+  pool.start_update(reader, /*has_path=*/true);
+  pool.start_update(writer, /*has_path=*/false);
+  pool.run_for(50ms);
+  EXPECT_FALSE(pool.is_acknowledged(reader));
+  EXPECT_TRUE(pool.is_acknowledged(writer));
+  EXPECT_GT(pool.get_status(first).counters.shed_count, 0);
+
+  pool.queueing_delay = {};
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(reader); }, 1s));
+}
+
+TEST_F(ClientTest, HandshakeBurstIsSpreadOutWithCookies) {
+  std::size_t cookie_count = 0;
+  pool.should_hold = [&](const Packet& packet) {
+    cookie_count += packet.payload[0] == to_underlying(RegistryDatagramType::kCookie) ? 1 : 0;
+    return false;
+  };
+  std::vector<TestDevice*> devices;
+  for (int index = 0; index < 600; ++index) devices.push_back(&pool.add_device(true));
+  const auto count_keys = [&] {
+    return std::ranges::count_if(devices, [](auto* each) { return each->client->get_pool_keys(); });
+  };
+  EXPECT_NE(pool.run_update(writer, 100ms), 0);
+  EXPECT_GT(cookie_count, 300);
+  EXPECT_LT(count_keys(), 500);
+  pool.run_for(2s);
+  EXPECT_EQ(count_keys(), 600);
+}
+
+TEST_F(ClientTest, DeviceThatFloodsUpdatesIsRateLimited) {
+  pool.run_update(writer);
+  for (int index = 0; index < 3000; ++index) pool.start_update(writer);
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(writer); }, 2s));
+  EXPECT_GT(pool.get_status(first).counters.dropped_datagrams.rate_limited_count, 500);
+}
+
+}  // namespace
+}  // namespace roamlink::test

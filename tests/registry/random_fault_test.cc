@@ -1,0 +1,158 @@
+#include <cstdlib>
+
+#include "pool_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+/// Drives a pool through random faults and membership changes. It stays within the fault model: a
+/// disk is lost, or a server declared lost, only while every other server has recovered.
+class FaultSchedule {
+ public:
+  explicit FaultSchedule(std::uint64_t seed) : pool_(3 + seed % 3, seed) {
+    for (int index = 0; index < 12; ++index) devices_.push_back(&pool_.add_device());
+    pool_.should_hold = [this](const Packet& packet) {
+      return pool_.random() % 100 < 3 || cut_directions_.contains({packet.source, -1}) ||
+             cut_directions_.contains({packet.source, packet.destination});
+    };
+    pool_.get_delay = [this](const Packet&) { return 1ms * (1 + pool_.random() % 10); };
+  }
+
+  void run_step() {
+    TestDevice& device = *devices_[pick(devices_.size())];
+    // The first devices rarely write, so that a later update cannot hide a loss.
+    if (device.node >= kFirstDeviceNode + 6 || pick(10) == 0) pool_.start_update(device);
+    pool_.start_lookup(device, devices_[pick(devices_.size())]->get_id());
+    if (pick(40) == 0) pool_.start_device(device);
+    if (pick(4) == 0) inject_fault(pick_member());
+    if (pick(20) == 0) change_membership();
+    if (pick(3) == 0 && !pool_.held_packets.empty()) {
+      pool_.deliver_packet(pool_.held_packets[pick(pool_.held_packets.size())]);
+    }
+    pool_.run_for(1ms * pick(40));
+  }
+
+  /// Ends all faults, and expects every record to be readable and writable.
+  void verify_recovery() {
+    cut_directions_.clear();
+    pool_.should_hold = nullptr;
+    for (const Node node : list_members()) repair_server(node);
+    pool_.run_for(5s);
+    for (TestDevice* device : devices_) {
+      const auto record = pool_.run_lookup(*devices_.back(), device->get_id());
+      EXPECT_TRUE(record ? !record->is_stale : record.error().code == ErrorCode::kNotFound);
+      EXPECT_NE(pool_.run_update(*device, 20s), 0);
+    }
+    EXPECT_THAT(pool_.check_histories(), testing::IsEmpty());
+  }
+
+ private:
+  std::size_t pick(std::size_t count) { return pool_.random() % count; }
+
+  std::vector<Node> list_members() {
+    std::vector<Node> members;
+    for (const ServerInfo& server : pool_.fleet.get_pool_map()->get_servers()) {
+      if (server.state != ServerState::kLost) members.push_back(to_underlying(server.id));
+    }
+    return members;
+  }
+
+  Node pick_member() {
+    const std::vector<Node> members = list_members();
+    return members[pick(members.size())];
+  }
+
+  bool are_all_merged() {
+    return std::ranges::all_of(list_members(), [&](Node node) {
+      return pool_.get_server(node).process && pool_.get_status(node).is_handoff_complete &&
+             pool_.get_status(node).epoch == pool_.fleet.get_pool_map()->get_epoch();
+    });
+  }
+
+  void repair_server(Node node) {
+    TestServer& server = pool_.get_server(node);
+    server.disk.set_is_full(false);
+    server.disk.set_commit_latency(2ms);
+    if (!server.process) pool_.start_server(node);
+  }
+
+  void inject_fault(Node node) {
+    TestServer& server = pool_.get_server(node);
+    switch (pick(16)) {
+      case 0:
+        return pool_.stop_server(node);
+      case 1:
+        return pool_.start_server(node);
+      case 2:
+        return server.disk.set_commit_latency(1ms * pick(300));
+      case 3:
+        return server.disk.set_is_full(true);
+      case 4:
+        cut_directions_.insert({node, pick(2) == 0 ? -1 : pick_member()});
+        return;
+      case 5:
+        backups_.insert_or_assign(node, server.disk);
+        return;
+      case 6:
+      case 7:
+      case 8:
+        if (!are_all_merged()) return;
+        server.disk =
+            backups_.contains(node) && pick(2) == 0 ? backups_.at(node) : MemoryRegistryStorage();
+        return pool_.start_server(node);
+      default:
+        cut_directions_.clear();
+        for (const Node member : list_members()) repair_server(member);
+    }
+  }
+
+  void change_membership() {
+    if (!are_all_merged()) return;
+    PoolMapContents contents = pool_.fleet.get_pool_map()->get_contents();
+    const auto is_active = [](const ServerInfo& each) {
+      return each.state == ServerState::kActive;
+    };
+    std::optional<Node> joining_node;
+    if (!std::ranges::all_of(contents.servers, is_active)) {
+      std::erase_if(contents.servers, [&](const ServerInfo& server) {
+        return !is_active(server) && server.state != ServerState::kJoining;
+      });
+      for (ServerInfo& server : contents.servers) server.state = ServerState::kActive;
+    } else if (contents.servers.size() > 3 && pick(2) == 0) {
+      contents.servers[pick(contents.servers.size())].state =
+          pick(2) == 0 ? ServerState::kLeaving : ServerState::kLost;
+    } else {
+      joining_node = to_underlying(contents.next_server_id);
+      pool_.fleet.append_server(contents, make_server_specs(*joining_node + 1).back(),
+                                ServerState::kJoining);
+    }
+    const Node recipient = pick_member();
+    pool_.publish_map(contents, recipient);
+    if (joining_node) pool_.start_server(*joining_node);
+  }
+
+  TestPool pool_;
+  std::vector<TestDevice*> devices_;
+  std::set<std::pair<Node, Node>> cut_directions_;  ///< A destination of -1 stands for all.
+  std::map<Node, MemoryRegistryStorage> backups_;
+};
+
+/// Set ROAMLINK_REGISTRY_SEED_COUNT for a longer search.
+std::uint64_t get_seed_count() {
+  const char* count = std::getenv("ROAMLINK_REGISTRY_SEED_COUNT");
+  return count != nullptr ? std::stoull(count) : 24;
+}
+
+class RandomFaultTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RandomFaultTest, KeepsPromiseAndRecovers) {
+  FaultSchedule schedule(GetParam());
+  for (int step = 0; step < 1500; ++step) schedule.run_step();
+  schedule.verify_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest,
+                         testing::Range<std::uint64_t>(0, get_seed_count()));
+
+}  // namespace
+}  // namespace roamlink::test
