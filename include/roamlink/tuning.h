@@ -19,6 +19,11 @@ enum class RedundancyMode : std::uint8_t {
   kRepeatPrevious,
 };
 
+enum class FileCongestionControl : std::uint8_t {
+  kDelayTarget,
+  kDeliveryRate,
+};
+
 /// Switches for experiments. The defaults are the best measured choice.
 struct Tuning {
   RedundancyMode redundancy_mode = RedundancyMode::kAdaptive;
@@ -37,6 +42,7 @@ struct Tuning {
   /// Makes a handshake before every update and retries at a fixed interval. It gains nothing: turn
   /// it on only to reproduce a collapse of the pool. See journal/registry-overload.md.
   bool uses_naive_registry_client = false;
+  FileCongestionControl file_congestion_control = FileCongestionControl::kDelayTarget;
 };
 
 }  // namespace roamlink

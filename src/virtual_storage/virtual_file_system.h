@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "roamlink/transfer_storage.h"
 #include "virtual_storage/synthetic_content.h"
@@ -21,6 +21,7 @@ class VirtualFileSystem final : public FileSystem {
     TimePoint modification_time;
     SparseContent content;
     SparseContent durable_content;
+    bool is_synced = true;
   };
   /// The durable state of a disk.
   using Snapshot = std::map<std::string, Node>;
@@ -34,8 +35,11 @@ class VirtualFileSystem final : public FileSystem {
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
 
+  /// Returns the paths of all files and directories, sorted.
+  [[nodiscard]] std::vector<std::string> list_paths() const;
   /// Durably creates or overwrites a file and its parent directories.
   void put_file(const std::string& path, SparseContent content);
+  void set_modification_stamp(const std::string& path, std::uint64_t stamp);
   /// Returns the file at `path`, or null.
   [[nodiscard]] const Node* find_node(const std::string& path) const;
   /// Returns how many leading bytes of `path` equal the synthetic content of `seed` and would
@@ -64,6 +68,15 @@ class VirtualFileSystem final : public FileSystem {
   class OpenFile;
   using Entries = std::map<std::string, std::shared_ptr<Node>>;
 
+  /// An unsynced change of directory entries. A rename has both paths, and is atomic.
+  struct EntryChange {
+    std::string removed_path;
+    std::string added_path;
+    std::shared_ptr<Node> node;
+  };
+
+  void change_entries(EntryChange change);
+  static void apply_change(const EntryChange& change, Entries& entries);
   Result<void> begin_operation();
   Result<void> check_new_entry(const std::string& path) const;
   std::shared_ptr<Node> create_node(FileType type);
@@ -72,6 +85,7 @@ class VirtualFileSystem final : public FileSystem {
 
   Entries entries_;
   Entries durable_entries_;
+  std::vector<EntryChange> unsynced_changes_;
   TimePoint now_;
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;

@@ -1,0 +1,1 @@
+roamlink_add_module(transfer_storage roamlink_fleet Threads::Threads)

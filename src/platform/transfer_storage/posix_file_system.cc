@@ -1,0 +1,156 @@
+#include "platform/transfer_storage/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "platform/fleet/file_io.h"
+
+namespace roamlink {
+namespace {
+
+/// The process's umask restricts these.
+constexpr mode_t kFileMode = 0666;
+constexpr mode_t kDirectoryMode = 0777;
+
+/// Reserves kLimitExceeded for a full disk, as FileSystem requires.
+tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
+  const bool is_full = errno == ENOSPC || errno == EDQUOT || errno == EFBIG;
+  Error error = make_file_error(operation, path).value();
+  if (is_full || error.code == ErrorCode::kLimitExceeded) {
+    error.code = is_full ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
+  }
+  return tl::unexpected(std::move(error));
+}
+
+Result<void> check_status(int status, std::string_view operation, const std::string& path) {
+  if (status != 0) return make_storage_error(operation, path);
+  return {};
+}
+
+std::chrono::nanoseconds to_duration(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+FileInfo to_file_info(const struct stat& status) {
+  FileType type = FileType::kOther;
+  if (S_ISREG(status.st_mode)) type = FileType::kRegular;
+  if (S_ISDIR(status.st_mode)) type = FileType::kDirectory;
+  const Duration age =
+      std::chrono::system_clock::now().time_since_epoch() - to_duration(status.st_mtim);
+  return {.type = type,
+          .size = static_cast<std::uint64_t>(status.st_size),
+          .inode = status.st_ino,
+          .modification_stamp = static_cast<std::uint64_t>(to_duration(status.st_mtim).count()),
+          .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count()),
+          .age = std::max(age, Duration::zero())};
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::size_t> read(std::uint64_t offset, MutableByteView output) override {
+    std::size_t size = 0;
+    while (size < output.size()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pread(descriptor_.get(), &output[size], output.size() - size,
+                                   static_cast<off_t>(offset + size)));
+      if (count < 0) return make_storage_error("read", path_);
+      if (count == 0) break;
+      size += count;
+    }
+    return size;
+  }
+
+  Result<void> write(std::uint64_t offset, ByteView data) override {
+    while (!data.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pwrite(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset)));
+      if (count < 0) return make_storage_error("write", path_);
+      offset += count;
+      data = data.subspan(count);
+    }
+    return {};
+  }
+
+  Result<void> truncate(std::uint64_t size) override {
+    return check_status(ftruncate(descriptor_.get(), static_cast<off_t>(size)), "truncate", path_);
+  }
+
+  Result<void> sync() override {
+    return check_status(fdatasync(descriptor_.get()), "synchronize", path_);
+  }
+
+  Result<FileInfo> get_info() override {
+    struct stat status {};
+    return check_status(fstat(descriptor_.get(), &status), "inspect", path_).map([&] {
+      return to_file_info(status);
+    });
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
+  // O_NONBLOCK keeps a FIFO from blocking the worker, and has no effect on a regular file.
+  const int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kFileMode));
+  if (!descriptor.is_valid()) return make_storage_error("open", path);
+  return std::make_unique<PosixFile>(std::move(descriptor), path);
+}
+
+Result<FileInfo> PosixFileSystem::get_info(const std::string& path) {
+  struct stat status {};
+  return check_status(lstat(path.c_str(), &status), "inspect", path).map([&] {
+    return to_file_info(status);
+  });
+}
+
+Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_system_error("cannot list " + path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<void> PosixFileSystem::create_directory(const std::string& path) {
+  return check_status(mkdir(path.c_str(), kDirectoryMode), "create", path);
+}
+
+Result<void> PosixFileSystem::sync_directory(const std::string& path) {
+  return roamlink::sync_directory(path);
+}
+
+Result<void> PosixFileSystem::rename_file(const std::string& source, const std::string& target) {
+  return check_status(
+      renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE), "create",
+      target);
+}
+
+Result<void> PosixFileSystem::remove_file(const std::string& path) {
+  return check_status(unlink(path.c_str()), "remove", path);
+}
+
+Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& directory) {
+  struct statvfs status {};
+  return check_status(statvfs(directory.c_str(), &status), "inspect", directory).map([&] {
+    return std::uint64_t{status.f_bavail} * status.f_frsize;
+  });
+}
+
+}  // namespace roamlink

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "roamlink/tuning.h"
+#include "transfer/queue_delay_estimator.h"
+
+// Rates are IP bytes per second. Delays of type double are seconds.
+
+namespace roamlink {
+
+/// 8 kbit/s: a few small packets per second, enough to notice that the queue has drained.
+inline constexpr double kMinFileRate = 1000;
+
+/// What one acknowledgement tells about its largest packet.
+struct AcknowledgementSample {
+  TimePoint now;
+  TimePoint send_time;
+  double send_rate = 0;  ///< The pacing rate when the packet was sent.
+  double delivery_rate = 0;
+  double rtt = 0;
+  double min_rtt = 0;
+  /// Whether the path ran out of data while the packet was in flight.
+  bool is_application_limited = false;
+  /// The number of paths that are sending on the same local link; at least 1.
+  unsigned link_path_count = 1;
+};
+
+/// Sets the rate and the window of one path.
+class CongestionController {
+ public:
+  virtual ~CongestionController() = default;
+
+  /// `queue` already includes the sample.
+  virtual void handle_acknowledgement(const AcknowledgementSample& sample,
+                                      QueueDelayEstimator& queue) = 0;
+  /// Reports the fraction of packets lost in an interval of a few round trips.
+  virtual void handle_loss_interval(double loss_ratio, TimePoint now) = 0;
+  /// Reports that the path answers again after an outage or an idle period.
+  virtual void handle_restart(TimePoint now) = 0;
+
+  [[nodiscard]] virtual double get_pacing_rate() const = 0;
+  /// Returns the most bytes in flight. The path allows a few packets even if this is 0.
+  [[nodiscard]] virtual double get_window() const = 0;
+};
+
+[[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(
+    FileCongestionControl algorithm, Duration rtt, TimePoint now);
+
+}  // namespace roamlink

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "transfer/congestion_controller.h"
+
+namespace roamlink {
+
+/// Raises the rate until a queue appears, then sends below the delivery rate until it is empty.
+/// All senders on a bottleneck see the same queue, so it empties regularly and a sender that
+/// starts late also learns the true base delay. Random loss is ignored.
+class DelayTargetController final : public CongestionController {
+ public:
+  DelayTargetController(double initial_rate, double rtt, TimePoint now);
+
+  void handle_acknowledgement(const AcknowledgementSample& sample,
+                              QueueDelayEstimator& queue) override;
+  void handle_loss_interval(double loss_ratio, TimePoint now) override;
+  void handle_restart(TimePoint now) override;
+  [[nodiscard]] double get_pacing_rate() const override;
+  [[nodiscard]] double get_window() const override;
+
+ private:
+  enum class Mode : std::uint8_t {
+    kStartup,
+    kSteady,
+    /// Other traffic keeps a queue that is too long for voice anyway, so only loss counts.
+    kCompeting,
+  };
+
+  /// A period in which the queue stayed above the threshold.
+  struct StandingQueue {
+    TimePoint start_time;
+    double min_delay = 0;
+    double max_delay = 0;
+  };
+
+  void increase_rate(const AcknowledgementSample& sample, double elapsed_time);
+  void decrease_rate(const AcknowledgementSample& sample, const QueueDelayEstimator& queue);
+  void track_standing_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
+  void compete(const AcknowledgementSample& sample, const QueueDelayEstimator& queue,
+               double elapsed_time);
+  void enter_mode(Mode mode, TimePoint now);
+  [[nodiscard]] double get_feedback_delay() const;
+  [[nodiscard]] double get_max_growth() const;
+
+  Mode mode_ = Mode::kStartup;
+  TimePoint mode_time_;
+  double initial_rate_;
+  double rate_;
+  double drain_factor_ = 1;  ///< Scales `rate_` while a queue exists.
+  double min_rtt_;
+  double rtt_;
+  double threshold_ = 0;
+  TimePoint sample_time_;
+  TimePoint decrease_time_ = kDistantPast;
+  std::optional<StandingQueue> standing_queue_;
+};
+
+}  // namespace roamlink

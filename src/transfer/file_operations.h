@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "roamlink/transfer_storage.h"
+#include "transfer/content_hasher.h"
+
+// Blocking operations that the sender and the receiver share.
+
+namespace roamlink {
+
+/// Bytes that the protocol thread and a storage task share. Neither modifies them.
+struct SharedBytes {
+  std::shared_ptr<const void> owner;
+  ByteView view;
+};
+
+/// Returns `size` uninitialized bytes.
+[[nodiscard]] inline auto allocate_shared_bytes(std::size_t size) {
+  return std::make_shared_for_overwrite<std::uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+}
+using SharedBuffer = decltype(allocate_shared_bytes(0));
+
+/// Durably creates `path` and its missing parents.
+Result<void> create_directories(FileSystem& file_system, const std::string& path);
+
+/// Fails with kCorruptData if `file` ends before `output` is full.
+Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output);
+
+/// Appends the next bytes of `file` to `hasher`, up to the offset `end`. Reads at most a few
+/// megabytes, so that other storage tasks can run between calls. Returns whether it reached `end`.
+Result<bool> hash_next_part(File& file, std::uint64_t end, ContentHasher& hasher);
+
+}  // namespace roamlink

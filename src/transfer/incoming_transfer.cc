@@ -1,0 +1,339 @@
+#include "transfer/incoming_transfer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "transfer/partial_path.h"
+
+namespace roamlink {
+namespace {
+
+/// Each write costs two fsyncs, and its interval is the granularity of the sender's progress.
+constexpr Duration kWriteInterval = 100ms;
+/// A write starts early at this size, so that a fast sender does not exhaust its window.
+constexpr std::uint64_t kEarlyWriteSize = 2 << 20;
+/// The most bytes of a stream that are accepted beyond the application's read offset.
+constexpr std::uint64_t kMaxUnreadStreamSize = 16 << 20;
+constexpr std::size_t kMaxStreamReadSize = 1 << 20;
+
+constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
+
+}  // namespace
+
+template <typename Work, typename Callback>
+void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now) {
+  tasks_.run_task(
+      [file = file_, work = std::move(work)](FileSystem& file_system) {
+        auto result = work(*file, file_system);
+        return std::pair(file->get_record(), std::move(result));
+      },
+      [this, callback = std::move(callback), count = attempt_count_](auto outcome, TimePoint time) {
+        adopt_record(std::move(outcome.first), time);
+        if (attempt_ && count == attempt_count_) callback(std::move(outcome.second), time);
+      },
+      now);
+}
+
+IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
+                                   TimePoint now)
+    : StoredTransfer(context, record, now),
+      file_(std::make_shared<PartialFile>(
+          record, RecordFile(context.settings.record_directory, record.id))) {}
+
+IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
+    : StoredTransfer(context, loaded.record, now - loaded.age),
+      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))) {
+  if (record_.phase == RecordPhase::kPublishing) {
+    run_file_task(std::mem_fn(&PartialFile::publish), kIgnoreResult, now);
+  }
+  if (record_.phase == RecordPhase::kCompleted) raise_received_event();
+  if (record_.phase <= RecordPhase::kCompleted) announce_stream();
+}
+
+void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
+  // `confirm` takes effect before its task.
+  if (record_.phase == RecordPhase::kConfirmed) return;
+  const TransferRecord previous = std::exchange(record_, std::move(record));
+  const bool has_new_phase = record_.phase != previous.phase;
+  if (has_new_phase || record_.acknowledged.size > previous.acknowledged.size) {
+    activity_time_ = now;
+    if (attempt_) attempt_->is_progress_due = true;
+  }
+  if (has_new_phase && record_.phase == RecordPhase::kCompleted) raise_received_event();
+  if (has_new_phase && record_.phase == RecordPhase::kFailed) {
+    TransferError error{record_.failure};
+    if (record_.failure == TransferFailure::kSourceChanged) {
+      error.detail =
+          fmt::format("the {} bytes received stay in {} until they expire",
+                      record_.acknowledged.size, get_partial_path(record_.path, record_.id));
+    }
+    raise_event(make_failed_event(record_, error));
+  }
+  if (attempt_ && is_finished()) attempt_->buffer.reset();
+  serve_stream_read(now);
+  request_advance();
+}
+
+void IncomingTransfer::raise_received_event() {
+  if (record_.kind == TransferKind::kStream) return;
+  raise_event(FileReceivedEvent{record_.id, record_.peer,
+                                fmt::format("{}/{}", record_.path, record_.stored_name),
+                                record_.size, record_.kind == TransferKind::kDirectory});
+}
+
+void IncomingTransfer::announce_stream() {
+  if (record_.kind != TransferKind::kStream || std::exchange(is_stream_announced_, true)) return;
+  raise_event(IncomingStreamEvent{record_.id, record_.peer, record_.name});
+}
+
+std::optional<TransferHandle> IncomingTransfer::get_handle() const {
+  return attempt_ ? std::optional(attempt_->handle) : std::nullopt;
+}
+
+bool IncomingTransfer::is_receiving() const {
+  return attempt_ && !attempt_->failure && !is_finished();
+}
+
+void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::string& directory,
+                                     TimePoint now) {
+  end_attempt(now);
+  attempt_ = std::make_unique<Attempt>(
+      Attempt{.handle = offer.handle,
+              .expected_offset = std::max(offer.acknowledged_offset, record_.acknowledged.size),
+              .is_progress_due = true});
+  if (is_finished()) return;
+  activity_time_ = now;
+  open_file(directory, now);
+}
+
+void IncomingTransfer::end_attempt(TimePoint now) {
+  const bool may_be_open = is_receiving();
+  attempt_.reset();
+  ++attempt_count_;
+  if (!may_be_open) return;
+  run_file_task(
+      [](PartialFile& file, FileSystem& /*file_system*/) {
+        file.close();
+        return std::monostate();
+      },
+      kIgnoreResult, now);
+}
+
+void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
+  run_file_task([directory](PartialFile& file,
+                            FileSystem& file_system) { return file.open(file_system, directory); },
+                [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
+                  if (!is_done) return fail_attempt(is_done.error());
+                  if (!*is_done) return open_file(directory, time);
+                  if (!is_finished()) accept_attempt(time);
+                },
+                now);
+}
+
+void IncomingTransfer::accept_attempt(TimePoint now) {
+  const std::uint64_t offset = record_.acknowledged.size;
+  announce_stream();
+  if (offset < attempt_->expected_offset) {
+    raise_event(
+        TransferDataLostEvent{record_.id, record_.direction, attempt_->expected_offset, offset});
+  }
+  attempt_->accepted_prefix = record_.acknowledged;
+  attempt_->buffer.emplace(offset);
+  attempt_->write_time = now;
+  attempt_->is_acceptance_due = true;
+  rate_meter_.restart(offset, now);
+}
+
+void IncomingTransfer::fail_attempt(const TransferError& error) {
+  attempt_->failure = error.reason;
+  attempt_->buffer.reset();
+  attempt_->is_progress_due = true;
+  raise_event(make_failed_event(record_, error));
+}
+
+void IncomingTransfer::handle_repeated_offer() {
+  attempt_->is_acceptance_due = attempt_->accepted_prefix.has_value();
+  attempt_->is_progress_due = true;
+}
+
+void IncomingTransfer::handle_query(const TransferQuery& query, TimePoint now) {
+  attempt_->is_progress_due = true;
+  if (!query.final_digest || attempt_->final_digest || !attempt_->buffer) return;
+  const std::uint64_t size = query.final_digest->size;
+  if (size < attempt_->buffer->get_contiguous_offset() ||
+      (record_.is_size_final && size != record_.size)) {
+    return abandon(TransferFailure::kHashMismatch, /*keeps_bytes=*/false, now);
+  }
+  attempt_->final_digest = query.final_digest;
+}
+
+bool IncomingTransfer::handle_segment(const FileSegment& segment) {
+  if (!attempt_->buffer) return true;
+  const std::uint64_t end = segment.offset + segment.data.size();
+  if (end > attempt_->limit || (record_.is_size_final && end > record_.size)) return false;
+  return attempt_->buffer->insert(segment.offset, segment.data);
+}
+
+bool IncomingTransfer::has_all_bytes() const {
+  return attempt_->final_digest &&
+         attempt_->buffer->get_contiguous_offset() >= attempt_->final_digest->size;
+}
+
+TimePoint IncomingTransfer::get_next_timeout() const {
+  const Attempt& attempt = *attempt_;
+  if (!attempt.buffer || attempt.is_writing) return kNever;
+  const std::uint64_t size = attempt.buffer->get_contiguous_size();
+  const bool is_at_limit = attempt.buffer->get_contiguous_offset() == attempt.limit;
+  if (has_all_bytes() || size >= kEarlyWriteSize || (size > 0 && is_at_limit)) {
+    return attempt.write_time;
+  }
+  return size > 0 ? attempt.write_time + kWriteInterval : kNever;
+}
+
+void IncomingTransfer::write_buffered_bytes(TimePoint now) {
+  attempt_->is_writing = true;
+  attempt_->write_time = now;
+  const auto final_digest = has_all_bytes() ? attempt_->final_digest : std::nullopt;
+  run_file_task(
+      [parts = attempt_->buffer->take_contiguous(), final_digest](PartialFile& file,
+                                                                  FileSystem& file_system) {
+        return file.append(file_system, parts, final_digest);
+      },
+      [this, is_last = final_digest.has_value()](const TransferResult<void>& result,
+                                                 TimePoint time) {
+        attempt_->is_writing = false;
+        if (!result) return fail_attempt(result.error());
+        // The partial file was deleted while it was open. The sender's next attempt reports it.
+        if (is_last && !is_finished()) return end_attempt(time);
+        rate_meter_.record_offset(record_.acknowledged.size, time);
+      },
+      now);
+}
+
+std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, TimePoint now) {
+  Attempt& attempt = *attempt_;
+  const std::uint64_t max_size = context_.settings.max_size_bytes;
+  if (attempt.buffer && !attempt.is_writing && record_.acknowledged.size > max_size) {
+    fail_attempt({TransferFailure::kSizeLimitExceeded, fmt::format("{} bytes", max_size)});
+  }
+  if (now >= get_next_timeout()) write_buffered_bytes(now);
+  std::uint64_t limit = record_.acknowledged.size + window;
+  if (record_.kind == TransferKind::kStream) {
+    limit = std::min(limit, read_offset_ + kMaxUnreadStreamSize);
+  }
+  if (attempt.buffer && limit > attempt.limit) {
+    // A sender that is stopped at the old limit would otherwise learn of the new one by a query.
+    attempt.is_progress_due |= attempt.limit <= record_.acknowledged.size;
+    attempt.limit = limit;
+  }
+
+  const bool is_acceptance_due = std::exchange(attempt.is_acceptance_due, false);
+  if (!std::exchange(attempt.is_progress_due, false) && !is_acceptance_due) return std::nullopt;
+  if (record_.phase == RecordPhase::kFailed) attempt.failure = record_.failure;
+  if (attempt.failure) return TransferRejection{attempt.handle, attempt.failure, max_size};
+  if (!is_finished() && !attempt.accepted_prefix) return std::nullopt;
+  if (!is_finished() && is_acceptance_due) {
+    return TransferAcceptance{attempt.handle, *attempt.accepted_prefix, attempt.expected_offset,
+                              attempt.limit};
+  }
+  return TransferProgress{attempt.handle, record_.acknowledged.size, attempt.limit,
+                          attempt.final_digest.has_value(), is_finished()};
+}
+
+void IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
+  if (is_finished()) return;
+  if (failure == TransferFailure::kSourceUnreadable) {
+    if (is_receiving()) raise_event(make_failed_event(record_, {failure}));
+    return end_attempt(now);
+  }
+  abandon(convert_peer_failure(failure), failure == TransferFailure::kSourceChanged, now);
+}
+
+void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
+  if (attempt_) attempt_->buffer.reset();
+  run_file_task(
+      [failure, keeps_bytes](PartialFile& file, FileSystem& file_system) {
+        file.abandon(file_system, failure, keeps_bytes);
+        return std::monostate();
+      },
+      kIgnoreResult, now);
+}
+
+Result<void> IncomingTransfer::read_stream(std::uint64_t offset, std::size_t max_size,
+                                           TimePoint now) {
+  if (requested_read_size_ || is_reading_) {
+    return make_error(ErrorCode::kUnavailable,
+                      fmt::format("a read of stream {} is pending", to_string(record_.id)));
+  }
+  if (max_size == 0 || offset >= kMaxTransferOffset / 2) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("offset {} or max_size {} is out of range", offset, max_size));
+  }
+  read_offset_ = offset;
+  requested_read_size_ = std::min(max_size, kMaxStreamReadSize);
+  serve_stream_read(now);
+  request_advance();
+  return {};
+}
+
+void IncomingTransfer::serve_stream_read(TimePoint now) {
+  const std::uint64_t durable_size = record_.acknowledged.size;
+  const bool is_complete = record_.phase == RecordPhase::kCompleted;
+  if (!requested_read_size_ || (read_offset_ >= durable_size && !is_complete)) return;
+  const std::uint64_t offset = std::min(read_offset_, durable_size);
+  const std::size_t size = std::min(*requested_read_size_, durable_size - offset);
+  requested_read_size_.reset();
+  is_reading_ = true;
+  tasks_.run_task([file = file_, offset,
+                   size](FileSystem& file_system) { return file->read(file_system, offset, size); },
+                  [this, offset, is_end = is_complete && offset + size == durable_size](
+                      TransferResult<Bytes> data, TimePoint /*time*/) {
+                    is_reading_ = false;
+                    if (!get_state()) return;
+                    if (!data) return raise_event(make_failed_event(record_, data.error()));
+                    raise_event(StreamDataEvent{record_.id, offset, std::move(*data), is_end});
+                  },
+                  now);
+}
+
+std::optional<TransferState> IncomingTransfer::get_state() const {
+  if (record_.phase > RecordPhase::kCompleted) return std::nullopt;
+  if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
+  if (!attempt_) return TransferState::kWaiting;
+  return attempt_->failure ? TransferState::kSuspended : TransferState::kActive;
+}
+
+void IncomingTransfer::cancel(TimePoint now) {
+  abandon(TransferFailure::kCancelled, /*keeps_bytes=*/false, now);
+}
+
+void IncomingTransfer::confirm(TimePoint now) {
+  record_.phase = RecordPhase::kConfirmed;
+  activity_time_ = now;
+  requested_read_size_.reset();
+  run_file_task(
+      [](PartialFile& file, FileSystem& file_system) {
+        file.confirm(file_system);
+        return std::monostate();
+      },
+      kIgnoreResult, now);
+}
+
+void IncomingTransfer::check_expiry(TimePoint now) {
+  const Duration age = now - activity_time_;
+  if (age < context_.settings.expiry || record_.phase == RecordPhase::kCompleted) return;
+  if (!is_finished()) return abandon(TransferFailure::kExpired, /*keeps_bytes=*/false, now);
+  // The sender gives up after one expiry, so it no longer repeats its offer.
+  if (record_.phase == RecordPhase::kConfirmed && age < 2 * context_.settings.expiry) return;
+  end_attempt(now);
+  context_.ended_transfers.push_back(record_.id);
+  tasks_.run_task(
+      [file = file_](FileSystem& file_system) {
+        file->remove(file_system);
+        return std::monostate();
+      },
+      kIgnoreResult, now);
+}
+
+}  // namespace roamlink

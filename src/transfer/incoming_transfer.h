@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transfer/partial_file.h"
+#include "transfer/stored_transfer.h"
+#include "transfer/transfer_buffers.h"
+
+namespace roamlink {
+
+/// The receiving end of one transfer. Its record is a copy of the one that PartialFile last saved,
+/// so everything that it reports is durable.
+class IncomingTransfer final : public StoredTransfer {
+ public:
+  /// Constructs a transfer that is stored when its first attempt starts.
+  IncomingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
+  /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
+  IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now);
+
+  [[nodiscard]] std::optional<TransferHandle> get_handle() const;
+  /// Returns whether an attempt exists and has neither completed nor failed.
+  [[nodiscard]] bool is_receiving() const;
+  /// Returns whether the transfer was delivered or has failed for good.
+  [[nodiscard]] bool is_finished() const { return record_.phase >= RecordPhase::kCompleted; }
+  /// Replaces the current attempt. `directory` will hold the partial file.
+  void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
+  void end_attempt(TimePoint now);
+  void handle_abort(TransferFailure failure, TimePoint now);
+  Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
+
+  // Precondition for the next five methods: an attempt exists.
+  void handle_repeated_offer();
+  void handle_query(const TransferQuery& query, TimePoint now);
+  /// Returns false if the packet must not be acknowledged.
+  bool handle_segment(const FileSegment& segment);
+  /// Starts a due write and returns a due message. The limit is `window` past the durable offset.
+  [[nodiscard]] std::optional<TransferMessage> advance(std::uint64_t window, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  [[nodiscard]] std::optional<TransferState> get_state() const override;
+  void cancel(TimePoint now) override;
+  void confirm(TimePoint now) override;
+  void check_expiry(TimePoint now) override;
+
+ private:
+  struct Attempt {
+    TransferHandle handle{};
+    std::uint64_t expected_offset = 0;  ///< The largest offset that either end had recorded.
+    std::optional<PrefixDigest> accepted_prefix;
+    std::optional<ReceiveBuffer> buffer;
+    std::uint64_t limit = 0;
+    std::optional<PrefixDigest> final_digest;
+    std::optional<TransferFailure> failure;
+    TimePoint write_time = kDistantPast;  ///< When the last write started.
+    bool is_writing = false;
+    bool is_acceptance_due = false;
+    bool is_progress_due = false;
+  };
+
+  /// Runs `work(partial_file, file_system)`, adopts the resulting record, and then calls `callback`
+  /// with the result unless the attempt has been replaced.
+  template <typename Work, typename Callback>
+  void run_file_task(Work work, Callback callback, TimePoint now);
+  void adopt_record(TransferRecord record, TimePoint now);
+  void open_file(const std::string& directory, TimePoint now);
+  void accept_attempt(TimePoint now);
+  void fail_attempt(const TransferError& error);
+  void write_buffered_bytes(TimePoint now);
+  void abandon(TransferFailure failure, bool keeps_bytes, TimePoint now);
+  void serve_stream_read(TimePoint now);
+  void announce_stream();
+  void raise_received_event();
+  [[nodiscard]] bool has_all_bytes() const;
+
+  std::shared_ptr<PartialFile> file_;  ///< Used only by tasks.
+  std::unique_ptr<Attempt> attempt_;
+  std::uint64_t attempt_count_ = 0;
+  std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
+  std::optional<std::size_t> requested_read_size_;
+  bool is_reading_ = false;
+  bool is_stream_announced_ = false;
+};
+
+}  // namespace roamlink

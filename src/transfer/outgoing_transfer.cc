@@ -1,0 +1,402 @@
+#include "transfer/outgoing_transfer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+/// Bytes of a stream that wait in memory for the next spool write.
+constexpr std::size_t kMaxPendingStreamSize = 2 << 20;
+/// Added to the round trip before an offer or a query is repeated; covers the receiver's fsyncs.
+constexpr Duration kAnswerMargin = 60ms;
+constexpr Duration kMaxMessageInterval = 2s;
+/// The receiver reports progress by itself every 100 ms, so a longer silence suggests a loss.
+constexpr Duration kProgressTimeout = 250ms;
+
+/// Returns whether sending again can resume after `reason`.
+bool is_resumable(TransferFailure reason, std::uint64_t acknowledged_size) {
+  switch (reason) {
+    case TransferFailure::kDiskFull:
+    case TransferFailure::kReceiverIoError:
+      return true;  // The receiver may hold more than it acknowledged.
+    case TransferFailure::kRefused:
+    case TransferFailure::kSizeLimitExceeded:
+    case TransferFailure::kTooManyTransfers:
+    case TransferFailure::kSourceUnreadable:
+      return acknowledged_size > 0;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+OutgoingTransfer::OutgoingTransfer(TransferContext& context, const TransferRecord& record,
+                                   TimePoint now)
+    : StoredTransfer(context, record, now),
+      record_file_(std::make_shared<RecordFile>(context.settings.record_directory, record.id)) {}
+
+OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
+    : StoredTransfer(context, loaded.record, now - loaded.age),
+      record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
+      saved_record_(std::move(loaded.record)),
+      input_{.written_size = record_.size, .is_finished = record_.is_size_final},
+      has_reached_peer_(true) {
+  if (record_.phase == RecordPhase::kCompleted) {
+    raise_event(TransferCompletedEvent{record_.id, record_.size});
+  }
+}
+
+bool OutgoingTransfer::submit() {
+  is_interruption_raised_ = false;
+  if (is_running_) {
+    if (attempt_ && attempt_->buffer) raise_started_event();
+    if (is_prepared() && !input_.is_finished && !record_.is_size_final) {
+      raise_event(StreamWritableEvent{record_.id, saved_record_->size});
+    }
+    return false;
+  }
+  is_running_ = true;
+  stage_ = Stage::kSubmitted;
+  request_advance();
+  return !std::exchange(is_queued_, true);
+}
+
+void OutgoingTransfer::prepare(TimePoint now) {
+  stage_ = Stage::kPreparing;
+  tasks_.run_task(
+      [record = record_](FileSystem& file_system) -> TransferResult<TransferRecord> {
+        return record.kind == TransferKind::kStream ? record : inspect_source(file_system, record);
+      },
+      std::bind_front(&OutgoingTransfer::handle_inspection, this), now);
+}
+
+void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now) {
+  if (!is_running_) return;
+  request_advance();
+  if (inspected && saved_record_ && record_.kind != TransferKind::kStream &&
+      std::tie(inspected->kind, inspected->size, inspected->source_stamp) !=
+          std::tie(record_.kind, record_.size, record_.source_stamp)) {
+    inspected = make_transfer_error(TransferFailure::kSourceChanged);
+  }
+  if (!inspected) return fail(inspected.error(), saved_record_.has_value(), now);
+  if (record_.phase == RecordPhase::kCompleted) {
+    is_running_ = false;
+    raise_started_event();
+    if (!is_saving_) raise_event(TransferCompletedEvent{record_.id, record_.size});
+    return;
+  }
+  if (record_.kind != TransferKind::kStream) record_ = std::move(*inspected);
+  record_.phase = RecordPhase::kTransferring;
+  activity_time_ = now;
+  if (!saved_record_) return save_record(now);
+  stage_ = Stage::kPrepared;
+  if (!record_.is_size_final) raise_event(StreamWritableEvent{record_.id, saved_record_->size});
+  spool_input(now);
+  save_record(now);
+}
+
+Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteView data,
+                                                   TimePoint now) {
+  if (input_.is_finished || !is_running_) {
+    return make_error(ErrorCode::kClosed,
+                      fmt::format("stream {} is finished or suspended", to_string(record_.id)));
+  }
+  if (offset != input_.written_size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("offset is {}, but {} bytes have been written to stream {}",
+                                  offset, input_.written_size, to_string(record_.id)));
+  }
+  data = data.first(std::min(data.size(), kMaxPendingStreamSize - input_.pending.size()));
+  input_.pending.insert(input_.pending.end(), data.begin(), data.end());
+  input_.written_size += data.size();
+  spool_input(now);
+  return data.size();
+}
+
+void OutgoingTransfer::finish_stream(TimePoint now) {
+  input_.is_finished = true;
+  spool_input(now);
+}
+
+void OutgoingTransfer::spool_input(TimePoint now) {
+  if (!is_prepared() || !is_running_ || input_.is_appending || record_.is_size_final) return;
+  if (input_.pending.empty()) {
+    record_.is_size_final = input_.is_finished;
+    return save_record(now);
+  }
+  input_.is_appending = true;
+  tasks_.run_task(
+      [path = record_.path, offset = record_.size, data = std::exchange(input_.pending, {})](
+          FileSystem& file_system) { return append_to_spool(file_system, path, offset, data); },
+      [this, size = input_.written_size](const TransferResult<void>& result, TimePoint time) {
+        input_.is_appending = false;
+        if (has_ended_) return;
+        if (!result) {
+          input_ = {.written_size = record_.size};
+          return fail(result.error(), /*tells_peer=*/true, time);
+        }
+        record_.size = size;
+        activity_time_ = time;
+        spool_input(time);
+        save_record(time);
+      },
+      now);
+}
+
+void OutgoingTransfer::save_record(TimePoint now) {
+  if (is_saving_ || has_ended_ || saved_record_ == record_) return;
+  is_saving_ = true;
+  tasks_.run_task(
+      [file = record_file_, record = record_](FileSystem& file_system) {
+        return std::pair(record, file->save(file_system, record));
+      },
+      [this](auto outcome, TimePoint time) {
+        is_saving_ = false;
+        if (has_ended_) return;
+        // A device with a full disk can still send files; it only cannot resume after a restart.
+        if (outcome.second || record_.kind != TransferKind::kStream) {
+          handle_record_saved(std::move(outcome.first), time);
+        } else if (is_running_) {
+          fail({TransferFailure::kSourceUnreadable, outcome.second.error().message},
+               /*tells_peer=*/true, time);
+        }
+      },
+      now);
+}
+
+void OutgoingTransfer::handle_record_saved(TransferRecord saved, TimePoint now) {
+  const std::optional<TransferRecord> previous = std::exchange(saved_record_, std::move(saved));
+  const TransferRecord& current = *saved_record_;
+  request_advance();
+  if (!current.is_size_final && (!previous || previous->size != current.size)) {
+    raise_event(StreamWritableEvent{current.id, current.size});
+  }
+  if (!previous) {
+    stage_ = Stage::kPrepared;
+    spool_input(now);
+  } else if (current.acknowledged.size > previous->acknowledged.size) {
+    raise_event(TransferProgressEvent{current.id, current.acknowledged.size, current.size});
+  }
+  if (current.phase == RecordPhase::kCompleted) {
+    raise_event(TransferCompletedEvent{current.id, current.size});
+  }
+  save_record(now);
+}
+
+std::optional<TransferHandle> OutgoingTransfer::get_handle() const {
+  return attempt_ ? std::optional(attempt_->handle) : std::nullopt;
+}
+
+void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
+  has_reached_peer_ = true;
+  attempt_ = std::make_unique<Attempt>(Attempt{handle, TaskScope(context_.storage), now});
+}
+
+void OutgoingTransfer::end_attempt(TimePoint now) {
+  if (attempt_ && attempt_->reader) tasks_.release_object(std::move(attempt_->reader), now);
+  attempt_.reset();
+  request_advance();
+}
+
+void OutgoingTransfer::handle_disconnected(TransferFailure reason_if_new, TimePoint now) {
+  if (!is_running_ || record_.phase == RecordPhase::kCompleted) return;
+  if (!has_reached_peer_) return fail({reason_if_new}, /*tells_peer=*/false, now);
+  end_attempt(now);
+  if (!std::exchange(is_interruption_raised_, true)) {
+    raise_event(TransferInterruptedEvent{record_.id});
+  }
+}
+
+void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, TimePoint now) {
+  if (attempt_->reader) return;
+  attempt_->reader = std::make_shared<SourceReader>(record_);
+  attempt_->limit = acceptance.limit;
+  if (acceptance.prefix.size > record_.size) {
+    return fail({TransferFailure::kSourceChanged, "the receiver has more bytes than the source"},
+                /*tells_peer=*/true, now);
+  }
+  verify_prefix(acceptance, now);
+}
+
+void OutgoingTransfer::verify_prefix(const TransferAcceptance& acceptance, TimePoint now) {
+  attempt_->tasks.run_task(
+      [reader = attempt_->reader, prefix = acceptance.prefix](FileSystem& file_system) {
+        return reader->verify_prefix(file_system, prefix);
+      },
+      [this, acceptance](const TransferResult<bool>& is_done, TimePoint time) {
+        if (!is_done) return fail(is_done.error(), /*tells_peer=*/true, time);
+        if (!*is_done) return verify_prefix(acceptance, time);
+        start_sending(acceptance, time);
+      },
+      now);
+}
+
+void OutgoingTransfer::start_sending(const TransferAcceptance& acceptance, TimePoint now) {
+  const std::uint64_t offset = acceptance.prefix.size;
+  const std::uint64_t expected = std::max(record_.acknowledged.size, acceptance.recorded_offset);
+  if (offset < expected) {
+    raise_event(TransferDataLostEvent{record_.id, record_.direction, expected, offset});
+  }
+  record_.acknowledged.size = offset;
+  attempt_->buffer.emplace(offset);
+  attempt_->unanswered_count = 0;
+  attempt_->message_time = now + kProgressTimeout;
+  is_interruption_raised_ = false;
+  rate_meter_.restart(offset, now);
+  raise_started_event();
+  save_record(now);
+  request_advance();
+}
+
+void OutgoingTransfer::raise_started_event() {
+  raise_event(TransferStartedEvent{record_.id, record_.acknowledged.size, record_.size});
+}
+
+void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoint now) {
+  if (progress.is_complete) return complete(now);
+  Attempt& attempt = *attempt_;
+  attempt.limit = std::max(attempt.limit, progress.limit);
+  if (!attempt.buffer || progress.durable_offset > attempt.buffer->get_sent_offset()) return;
+  if (progress.has_final_digest || !attempt.final_digest) {
+    attempt.unanswered_count = 0;
+    attempt.message_time = now + kProgressTimeout;
+  }
+  if (progress.durable_offset <= record_.acknowledged.size) return;
+  attempt.buffer->acknowledge(progress.durable_offset);
+  record_.acknowledged.size = progress.durable_offset;
+  activity_time_ = now;
+  rate_meter_.record_offset(progress.durable_offset, now);
+  save_record(now);
+}
+
+void OutgoingTransfer::complete(TimePoint now) {
+  const bool has_started = attempt_->buffer.has_value();
+  record_.acknowledged = attempt_->final_digest.value_or(PrefixDigest{record_.size});
+  record_.phase = RecordPhase::kCompleted;
+  if (!has_started) raise_started_event();
+  activity_time_ = now;
+  is_running_ = false;
+  end_attempt(now);
+  save_record(now);
+}
+
+void OutgoingTransfer::handle_message(const TransferRejection& rejection, TimePoint now) {
+  if (!rejection.failure) return end_attempt(now);
+  TransferError error{convert_peer_failure(*rejection.failure)};
+  if (error.reason == TransferFailure::kSizeLimitExceeded) {
+    error.detail = fmt::format("{} bytes; the limit is {}", record_.size, rejection.max_size);
+  }
+  fail(error, /*tells_peer=*/false, now);
+}
+
+bool OutgoingTransfer::is_awaiting_answer() const {
+  if (!attempt_) return false;
+  if (!attempt_->reader) return true;
+  return attempt_->buffer && (attempt_->final_digest || record_.acknowledged.size < record_.size);
+}
+
+std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, TimePoint now) {
+  if (now < get_next_timeout()) return std::nullopt;
+  Attempt& attempt = *attempt_;
+  const unsigned backoff = 1U << std::min(attempt.unanswered_count++ / 2, 5U);
+  attempt.message_time =
+      now + rtt + std::min((rtt / 2 + kAnswerMargin) * backoff, kMaxMessageInterval);
+  if (attempt.reader) return TransferQuery{attempt.handle, attempt.final_digest};
+  return TransferOffer{
+      attempt.handle, record_.id, record_.kind, record_.size, record_.acknowledged.size,
+      record_.name};
+}
+
+TimePoint OutgoingTransfer::get_next_timeout() const {
+  return is_awaiting_answer() ? attempt_->message_time : kNever;
+}
+
+void OutgoingTransfer::mark_lost(IntegerRange range) { attempt_->buffer->mark_lost(range); }
+
+SendBuffer::Segment OutgoingTransfer::take_segment(std::size_t max_size) {
+  if (!attempt_ || !attempt_->buffer) return {};
+  return attempt_->buffer->take_segment(max_size, attempt_->limit);
+}
+
+void OutgoingTransfer::read_ahead(TimePoint now) {
+  if (!attempt_ || !attempt_->buffer || attempt_->is_reading || attempt_->final_digest) return;
+  // Only saved bytes of a stream are sent, because a restart discards the others.
+  const TransferRecord& saved = *saved_record_;
+  const SendBuffer& buffer = *attempt_->buffer;
+  const std::size_t size = buffer.get_read_size(std::min(saved.size, attempt_->limit));
+  const bool is_last = saved.is_size_final && buffer.get_read_offset() + size == saved.size;
+  if (size == 0 && !is_last) return;
+  attempt_->is_reading = true;
+  attempt_->tasks.run_task(
+      [reader = attempt_->reader, size, is_last](FileSystem& /*file_system*/) {
+        return reader->read_chunk(size, is_last);
+      },
+      std::bind_front(&OutgoingTransfer::handle_chunk, this), now);
+}
+
+void OutgoingTransfer::handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now) {
+  if (!chunk) return fail(chunk.error(), /*tells_peer=*/true, now);
+  attempt_->is_reading = false;
+  attempt_->buffer->append(std::move(chunk->data));
+  attempt_->final_digest = chunk->final_digest;
+  if (chunk->final_digest) attempt_->message_time = now;
+  request_advance();
+}
+
+void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
+  TransferFailedEvent event = make_failed_event(record_, error);
+  is_running_ = false;
+  end_attempt(now);
+  // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
+  const bool is_stream = record_.kind == TransferKind::kStream;
+  if (record_.phase != RecordPhase::kCompleted &&
+      is_resumable(error.reason, is_stream ? record_.size : record_.acknowledged.size)) {
+    record_.phase = RecordPhase::kSuspended;
+    save_record(now);
+  } else {
+    remove(now);
+  }
+  if (tells_peer && has_reached_peer_) {
+    context_.aborts.push_back({record_.peer, std::move(event)});
+  } else {
+    raise_event(std::move(event));
+  }
+}
+
+void OutgoingTransfer::remove(TimePoint now) {
+  has_ended_ = true;
+  is_running_ = false;
+  context_.ended_transfers.push_back(record_.id);
+  tasks_.run_task(
+      [file = record_file_, record = record_](FileSystem& file_system) {
+        if (record.kind == TransferKind::kStream) {
+          std::ignore = file_system.remove_file(record.path);
+        }
+        return file->remove(file_system);
+      },
+      [](const Result<void>& /*result*/, TimePoint /*time*/) {}, now);
+}
+
+std::optional<TransferState> OutgoingTransfer::get_state() const {
+  if (has_ended_) return std::nullopt;
+  if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
+  if (!is_running_) return TransferState::kSuspended;
+  return attempt_ && attempt_->buffer ? TransferState::kActive : TransferState::kWaiting;
+}
+
+void OutgoingTransfer::cancel(TimePoint now) {
+  fail({TransferFailure::kCancelled}, saved_record_.has_value(), now);
+}
+
+void OutgoingTransfer::confirm(TimePoint now) { remove(now); }
+
+void OutgoingTransfer::check_expiry(TimePoint now) {
+  if (has_ended_ || now - activity_time_ < context_.settings.expiry) return;
+  if (record_.phase == RecordPhase::kCompleted) return remove(now);
+  fail({TransferFailure::kExpired}, attempt_ != nullptr, now);
+}
+
+}  // namespace roamlink

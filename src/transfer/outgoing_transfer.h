@@ -1,0 +1,108 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transfer/source_reader.h"
+#include "transfer/stored_transfer.h"
+#include "transfer/transfer_buffers.h"
+
+namespace roamlink {
+
+/// The sending end of one transfer. It runs as a series of attempts, each on one connection.
+/// Progress and completion are raised only after the record that holds them has been saved.
+class OutgoingTransfer final : public StoredTransfer {
+ public:
+  /// Constructs a new transfer, which `submit` starts.
+  OutgoingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
+  /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
+  OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now);
+
+  /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
+  [[nodiscard]] bool submit();
+  /// Checks the source and saves the record. Precondition: `is_running()`.
+  void prepare(TimePoint now);
+  [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
+  [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  /// Called when the queue that `submit` asked for no longer holds this transfer.
+  void mark_dequeued() { is_queued_ = false; }
+
+  Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
+  void finish_stream(TimePoint now);
+
+  [[nodiscard]] std::optional<TransferHandle> get_handle() const;
+  /// Precondition: `is_running()`, `is_prepared()` and no attempt exists.
+  void start_attempt(TransferHandle handle, TimePoint now);
+  void handle_connected() { has_reached_peer_ = true; }
+  void handle_disconnected(TransferFailure reason_if_new, TimePoint now);
+
+  /// Precondition for these: an attempt exists, and a message has its handle.
+  void handle_message(const TransferAcceptance& acceptance, TimePoint now);
+  void handle_message(const TransferProgress& progress, TimePoint now);
+  void handle_message(const TransferRejection& rejection, TimePoint now);
+  [[nodiscard]] std::optional<TransferMessage> poll_message(Duration rtt, TimePoint now);
+  void mark_lost(IntegerRange range);
+
+  [[nodiscard]] SendBuffer::Segment take_segment(std::size_t max_size);
+  /// Starts the next read of the source, if one is due.
+  void read_ahead(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  [[nodiscard]] std::optional<TransferState> get_state() const override;
+  void cancel(TimePoint now) override;
+  void confirm(TimePoint now) override;
+  void check_expiry(TimePoint now) override;
+
+ private:
+  enum class Stage : std::uint8_t { kSubmitted, kPreparing, kPrepared };
+
+  struct Attempt {
+    TransferHandle handle{};
+    TaskScope tasks;
+    TimePoint message_time;                ///< Of the next offer or query.
+    unsigned unanswered_count = 0;         ///< Messages since the last answer.
+    std::shared_ptr<SourceReader> reader;  ///< Null until the receiver accepts.
+    std::optional<SendBuffer> buffer;      ///< Empty until the prefix is verified.
+    std::uint64_t limit = 0;
+    bool is_reading = false;
+    std::optional<PrefixDigest> final_digest;
+  };
+
+  /// The application's bytes on their way to the spool file.
+  struct StreamInput {
+    Bytes pending;
+    std::uint64_t written_size = 0;
+    bool is_appending = false;
+    bool is_finished = false;
+  };
+
+  void handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now);
+  void verify_prefix(const TransferAcceptance& acceptance, TimePoint now);
+  void start_sending(const TransferAcceptance& acceptance, TimePoint now);
+  void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
+  void complete(TimePoint now);
+  void end_attempt(TimePoint now);
+  void spool_input(TimePoint now);
+  void save_record(TimePoint now);
+  void handle_record_saved(TransferRecord saved, TimePoint now);
+  void fail(const TransferError& error, bool tells_peer, TimePoint now);
+  void remove(TimePoint now);
+  void raise_started_event();
+  [[nodiscard]] bool is_awaiting_answer() const;
+
+  std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.
+  std::optional<TransferRecord> saved_record_;
+  std::unique_ptr<Attempt> attempt_;
+  StreamInput input_;
+  bool is_queued_ = false;
+  bool is_running_ = false;
+  Stage stage_ = Stage::kSubmitted;
+  bool is_saving_ = false;
+  bool has_ended_ = false;
+  bool has_reached_peer_ = false;
+  bool is_interruption_raised_ = false;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,151 @@
+#include "transfer/path_group.h"
+
+#include <algorithm>
+
+#include "transfer/control_message.h"
+
+namespace roamlink {
+namespace {
+
+/// Leases and responsiveness change with time, without an event.
+constexpr Duration kRefreshInterval = 100ms;
+/// Covers a burst of loss, and the validation of the other paths of a new connection.
+constexpr Duration kMeteredDelay = 1s;
+constexpr Duration kDefaultRtt = 100ms;
+
+}  // namespace
+
+PathGroup::PathGroup(TransferContext& context, PeerChannel& channel, TimePoint now)
+    : context_(context), channel_(channel), unmetered_time_(now) {}
+
+PathGroup::~PathGroup() {
+  for (const PathSender* sender : selected_) {
+    --context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
+  }
+}
+
+void PathGroup::advance(TimePoint now) {
+  if (now >= refresh_time_) refresh_selection(now);
+  for (PathSender* sender : selected_) sender->handle_timeout(now);
+}
+
+void PathGroup::suspend(TimePoint now) {
+  replace_selection({}, now);
+  invalidate_paths();
+  unmetered_time_ = kNever;
+}
+
+std::vector<FilePath> PathGroup::choose_paths(TimePoint now) {
+  const std::span<const FilePath> paths = channel_.get_file_paths(now);
+  const auto is_responsive = [&](const FilePath& path) {
+    const PathSender* sender = find_sender(path.id);
+    return sender == nullptr || sender->is_responsive();
+  };
+  LinkSet direct_local_links;
+  LinkSet direct_remote_links;
+  unmetered_time_ = std::min(unmetered_time_, now);
+  for (const FilePath& path : paths) {
+    if (path.is_metered || !is_responsive(path)) continue;
+    unmetered_time_ = now;
+    if (path.is_relayed) continue;
+    direct_local_links.set(to_underlying(path.local_link));
+    direct_remote_links.set(to_underlying(path.remote_link));
+  }
+  std::vector<FilePath> chosen;
+  std::ranges::copy_if(paths, std::back_inserter(chosen), [&](const FilePath& path) {
+    if (path.is_metered && now - unmetered_time_ < kMeteredDelay) return false;
+    // A relay is shared by the fleet, so it is used only for a link that has no direct path.
+    return !path.is_relayed || !direct_local_links.test(to_underlying(path.local_link)) ||
+           !direct_remote_links.test(to_underlying(path.remote_link));
+  });
+  chosen.resize(std::min(chosen.size(), kFileSpaceCount));
+  return chosen;
+}
+
+void PathGroup::refresh_selection(TimePoint now) {
+  refresh_time_ = now + kRefreshInterval;
+  const std::vector<FilePath> paths = choose_paths(now);
+  std::vector<PathSender*> selection;
+  for (const FilePath& path : paths) {
+    if (PathSender* sender = find_sender(path.id)) selection.push_back(sender);
+  }
+  replace_selection(selection, now);
+  for (const FilePath& path : paths) {
+    if (find_sender(path.id) != nullptr) continue;
+    selection.push_back(create_sender(path, now));
+    replace_selection(selection, now);
+  }
+  std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
+}
+
+void PathGroup::replace_selection(std::vector<PathSender*> selection, TimePoint now) {
+  for (PathSender* sender : selected_) {
+    --context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
+    if (std::ranges::find(selection, sender) == selection.end()) sender->abandon_packets(now);
+  }
+  selected_ = std::move(selection);
+  for (const PathSender* sender : selected_) {
+    ++context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
+  }
+}
+
+PathSender* PathGroup::find_sender(PathId id) const {
+  const auto* found = std::ranges::find_if(
+      senders_, [&](const auto& sender) { return sender && sender->get_path().id == id; });
+  return found == senders_.end() ? nullptr : found->get();
+}
+
+/// Takes a free packet space, or else that of the unselected path that sent least recently.
+PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
+  auto* slot = std::ranges::min_element(senders_, {}, [&](const auto& sender) {
+    if (!sender) return TimePoint::min();
+    const bool is_selected = std::ranges::find(selected_, sender.get()) != selected_.end();
+    return is_selected ? kNever : sender->get_data_time();
+  });
+  const auto space =
+      static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
+  *slot = std::make_unique<PathSender>(path, space, context_.tuning.file_congestion_control,
+                                       channel_, lost_segments_, now);
+  return slot->get();
+}
+
+void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, TimePoint now) {
+  const auto& sender =
+      senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
+  if (!sender) return;
+  sender->handle_acknowledgement(
+      message, context_.busy_path_counts.at(to_underlying(sender->get_path().local_link)), now);
+}
+
+void PathGroup::send_message(const TransferMessage& message, TimePoint now) {
+  std::optional<PathId> path;
+  for (std::size_t count = 0; count < selected_.size() && !path; ++count) {
+    const PathSender& sender = *selected_[message_count_++ % selected_.size()];
+    if (sender.is_responsive()) path = sender.get_path().id;
+  }
+  send_transfer_message(channel_, path, message, now);
+}
+
+Duration PathGroup::get_max_rtt() const {
+  return selected_.empty() ? kDefaultRtt : selected_.back()->get_rtt();
+}
+
+LinkSet PathGroup::get_used_links(TimePoint now) const {
+  LinkSet links;
+  for (const PathSender* sender : selected_) {
+    if (sender->is_responsive() && now - sender->get_data_time() <= kLinkUsageTime) {
+      links.set(to_underlying(sender->get_path().local_link));
+    }
+  }
+  return links;
+}
+
+TimePoint PathGroup::get_next_timeout() const {
+  TimePoint timeout = refresh_time_;
+  for (const PathSender* sender : selected_) {
+    timeout = std::min({timeout, sender->get_next_timeout(), sender->get_send_time()});
+  }
+  return timeout;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,260 @@
+#include "transfer/path_sender.h"
+
+#include <algorithm>
+#include <array>
+
+#include "transfer/acknowledgement_tracker.h"
+
+namespace roamlink {
+namespace {
+
+/// A slow path sends small packets: a voice frame waits behind a whole one, and each gives a delay
+/// sample. The two rates, 200 and 400 kbit/s, differ so that the size does not flap.
+constexpr std::size_t kSmallPacketSize = 400;
+constexpr double kSmallPacketRate = 25'000;
+constexpr double kFullPacketRate = 50'000;
+constexpr std::size_t kMinWindowPacketCount = 4;
+/// The pacer makes up for a timer that is late by at most this.
+constexpr Duration kMaxPacingCredit = 2ms;
+/// A fast path wakes this rarely, and sends a batch.
+constexpr Duration kPacingQuantum = 500us;
+constexpr Duration kMinReorderingWindow = 3ms;
+constexpr Duration kMinTimeoutMargin = 20ms;
+constexpr Duration kMaxProbeInterval = 1s;
+constexpr Duration kIdleRestartTime = 3s;
+/// Long enough that one burst of random loss stays below the ratio that counts as congestion.
+constexpr Duration kMinLossInterval = 400ms;
+constexpr unsigned kMinLossIntervalPacketCount = 20;
+constexpr unsigned kBlackHoleLossCount = 4;
+
+}  // namespace
+
+PathSender::PathSender(const FilePath& path, PacketSpace space, FileCongestionControl algorithm,
+                       PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now)
+    : path_(path),
+      space_(space),
+      channel_(channel),
+      lost_segments_(lost_segments),
+      controller_(create_congestion_controller(algorithm, path.rtt, now)),
+      mtu_(path.max_payload_size + path.overhead_size),
+      delivered_time_(now),
+      smoothed_rtt_(path.rtt),
+      rtt_deviation_(path.rtt / 4),
+      latest_rtt_(path.rtt),
+      loss_interval_{now},
+      pacing_time_(now) {}
+
+bool PathSender::is_window_full() const {
+  return static_cast<double>(size_in_flight_) >= controller_->get_window() &&
+         size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
+}
+
+std::size_t PathSender::get_segment_size(TimePoint now) {
+  if (!is_responsive() || pacing_time_ > now || is_window_full()) return 0;
+  const double rate = controller_->get_pacing_rate();
+  if (rate < kSmallPacketRate) size_class_ = PacketSizeClass::kSmall;
+  if (rate > kFullPacketRate) size_class_ = PacketSizeClass::kFull;
+  next_packet_size_ = size_class_ == PacketSizeClass::kSmall
+                          ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
+                          : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
+  return next_packet_size_ - path_.overhead_size - kMaxSegmentHeaderSize;
+}
+
+bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteView data,
+                              TimePoint now) {
+  if (data_time_ != kDistantPast && now - data_time_ > kIdleRestartTime) {
+    controller_->handle_restart(now);
+  }
+  // Sizes count the largest header, so a probe also holds for later, larger offsets.
+  SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
+                    .size = data.size() + kMaxSegmentHeaderSize + path_.overhead_size};
+  packet.is_mtu_probe = packet.size > mtu_.get_confirmed_size();
+  if (packet.size == next_packet_size_ && !packet.is_mtu_probe) packet.size_class = size_class_;
+  if (!send_packet({path_.local_link, handle, offset, data}, packet, now)) {
+    lost_segments_.push_back(packet.segment);
+    return false;
+  }
+  if (packet.is_mtu_probe) mtu_.handle_probe_sent();
+  data_time_ = now;
+  const std::chrono::duration<double> interval(static_cast<double>(packet.size) /
+                                               controller_->get_pacing_rate());
+  pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit) +
+                 std::chrono::duration_cast<Duration>(interval);
+  return true;
+}
+
+bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, TimePoint now) {
+  std::array<std::uint8_t, kMaxSegmentHeaderSize> header{};
+  ByteWriter writer(header);
+  encode_segment_header(segment, writer);
+  const auto number =
+      channel_.send_file_packet(path_.id, space_, writer.get_written(), segment.data, now);
+  if (!number) return false;
+  if (packets_.empty()) delivered_time_ = now;
+  packet.number = *number;
+  packet.send_time = now;
+  packet.send_gap = now - std::exchange(send_time_, now);
+  packet.send_rate = controller_->get_pacing_rate();
+  packet.delivered_size = delivered_size_;
+  packet.delivered_time = delivered_time_;
+  size_in_flight_ += packet.size;
+  packets_.push_back(packet);
+  return true;
+}
+
+void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
+                                        unsigned link_path_count, TimePoint now) {
+  const std::uint64_t largest = message.ranges.front().end - 1;
+  if (packets_.empty() || largest > packets_.back().number) return;
+  const SentPacket* largest_packet = nullptr;
+  for (const IntegerRange& range : message.ranges) {
+    auto packet = std::ranges::lower_bound(packets_, range.begin, {}, &SentPacket::number);
+    for (; packet != packets_.end() && packet->number < range.end; ++packet) {
+      if (packet->is_resolved) continue;
+      resolve_packet(*packet, /*is_lost=*/false, now);
+      if (packet->number == largest) largest_packet = &*packet;
+    }
+  }
+  if (largest_packet != nullptr) {
+    largest_acknowledged_ = std::max(largest, largest_acknowledged_.value_or(0));
+    channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
+    // One timeout is usually the loss of the last packets, not an outage.
+    if (std::exchange(timeout_count_, 0) > 1) controller_->handle_restart(now);
+    sample_packet(*largest_packet, message, link_path_count, now);
+  }
+  detect_losses(now);
+  report_loss_interval(now);
+}
+
+void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now) {
+  packet.is_resolved = true;
+  size_in_flight_ -= packet.size;
+  if (packet.segment.handle == kProbeHandle) return;
+  if (is_lost) {
+    lost_segments_.push_back(packet.segment);
+  } else {
+    delivered_size_ += packet.size;
+    delivered_time_ = now;
+  }
+  if (packet.is_mtu_probe) {
+    if (is_lost) return mtu_.handle_probe_lost(packet.size, now);
+    mtu_.handle_probe_acknowledged(packet.size);
+    return queue_.forget_base(PacketSizeClass::kFull);
+  }
+  ++loss_interval_.packet_count;
+  loss_interval_.lost_count += is_lost ? 1 : 0;
+  if (packet.size > MtuSearch::kBaseSize) large_loss_count_ = is_lost ? large_loss_count_ + 1 : 0;
+}
+
+void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
+                               unsigned link_path_count, TimePoint now) {
+  const Duration delay =
+      std::min<Duration>(std::chrono::microseconds(message.delay_us), kMaxAcknowledgementDelay);
+  update_rtt(std::max<Duration>(now - packet.send_time - delay, 1us));
+  if (!packet.size_class) return;
+  const std::uint32_t delay_us = message.arrival_time_us - truncate_time(packet.send_time);
+  if (!first_delay_us_) first_delay_us_ = delay_us;
+  const std::chrono::microseconds one_way_delay(
+      static_cast<std::int32_t>(delay_us - *first_delay_us_));
+  queue_.add_sample(to_seconds(one_way_delay), *packet.size_class, packet.send_time,
+                    packet.send_gap);
+  const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
+  controller_->handle_acknowledgement(
+      {.now = now,
+       .send_time = packet.send_time,
+       .send_rate = packet.send_rate,
+       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
+       .rtt = to_seconds(smoothed_rtt_),
+       .min_rtt = to_seconds(min_rtt_),
+       .is_application_limited = application_limited_time_ >= packet.delivered_time,
+       .link_path_count = std::max(link_path_count, 1U)},
+      queue_);
+}
+
+void PathSender::update_rtt(Duration rtt) {
+  if (min_rtt_ == Duration::max()) smoothed_rtt_ = rtt;
+  latest_rtt_ = rtt;
+  min_rtt_ = std::min(min_rtt_, rtt);
+  // The gains of RFC 6298.
+  rtt_deviation_ += (std::chrono::abs(rtt - smoothed_rtt_) - rtt_deviation_) / 4;
+  smoothed_rtt_ += (rtt - smoothed_rtt_) / 8;
+}
+
+TimePoint PathSender::get_loss_time() const {
+  if (packets_.empty() || packets_.front().number >= largest_acknowledged_) return kNever;
+  const Duration rtt = std::max(smoothed_rtt_, latest_rtt_);
+  return packets_.front().send_time + rtt +
+         std::max({rtt / 8, 4 * rtt_deviation_, kMinReorderingWindow});
+}
+
+void PathSender::detect_losses(TimePoint now) {
+  drop_resolved_packets();
+  while (now >= get_loss_time()) {
+    resolve_packet(packets_.front(), /*is_lost=*/true, now);
+    drop_resolved_packets();
+  }
+}
+
+void PathSender::drop_resolved_packets() {
+  while (!packets_.empty() && packets_.front().is_resolved) packets_.pop_front();
+}
+
+void PathSender::report_loss_interval(TimePoint now) {
+  if (now - loss_interval_.start_time < std::max(2 * smoothed_rtt_, kMinLossInterval) ||
+      loss_interval_.packet_count < kMinLossIntervalPacketCount) {
+    return;
+  }
+  controller_->handle_loss_interval(
+      static_cast<double>(loss_interval_.lost_count) / loss_interval_.packet_count, now);
+  loss_interval_ = {now};
+}
+
+TimePoint PathSender::get_silence_time() const {
+  if (packets_.empty() && is_responsive()) return kNever;
+  const Duration timeout = std::max(smoothed_rtt_, latest_rtt_) + kMaxAcknowledgementDelay +
+                           std::max(4 * rtt_deviation_, kMinTimeoutMargin);
+  if (is_responsive()) return send_time_ + timeout;
+  const Duration backoff = timeout * (1 << std::min(timeout_count_ - 1, 4U));
+  return send_time_ + std::min(backoff, kMaxProbeInterval);
+}
+
+void PathSender::handle_timeout(TimePoint now) {
+  detect_losses(now);
+  if (now >= get_silence_time()) handle_silence(now);
+}
+
+/// Stops sending file bytes on the path and sends probes instead. The probes stay in flight, so
+/// that a path whose delay has grown still gets an RTT sample.
+void PathSender::handle_silence(TimePoint now) {
+  constexpr std::size_t kMaxProbesInFlight = 8;
+  if (is_responsive() || packets_.size() >= kMaxProbesInFlight) abandon_packets(now);
+  if (large_loss_count_ >= kBlackHoleLossCount) {
+    large_loss_count_ = 0;
+    mtu_.handle_black_hole();
+  }
+  if (++timeout_count_ > 1) channel_.report_path_timeout(path_.id, now);
+  send_packet({path_.local_link, kProbeHandle}, {}, now);
+  send_time_ = now;
+}
+
+void PathSender::abandon_packets(TimePoint now) {
+  const LossInterval interval = loss_interval_;
+  for (SentPacket& packet : packets_) {
+    if (!packet.is_resolved) resolve_packet(packet, /*is_lost=*/true, now);
+  }
+  packets_.clear();
+  loss_interval_ = interval;  // An outage is not congestion.
+}
+
+TimePoint PathSender::get_next_timeout() const {
+  return std::min(get_loss_time(), get_silence_time());
+}
+
+TimePoint PathSender::get_send_time() const {
+  if (!is_responsive() || is_window_full() || application_limited_time_ >= pacing_time_) {
+    return kNever;
+  }
+  return std::max(pacing_time_, send_time_ + kPacingQuantum);
+}
+
+}  // namespace roamlink

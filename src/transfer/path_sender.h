@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "transfer/congestion_controller.h"
+#include "transfer/mtu_search.h"
+#include "transfer/peer_channel.h"
+#include "wire/transfer_messages.h"
+
+namespace roamlink {
+
+struct LostSegment {
+  TransferHandle handle{};
+  IntegerRange range;
+};
+
+/// Pacing, loss detection and packet sizing for the file packets of one path, which has a packet
+/// space of its own. Lost bytes are appended to `lost_segments` and may be resent on any path.
+class PathSender {
+ public:
+  /// The references must outlive this object.
+  PathSender(const FilePath& path, PacketSpace space, FileCongestionControl algorithm,
+             PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now);
+
+  [[nodiscard]] const FilePath& get_path() const { return path_; }
+  [[nodiscard]] PacketSpace get_space() const { return space_; }
+  [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
+  [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
+  /// Returns false from a timeout until the next acknowledgement.
+  [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
+
+  /// Returns how many file bytes the next packet may carry, or 0 if none may be sent now.
+  [[nodiscard]] std::size_t get_segment_size(TimePoint now);
+  /// Returns false, and reports the bytes as lost, if the path has lost its lease.
+  /// Precondition: `data` is not empty and fits `get_segment_size`.
+  bool send_segment(TransferHandle handle, std::uint64_t offset, ByteView data, TimePoint now);
+  /// Records that the path could have sent, but no transfer had bytes for it.
+  void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
+
+  void handle_acknowledgement(const PacketAcknowledgement& message, unsigned link_path_count,
+                              TimePoint now);
+  /// Detects losses and probes an unresponsive path.
+  void handle_timeout(TimePoint now);
+  /// Reports all bytes in flight as lost, because the path is no longer used.
+  void abandon_packets(TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Returns when the pacer allows the next packet, or `kNever` if something else prevents it.
+  [[nodiscard]] TimePoint get_send_time() const;
+
+ private:
+  struct SentPacket {
+    std::uint64_t number = 0;
+    TimePoint send_time;
+    Duration send_gap{};
+    LostSegment segment;
+    std::size_t size = 0;  ///< Of the IP packet.
+    std::optional<PacketSizeClass> size_class;
+    bool is_mtu_probe = false;
+    bool is_resolved = false;  ///< Acknowledged or lost.
+    double send_rate = 0;
+    /// The delivery state when the packet was sent.
+    std::uint64_t delivered_size = 0;
+    TimePoint delivered_time;
+  };
+
+  struct LossInterval {
+    TimePoint start_time;
+    unsigned packet_count = 0;
+    unsigned lost_count = 0;
+  };
+
+  bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
+  void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
+  void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
+                     unsigned link_path_count, TimePoint now);
+  void update_rtt(Duration rtt);
+  void detect_losses(TimePoint now);
+  void report_loss_interval(TimePoint now);
+  void handle_silence(TimePoint now);
+  void drop_resolved_packets();
+  [[nodiscard]] TimePoint get_loss_time() const;
+  [[nodiscard]] TimePoint get_silence_time() const;
+  [[nodiscard]] bool is_window_full() const;
+
+  FilePath path_;
+  PacketSpace space_;
+  PeerChannel& channel_;
+  std::vector<LostSegment>& lost_segments_;
+  std::unique_ptr<CongestionController> controller_;
+  QueueDelayEstimator queue_;
+  MtuSearch mtu_;
+
+  std::deque<SentPacket> packets_;  ///< Ascending; the first one is unresolved.
+  std::size_t size_in_flight_ = 0;
+  std::optional<std::uint64_t> largest_acknowledged_;
+  std::uint64_t delivered_size_ = 0;
+  TimePoint delivered_time_;
+  std::optional<std::uint32_t> first_delay_us_;  ///< Includes the clock offset, modulo 2^32.
+  Duration smoothed_rtt_;
+  Duration rtt_deviation_;
+  Duration latest_rtt_;
+  Duration min_rtt_ = Duration::max();
+  LossInterval loss_interval_;
+
+  PacketSizeClass size_class_ = PacketSizeClass::kSmall;
+  std::size_t next_packet_size_ = 0;
+  TimePoint pacing_time_;
+  TimePoint send_time_ = kDistantPast;
+  TimePoint data_time_ = kDistantPast;
+  TimePoint application_limited_time_ = kDistantPast;
+  unsigned timeout_count_ = 0;
+  /// Consecutive lost packets above MtuSearch::kBaseSize, not counting probes.
+  unsigned large_loss_count_ = 0;
+};
+
+}  // namespace roamlink

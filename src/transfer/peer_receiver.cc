@@ -1,0 +1,204 @@
+#include "transfer/peer_receiver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "transfer/control_message.h"
+#include "transfer/file_names.h"
+
+namespace roamlink {
+namespace {
+
+/// Above the sender's limit, because an attempt may linger here after the sender gave it up.
+constexpr std::size_t kMaxAttemptCount = 2 * kMaxActiveTransfersPerPeer;
+/// The transfers of one peer share this much window.
+constexpr std::uint64_t kMaxPeerWindow = 32 << 20;
+/// An attempt without packets is dropped; its sender offers it again if it still exists.
+constexpr Duration kAttemptTimeout = 10min;
+
+}  // namespace
+
+void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPacket& packet,
+                                  TimePoint now) {
+  IncomingTransfer* transfer = find_transfer(segment.handle, now);
+  if (transfer != nullptr && !transfer->handle_segment(segment)) return;
+  FileSpace& space = spaces_[packet.space];
+  space.tracker.record_packet(packet.packet_number, now);
+  space.route = latest_route_ = {packet.arrival_link, segment.sender_link, packet.reverse_path};
+  if (!segment.data.empty()) space.data_time = now;
+}
+
+void PeerReceiver::handle_message(const TransferMessage& message, const TransferPacket& packet,
+                                  TimePoint now) {
+  const auto record_route = [&] {
+    latest_route_ = {packet.arrival_link, std::nullopt, packet.reverse_path};
+  };
+  std::visit(Overloaded{[&](const TransferOffer& offer) {
+                          record_route();
+                          handle_offer(offer, now);
+                        },
+                        [&](const TransferQuery& query) {
+                          record_route();
+                          IncomingTransfer* transfer = find_transfer(query.handle, now);
+                          if (transfer != nullptr) return transfer->handle_query(query, now);
+                          send_message(TransferRejection{query.handle}, latest_route_, now);
+                        },
+                        [&](const TransferAbort& abort) {
+                          record_route();
+                          handle_abort(abort, now);
+                        },
+                        [](const auto& /*body*/) {}},
+             message);
+}
+
+IncomingTransfer* PeerReceiver::find_transfer(TransferHandle handle, TimePoint now) {
+  const auto found = attempts_.find(handle);
+  if (found == attempts_.end() || found->second.transfer->get_handle() != handle) return nullptr;
+  found->second.packet_time = now;
+  return found->second.transfer.get();
+}
+
+void PeerReceiver::handle_offer(const TransferOffer& offer, TimePoint now) {
+  if (IncomingTransfer* transfer = find_transfer(offer.handle, now)) {
+    return transfer->handle_repeated_offer();
+  }
+  if (auto error = check_offer(offer, table_.find_transfer(offer.id).get())) {
+    return refuse_offer(offer, *error, now);
+  }
+  const TransferRecord record = make_record(offer);
+  auto transfer = table_.find_transfer<IncomingTransfer>(offer.id);
+  if (!transfer) {
+    transfer = std::make_shared<IncomingTransfer>(context_, record, now);
+    table_.insert_transfer(transfer);
+  }
+  if (transfer->get_handle() > offer.handle) return;  // A delayed offer of an earlier attempt.
+  transfer->start_attempt(offer, record.path, now);
+  attempts_[offer.handle] = {std::move(transfer), now};
+}
+
+TransferRecord PeerReceiver::make_record(const TransferOffer& offer) const {
+  const bool is_stream = offer.kind == TransferKind::kStream;
+  return {
+      .id = offer.id,
+      .direction = TransferDirection::kIncoming,
+      .kind = offer.kind,
+      .is_size_final = !is_stream,
+      .size = is_stream ? 0 : offer.size,
+      .peer = std::string(channel_.get_peer_name()),
+      .name = offer.name,
+      .path = is_stream ? context_.settings.record_directory : context_.settings.receive_directory};
+}
+
+std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offer,
+                                                       const StoredTransfer* stored) const {
+  const TransferSettings& settings = context_.settings;
+  const bool is_stream = offer.kind == TransferKind::kStream;
+  if (stored != nullptr) {
+    const TransferRecord& record = stored->get_record();
+    if (record.direction != TransferDirection::kIncoming ||
+        record.peer != channel_.get_peer_name()) {
+      return TransferError{TransferFailure::kRefused, "its id belongs to another transfer"};
+    }
+    if (record.kind != offer.kind || record.name != offer.name ||
+        (!is_stream && record.size != offer.size)) {
+      return TransferError{TransferFailure::kSourceChanged};
+    }
+    if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
+  }
+  if (is_stream ? !settings.accepts_streams : settings.receive_directory.empty()) {
+    return TransferError{TransferFailure::kRefused};
+  }
+  if (!is_stream && !is_valid_transfer_name(offer.name)) {
+    return TransferError{TransferFailure::kInvalidName};
+  }
+  if (offer.size > settings.max_size_bytes) {
+    return TransferError{
+        TransferFailure::kSizeLimitExceeded,
+        fmt::format("{} bytes; the limit is {}", offer.size, settings.max_size_bytes)};
+  }
+  if (attempts_.size() >= kMaxAttemptCount || (stored == nullptr && table_.is_full())) {
+    return TransferError{TransferFailure::kTooManyTransfers};
+  }
+  return std::nullopt;
+}
+
+void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError& error,
+                                TimePoint now) {
+  send_message(TransferRejection{offer.handle, error.reason, context_.settings.max_size_bytes},
+               latest_route_, now);
+  if (std::ranges::find(refused_handles_, offer.handle) != refused_handles_.end()) return;
+  if (refused_handles_.size() == kMaxAttemptCount) refused_handles_.erase(refused_handles_.begin());
+  refused_handles_.push_back(offer.handle);
+  context_.events.emplace_back(make_failed_event(make_record(offer), error));
+}
+
+void PeerReceiver::handle_abort(const TransferAbort& abort, TimePoint now) {
+  const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
+  if (transfer && transfer->get_record().peer == channel_.get_peer_name()) {
+    transfer->handle_abort(abort.failure, now);
+  }
+  send_message(AbortConfirmation{abort.id}, latest_route_, now);
+}
+
+void PeerReceiver::handle_disconnected(TimePoint now) {
+  for (const auto& [handle, attempt] : attempts_) attempt.transfer->end_attempt(now);
+  attempts_.clear();
+}
+
+void PeerReceiver::advance(TimePoint now) {
+  for (auto& [id, space] : spaces_) {
+    if (now < space.tracker.get_next_timeout()) continue;
+    send_message(space.tracker.take_acknowledgement(id, now), space.route, now);
+  }
+  for (auto entry = attempts_.begin(); entry != attempts_.end();) {
+    IncomingTransfer& transfer = *entry->second.transfer;
+    if (transfer.get_handle() == entry->first) {
+      const std::uint64_t window = std::min(kMaxTransferWindow, kMaxPeerWindow / attempts_.size());
+      if (auto message = transfer.advance(window, now)) send_message(*message, latest_route_, now);
+      // If the last message is lost, the sender's query is rejected and it repeats its offer.
+      if (!transfer.is_receiving() || now >= entry->second.packet_time + kAttemptTimeout) {
+        transfer.end_attempt(now);
+      }
+    }
+    entry = transfer.get_handle() == entry->first ? std::next(entry) : attempts_.erase(entry);
+  }
+}
+
+/// Answers over the links that the packet just crossed, because the connection's active path may
+/// have failed without the receiver's knowledge.
+void PeerReceiver::send_message(const TransferMessage& message, const ArrivalRoute& route,
+                                TimePoint now) {
+  std::optional<PathId> path_id = route.reverse_path;
+  if (!path_id) {
+    const std::span<const FilePath> paths = channel_.get_file_paths(now);
+    const auto best = std::ranges::max_element(paths, {}, [&](const FilePath& path) {
+      return std::pair(path.local_link == route.local_link, path.remote_link == route.remote_link);
+    });
+    if (best != paths.end()) path_id = best->id;
+  }
+  send_transfer_message(channel_, path_id, message, now);
+}
+
+TimePoint PeerReceiver::get_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const auto& [id, space] : spaces_) {
+    timeout = std::min(timeout, space.tracker.get_next_timeout());
+  }
+  for (const auto& [handle, attempt] : attempts_) {
+    timeout = std::min(
+        {timeout, attempt.transfer->get_next_timeout(), attempt.packet_time + kAttemptTimeout});
+  }
+  return timeout;
+}
+
+LinkSet PeerReceiver::get_used_links(TimePoint now) const {
+  LinkSet links;
+  for (const auto& [id, space] : spaces_) {
+    if (now - space.data_time <= kLinkUsageTime) links.set(to_underlying(space.route.local_link));
+  }
+  return links;
+}
+
+}  // namespace roamlink

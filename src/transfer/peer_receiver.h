@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "transfer/acknowledgement_tracker.h"
+#include "transfer/path_group.h"
+#include "transfer/transfer_table.h"
+
+namespace roamlink {
+
+/// Receives the transfers of one peer over one connection.
+class PeerReceiver {
+ public:
+  /// The references must outlive this object.
+  PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel)
+      : context_(context), table_(table), channel_(channel) {}
+
+  void handle_segment(const FileSegment& segment, const TransferPacket& packet, TimePoint now);
+  /// Ignores the messages that a receiver sends.
+  void handle_message(const TransferMessage& message, const TransferPacket& packet, TimePoint now);
+  /// Ends all attempts. Must precede the destruction of this object, except at shutdown.
+  void handle_disconnected(TimePoint now);
+
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] bool has_work() const { return !attempts_.empty(); }
+  [[nodiscard]] LinkSet get_used_links(TimePoint now) const;
+
+ private:
+  /// How the latest packet arrived.
+  struct ArrivalRoute {
+    LinkId local_link{};
+    std::optional<LinkId> remote_link;
+    std::optional<PathId> reverse_path;
+  };
+
+  struct FileSpace {
+    AcknowledgementTracker tracker;
+    ArrivalRoute route;
+    TimePoint data_time = kDistantPast;
+  };
+
+  struct Attempt {
+    std::shared_ptr<IncomingTransfer> transfer;
+    TimePoint packet_time;
+  };
+
+  void handle_offer(const TransferOffer& offer, TimePoint now);
+  void handle_abort(const TransferAbort& abort, TimePoint now);
+  [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,
+                                                         const StoredTransfer* stored) const;
+  void refuse_offer(const TransferOffer& offer, const TransferError& error, TimePoint now);
+  [[nodiscard]] TransferRecord make_record(const TransferOffer& offer) const;
+  [[nodiscard]] IncomingTransfer* find_transfer(TransferHandle handle, TimePoint now);
+  void send_message(const TransferMessage& message, const ArrivalRoute& route, TimePoint now);
+
+  TransferContext& context_;
+  TransferTable& table_;
+  PeerChannel& channel_;
+  std::map<PacketSpace, FileSpace> spaces_;
+  absl::btree_map<TransferHandle, Attempt> attempts_;
+  ArrivalRoute latest_route_;
+  /// The latest refused offers, so that a repeated one raises no second event.
+  std::vector<TransferHandle> refused_handles_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,179 @@
+#include "transfer/record_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "transfer/file_names.h"
+#include "transfer/file_operations.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::string_view kRecordExtension = ".transfer";
+constexpr std::uint32_t kRecordMagic = 0x524c5452;  // "RLTR"
+constexpr std::uint8_t kRecordVersion = 1;
+constexpr std::size_t kSectorSize = 512;
+constexpr std::size_t kMaxSlotSize = 16384;
+/// Room for the collision suffixes in `stored_name` and for its length.
+constexpr std::size_t kStoredNameSpareSize = 128;
+
+struct Slot {
+  std::uint64_t sequence = 0;
+  TransferRecord record;
+};
+
+Bytes encode_slot(std::uint64_t sequence, const TransferRecord& record) {
+  Bytes slot(kMaxSlotSize);
+  ByteWriter writer(slot);
+  writer.write(kRecordMagic);
+  writer.write(kRecordVersion);
+  writer.write(sequence);
+  writer.write(record.id);
+  writer.write(record.direction);
+  writer.write(record.kind);
+  writer.write(record.phase);
+  writer.write(record.failure);
+  writer.write(record.is_size_final);
+  writer.write(record.size);
+  writer.write(record.source_stamp);
+  writer.write(record.acknowledged.size);
+  writer.write_bytes(record.acknowledged.hash);
+  for (const std::string* text : {&record.peer, &record.name, &record.path, &record.stored_name}) {
+    writer.write_sized_bytes(as_byte_view(*text));
+  }
+  writer.write_bytes(compute_content_hash(writer.get_written()));
+  slot.resize(writer.get_size());
+  return slot;
+}
+
+Result<Slot> decode_slot(ByteView bytes) {
+  ByteReader reader(bytes);
+  if (reader.read<std::uint32_t>() != kRecordMagic) return make_error(ErrorCode::kCorruptData, {});
+  if (reader.read<std::uint8_t>() > kRecordVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, {});
+  }
+  const auto read_text = [&] {
+    return std::string(as_string_view(reader.read_sized_bytes(kMaxSlotSize)));
+  };
+  Slot slot{reader.read<std::uint64_t>(),
+            {reader.read<TransferId>(),
+             read_enumerator(reader, TransferDirection::kIncoming),
+             read_enumerator(reader, TransferKind::kStream),
+             read_enumerator(reader, RecordPhase::kFailed),
+             read_enumerator(reader, TransferFailure::kExpired),
+             read_enumerator(reader, true),
+             reader.read<std::uint64_t>(),
+             reader.read<std::uint64_t>(),
+             {reader.read<std::uint64_t>(), reader.read_array<sizeof(ContentHash)>()},
+             read_text(),
+             read_text(),
+             read_text(),
+             read_text()}};
+  const ContentHash checksum =
+      compute_content_hash(bytes.first(bytes.size() - reader.get_remaining_size()));
+  if (reader.read_array<sizeof(ContentHash)>() != checksum) {
+    return make_error(ErrorCode::kCorruptData, {});
+  }
+  return slot;
+}
+
+Result<Slot> decode_newest_slot(ByteView content) {
+  Result<Slot> first = decode_slot(content.first(content.size() / 2));
+  Result<Slot> second = decode_slot(content.subspan(content.size() / 2));
+  if (first && second) return first->sequence > second->sequence ? first : second;
+  const bool is_second_torn = !second && second.error().code == ErrorCode::kCorruptData;
+  return is_second_torn ? first : second;
+}
+
+Result<LoadedRecord> load_record(FileSystem& file_system, const std::string& directory,
+                                 const std::string& path) {
+  auto file = file_system.open_file(path, OpenMode::kWrite);
+  const Result<FileInfo> info = file.and_then([](auto& opened) { return opened->get_info(); });
+  if (!info) return tl::unexpected(info.error());
+  if (info->size == 0 || info->size > 2 * kMaxSlotSize || info->size % (2 * kSectorSize) != 0) {
+    return make_error(ErrorCode::kCorruptData, {});
+  }
+  Bytes content(info->size);
+  auto slot =
+      read_exactly(**file, 0, content).and_then([&] { return decode_newest_slot(content); });
+  if (!slot) return tl::unexpected(slot.error());
+  // A killed process may have left the newest slot in the page cache only. A confirmed record
+  // promises nothing more than its predecessor.
+  if (slot->record.phase != RecordPhase::kConfirmed) {
+    if (auto synced = (*file)->sync(); !synced) return tl::unexpected(synced.error());
+  }
+  RecordFile record_file(directory, slot->record.id, slot->sequence, content.size() / 2);
+  return LoadedRecord{std::move(slot->record), std::move(record_file), info->age};
+}
+
+Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                           ByteView data) {
+  return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
+    return file->write(offset, data).and_then([&] { return file->sync(); });
+  });
+}
+
+}  // namespace
+
+RecordFile::RecordFile(const std::string& directory, TransferId id, std::uint64_t sequence,
+                       std::size_t slot_size)
+    : path_(fmt::format("{}/{}{}", directory, to_string(id), kRecordExtension)),
+      sequence_(sequence),
+      slot_size_(slot_size) {}
+
+Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& record) {
+  if (slot_size_ == 0) {
+    return create(file_system, encode_slot(0, record), record.name.size() + kStoredNameSpareSize);
+  }
+  const std::uint64_t sequence = sequence_ + 1;
+  const Bytes slot = encode_slot(sequence, record);
+  if (slot.size() > slot_size_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("a record of {} bytes exceeds the slot size of {} bytes in {}",
+                                  slot.size(), slot_size_, path_));
+  }
+  return write_durably(file_system, path_, sequence % 2 * slot_size_, slot).map([&] {
+    sequence_ = sequence;
+  });
+}
+
+Result<void> RecordFile::create(FileSystem& file_system, Bytes slot, std::size_t spare_size) {
+  const std::size_t slot_size = ((slot.size() + spare_size) / kSectorSize + 1) * kSectorSize;
+  // Both slots are allocated now, so that a later save succeeds on a full disk.
+  slot.resize(2 * slot_size);
+  const std::string directory = get_parent_path(path_);
+  return create_directories(file_system, directory)
+      .and_then([&] { return write_durably(file_system, path_, 0, slot); })
+      .and_then([&] { return file_system.sync_directory(directory); })
+      .map([&] { slot_size_ = slot_size; });
+}
+
+Result<void> RecordFile::remove(FileSystem& file_system) {
+  sequence_ = 0;
+  slot_size_ = 0;
+  return file_system.remove_file(path_).and_then(
+      [&] { return file_system.sync_directory(get_parent_path(path_)); });
+}
+
+std::vector<LoadedRecord> load_records(FileSystem& file_system, const std::string& directory) {
+  std::vector<LoadedRecord> records;
+  const auto names = file_system.list_directory(directory);
+  if (!names) return records;
+  for (const std::string& name : *names) {
+    if (!name.ends_with(kRecordExtension)) continue;
+    const std::string path = fmt::format("{}/{}", directory, name);
+    auto loaded = load_record(file_system, directory, path);
+    if (loaded) {
+      records.push_back(std::move(*loaded));
+    } else if (loaded.error().code == ErrorCode::kCorruptData) {
+      std::ignore = file_system.remove_file(path);
+    }
+  }
+  std::ignore = file_system.sync_directory(directory);
+  std::ignore = file_system.sync_directory(get_parent_path(directory));
+  std::ranges::stable_sort(records, std::greater(), &LoadedRecord::age);
+  return records;
+}
+
+}  // namespace roamlink

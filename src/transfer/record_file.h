@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "roamlink/transfer_storage.h"
+#include "wire/transfer_messages.h"
+
+namespace roamlink {
+
+enum class RecordPhase : std::uint8_t {
+  kTransferring,
+  kSuspended,   ///< Sender: resumes only when it is submitted again.
+  kPublishing,  ///< Receiver: verified, and about to be renamed to `stored_name`.
+  kCompleted,
+  kConfirmed,  ///< Receiver: kept only to recognize a repeated offer.
+  kFailed,     ///< Receiver: kept only to tell the sender.
+};
+
+/// What one end stores about one transfer. See docs/formats/transfer.md.
+struct TransferRecord {
+  TransferId id{};
+  TransferDirection direction{};
+  TransferKind kind{};
+  RecordPhase phase{};
+  TransferFailure failure{};  ///< Valid in RecordPhase::kFailed.
+  bool is_size_final = true;  ///< False while a stream is open.
+  std::uint64_t size = 0;
+  std::uint64_t source_stamp = 0;  ///< FileInfo::modification_stamp of the source.
+  /// The acknowledged prefix. The sender has its hash only when the transfer is complete.
+  PrefixDigest acknowledged;
+  std::string peer;
+  std::string name;
+  /// The sender's source file, or the directory of the receiver's partial file.
+  std::string path;
+  /// Receiver: the final path, relative to `path`.
+  std::string stored_name;
+
+  friend bool operator==(const TransferRecord&, const TransferRecord&) = default;
+};
+
+/// The file that holds one record in two slots, which are overwritten alternately, so that a torn
+/// write leaves the previous version. All methods block.
+class RecordFile {
+ public:
+  /// A `slot_size` of 0 means that the file does not exist yet.
+  RecordFile(const std::string& directory, TransferId id, std::uint64_t sequence = 0,
+             std::size_t slot_size = 0);
+
+  /// Returns when `record` is durable.
+  Result<void> save(FileSystem& file_system, const TransferRecord& record);
+  Result<void> remove(FileSystem& file_system);
+
+ private:
+  Result<void> create(FileSystem& file_system, Bytes slot, std::size_t spare_size);
+
+  std::string path_;
+  std::uint64_t sequence_;
+  std::size_t slot_size_;
+};
+
+struct LoadedRecord {
+  TransferRecord record;
+  RecordFile file;
+  Duration age{};  ///< The time since the record was last saved.
+};
+
+/// Returns the records in `directory`, oldest first, and makes them durable. Deletes record files
+/// whose creation was interrupted, and skips those that it cannot read or whose version is unknown.
+[[nodiscard]] std::vector<LoadedRecord> load_records(FileSystem& file_system,
+                                                     const std::string& directory);
+
+}  // namespace roamlink

@@ -1,0 +1,106 @@
+#include "transfer/source_reader.h"
+
+#include <fmt/format.h>
+
+#include "transfer/file_names.h"
+
+namespace roamlink {
+namespace {
+
+TransferError to_source_error(const Error& error) {
+  const bool is_truncated = error.code == ErrorCode::kCorruptData;
+  return {is_truncated ? TransferFailure::kSourceChanged : TransferFailure::kSourceUnreadable,
+          error.message};
+}
+
+}  // namespace
+
+TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferRecord record) {
+  const Result<FileInfo> info =
+      file_system.open_file(record.path, OpenMode::kRead).and_then([](const auto& file) {
+        return file->get_info();
+      });
+  if (!info) return tl::unexpected(to_source_error(info.error()));
+  if (info->type == FileType::kOther) {
+    return make_transfer_error(TransferFailure::kSourceUnreadable,
+                               fmt::format("{} is not a regular file", record.path));
+  }
+  const bool is_file = info->type == FileType::kRegular;
+  record.kind = is_file ? TransferKind::kFile : TransferKind::kDirectory;
+  record.size = is_file ? info->size : 0;
+  record.source_stamp = is_file ? info->modification_stamp : 0;
+  return record;
+}
+
+TransferResult<void> append_to_spool(FileSystem& file_system, const std::string& path,
+                                     std::uint64_t offset, ByteView data) {
+  return file_system.open_file(path, OpenMode::kWrite)
+      .and_then([&](const auto& file) {
+        return file->write(offset, data).and_then([&] { return file->sync(); });
+      })
+      .and_then([&] {
+        return offset == 0 ? file_system.sync_directory(get_parent_path(path)) : Result<void>();
+      })
+      .map_error(to_source_error);
+}
+
+TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
+                                                 const PrefixDigest& prefix) {
+  if (record_.kind == TransferKind::kDirectory) return true;
+  if (!file_) {
+    // An empty stream has no spool file yet.
+    const bool is_stream = record_.kind == TransferKind::kStream;
+    auto file = file_system.open_file(record_.path, is_stream ? OpenMode::kWrite : OpenMode::kRead);
+    if (!file) return tl::unexpected(to_source_error(file.error()));
+    file_ = std::move(*file);
+    const auto change_stamp = check_metadata();
+    if (!change_stamp) return tl::unexpected(change_stamp.error());
+    initial_change_stamp_ = *change_stamp;
+  }
+  auto is_done = hash_next_part(*file_, prefix.size, hasher_).map_error(to_source_error);
+  if (is_done.value_or(false) && hasher_.get_digest() != prefix) {
+    return make_transfer_error(
+        TransferFailure::kSourceChanged,
+        fmt::format("its first {} bytes differ from those already received", prefix.size));
+  }
+  return is_done;
+}
+
+TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, bool is_last) {
+  if (!file_) return Chunk{{}, hasher_.get_digest()};
+  const SharedBuffer buffer = allocate_shared_bytes(size);
+  const MutableByteView data(buffer.get(), size);
+  const auto change_stamp =
+      read_exactly(*file_, hasher_.get_size(), data).map_error(to_source_error).and_then([&] {
+        return check_metadata();
+      });
+  if (!change_stamp) return tl::unexpected(change_stamp.error());
+  hasher_.append(data);
+  if (!is_last) return Chunk{{buffer, data}, std::nullopt};
+  // A writer may have restored the modification time, but a rename or chmod is no change.
+  if (*change_stamp != initial_change_stamp_) {
+    if (auto verified = verify_whole_source(); !verified) return tl::unexpected(verified.error());
+  }
+  return Chunk{{buffer, data}, hasher_.get_digest()};
+}
+
+TransferResult<std::uint64_t> SourceReader::check_metadata() {
+  if (record_.kind == TransferKind::kStream) return 0;
+  const Result<FileInfo> info = file_->get_info();
+  if (!info) return tl::unexpected(to_source_error(info.error()));
+  if (info->size != record_.size || info->modification_stamp != record_.source_stamp) {
+    return make_transfer_error(TransferFailure::kSourceChanged);
+  }
+  return info->change_stamp;
+}
+
+TransferResult<void> SourceReader::verify_whole_source() {
+  ContentHasher hasher;
+  Result<bool> is_done = false;
+  while (is_done && !*is_done) is_done = hash_next_part(*file_, hasher_.get_size(), hasher);
+  if (!is_done) return tl::unexpected(to_source_error(is_done.error()));
+  if (hasher.get_digest() == hasher_.get_digest()) return {};
+  return make_transfer_error(TransferFailure::kSourceChanged);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "transfer/file_operations.h"
+#include "transfer/transfer_error.h"
+
+namespace roamlink {
+
+/// Returns the kind, the size and the stamp of the source that `record` names.
+[[nodiscard]] TransferResult<TransferRecord> inspect_source(FileSystem& file_system,
+                                                            TransferRecord record);
+
+/// Durably writes `data` at `offset` of the spool file of an outgoing stream.
+TransferResult<void> append_to_spool(FileSystem& file_system, const std::string& path,
+                                     std::uint64_t offset, ByteView data);
+
+/// Reads a source once, in order, for one attempt, and detects that it changed. All methods block.
+class SourceReader {
+ public:
+  struct Chunk {
+    SharedBytes data;
+    std::optional<PrefixDigest> final_digest;
+  };
+
+  explicit SourceReader(TransferRecord record) : record_(std::move(record)) {}
+
+  /// Compares the start of the source with `prefix`. Returns false if it must be called again.
+  TransferResult<bool> verify_prefix(FileSystem& file_system, const PrefixDigest& prefix);
+  /// Precondition: `verify_prefix` returned true.
+  TransferResult<Chunk> read_chunk(std::size_t size, bool is_last);
+
+ private:
+  /// Returns FileInfo::change_stamp if the size and the modification time are as recorded.
+  TransferResult<std::uint64_t> check_metadata();
+  TransferResult<void> verify_whole_source();
+
+  TransferRecord record_;
+  std::unique_ptr<File> file_;  ///< Null for a directory.
+  ContentHasher hasher_;
+  std::uint64_t initial_change_stamp_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "base/time_util.h"
+#include "transfer/record_file.h"
+#include "transfer/task_scope.h"
+#include "transfer/transfer_context.h"
+
+namespace roamlink {
+
+/// Measures the growth of an offset.
+class RateMeter {
+ public:
+  void restart(std::uint64_t offset, TimePoint now) { older_ = newer_ = latest_ = {offset, now}; }
+
+  void record_offset(std::uint64_t offset, TimePoint now) {
+    latest_ = {offset, now};
+    if (now - newer_.time >= kInterval) older_ = std::exchange(newer_, latest_);
+  }
+
+  [[nodiscard]] double get_rate(TimePoint now) const {
+    if (now - latest_.time > 2 * kInterval || latest_.time <= older_.time) return 0;
+    return static_cast<double>(latest_.offset - older_.offset) /
+           to_seconds(latest_.time - older_.time);
+  }
+
+ private:
+  static constexpr Duration kInterval = 1s;
+
+  struct Sample {
+    std::uint64_t offset = 0;
+    TimePoint time = kDistantPast;
+  };
+
+  Sample older_;
+  Sample newer_;
+  Sample latest_;
+};
+
+/// The part of a transfer that does not depend on its direction.
+class StoredTransfer {
+ public:
+  StoredTransfer(TransferContext& context, TransferRecord record, TimePoint activity_time);
+  StoredTransfer(const StoredTransfer&) = delete;
+  StoredTransfer& operator=(const StoredTransfer&) = delete;
+  virtual ~StoredTransfer() = default;
+
+  [[nodiscard]] const TransferRecord& get_record() const { return record_; }
+  [[nodiscard]] DeviceId get_peer_id() const { return peer_id_; }
+  /// Returns the time of the last progress or change of phase.
+  [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
+  /// Returns `std::nullopt` if the application has nothing more to do with the transfer.
+  [[nodiscard]] std::optional<TransferStatus> get_status(TimePoint now) const;
+
+  [[nodiscard]] virtual std::optional<TransferState> get_state() const = 0;
+  /// Precondition: the state is neither `std::nullopt` nor TransferState::kCompleted.
+  virtual void cancel(TimePoint now) = 0;
+  /// Precondition: the state is TransferState::kCompleted.
+  virtual void confirm(TimePoint now) = 0;
+  /// Fails or forgets the transfer if it has been inactive for too long.
+  virtual void check_expiry(TimePoint now) = 0;
+
+ protected:
+  void request_advance() { context_.ready_peers.insert(peer_id_); }
+  void raise_event(TransferEvent event) { context_.events.push_back(std::move(event)); }
+
+  TransferContext& context_;
+  TransferRecord record_;
+  TaskScope tasks_;
+  RateMeter rate_meter_;
+  TimePoint activity_time_;
+
+ private:
+  DeviceId peer_id_;
+};
+
+}  // namespace roamlink

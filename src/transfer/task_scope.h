@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <variant>
+
+#include "roamlink/transfer_storage.h"
+
+namespace roamlink {
+
+/// Submits storage tasks whose callbacks are skipped once this object is destroyed. The tasks
+/// themselves always run.
+class TaskScope {
+ public:
+  explicit TaskScope(TransferStorage& storage) : storage_(&storage) {}
+
+  /// Runs `work(file_system)` as a task, then `callback(result, now)` on the protocol thread.
+  template <typename Work, typename Callback>
+  void run_task(Work work, Callback callback, TimePoint now) {
+    storage_->submit_task(
+        [work = std::move(work), callback = std::move(callback),
+         token = std::weak_ptr(token_)](FileSystem& file_system) -> StorageCallback {
+          return [result = work(file_system), callback, token](TimePoint finish_time) mutable {
+            if (!token.expired()) callback(std::move(result), finish_time);
+          };
+        },
+        now);
+  }
+
+  /// Drops `object` in a task, because closing a file may block.
+  void release_object(std::shared_ptr<void> object, TimePoint now) {
+    storage_->submit_task(
+        [object = std::move(object)](FileSystem& /*file_system*/) mutable -> StorageCallback {
+          object.reset();
+          return [](TimePoint /*finish_time*/) {};
+        },
+        now);
+  }
+
+ private:
+  TransferStorage* storage_;
+  std::shared_ptr<std::monostate> token_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace roamlink

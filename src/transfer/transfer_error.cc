@@ -1,0 +1,46 @@
+#include "transfer/transfer_error.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace roamlink {
+namespace {
+
+struct FailureText {
+  std::string_view cause;
+  std::string_view remedy;
+};
+
+/// Indexed by TransferFailure.
+constexpr std::array<FailureText, 14> kFailureTexts{{
+    {"it was cancelled", ""},
+    {"the peer cancelled it", ""},
+    {"the pool has no device of that name", "check the name, and that the device has been online"},
+    {"the peer is offline or unreachable", "send again when it is online"},
+    {"the receiver does not accept transfers of this kind",
+     "give the receiver a receive directory (roamlink up --receive-dir DIR) or enable streams"},
+    {R"(the name is absolute or has an empty, "." or ".." component)", "use a relative name"},
+    {"it exceeds the receiver's size limit", "raise the limit at the receiver"},
+    {"the receiver has reached its limit of stored transfers", "send again later"},
+    {"the receiver's disk is full", "free space there and send again to resume"},
+    {"the receiver cannot store it", "fix the receive directory and send again to resume"},
+    {"the sender cannot read the source", "check the path and its permissions, and send again"},
+    {"the source changed after the transfer began", "send again to transfer the new content"},
+    {"the received bytes do not match the sender's hash", "send again"},
+    {"it expired without progress and its partial data was deleted", "send again"},
+}};
+
+}  // namespace
+
+TransferFailedEvent make_failed_event(const TransferRecord& record, const TransferError& error) {
+  const FailureText& text = kFailureTexts.at(to_underlying(error.reason));
+  std::string message = fmt::format(
+      R"(transfer of "{}" {} {} failed: {})", escape_transfer_name(record.name),
+      record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);
+  if (!error.detail.empty()) message += fmt::format(" ({})", escape_transfer_name(error.detail));
+  if (!text.remedy.empty()) message += fmt::format("; {}", text.remedy);
+  return {record.id, record.direction, error.reason, std::move(message)};
+}
+
+}  // namespace roamlink

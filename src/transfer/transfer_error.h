@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <tl/expected.hpp>
+
+#include "transfer/record_file.h"
+
+namespace roamlink {
+
+struct TransferError {
+  TransferFailure reason{};
+  std::string detail;  ///< May be empty. May contain unescaped paths.
+};
+
+template <typename Value>
+using TransferResult = tl::expected<Value, TransferError>;
+
+[[nodiscard]] inline tl::unexpected<TransferError> make_transfer_error(TransferFailure reason,
+                                                                       std::string detail = {}) {
+  return tl::unexpected(TransferError{reason, std::move(detail)});
+}
+
+/// Returns how a failure that the peer reported is named at this end.
+[[nodiscard]] constexpr TransferFailure convert_peer_failure(TransferFailure failure) {
+  return failure == TransferFailure::kCancelled ? TransferFailure::kCancelledByPeer : failure;
+}
+
+[[nodiscard]] TransferFailedEvent make_failed_event(const TransferRecord& record,
+                                                    const TransferError& error);
+
+}  // namespace roamlink

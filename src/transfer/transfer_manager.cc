@@ -1,0 +1,341 @@
+#include "transfer/transfer_manager.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "crypto/certificate.h"
+#include "transfer/file_names.h"
+#include "transfer/partial_path.h"
+#include "transfer/peer_session.h"
+
+namespace roamlink {
+namespace {
+
+/// A transfer expires at most this fraction of the expiry late.
+constexpr int kExpiryChecksPerExpiry = 16;
+constexpr Duration kMinExpiryCheckInterval = 100ms;
+
+Result<void> validate_submission(const TransferRecord& record) {
+  if (auto valid = validate_device_name(record.peer); !valid) return valid;
+  if (record.name.empty() || record.name.size() > kMaxTransferNameSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format(R"(name "{}" has {} bytes; it must have 1 to {})",
+                    escape_transfer_name(record.name), record.name.size(), kMaxTransferNameSize));
+  }
+  if (record.path.empty() || record.path.size() > kMaxSourcePathSize ||
+      record.path.find('\0') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format(R"(path "{}" must have 1 to {} bytes and no NUL)",
+                                  escape_transfer_name(record.path), kMaxSourcePathSize));
+  }
+  return {};
+}
+
+}  // namespace
+
+class TransferManager::Implementation {
+ public:
+  Implementation(const TransferSettings& settings, const Tuning& tuning, PeerConnector& connector,
+                 TransferStorage& storage, RandomSource& random, TimePoint now)
+      : context_{settings, tuning, storage, random}, connector_(connector), latest_time_(now) {
+    std::string& directory = context_.settings.receive_directory;
+    while (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
+    for (LoadedRecord& loaded :
+         load_records(storage.get_file_system(), settings.record_directory)) {
+      restore_transfer(std::move(loaded), now);
+    }
+    if (!table_.get_transfers().empty()) expiry_check_time_ = now;
+  }
+
+  TransferContext& get_context() { return context_; }
+  [[nodiscard]] const TransferTable& get_table() const { return table_; }
+
+  Result<TransferId> submit_transfer(TransferRecord record, TimePoint now) {
+    record.id = generate_random<TransferId>(context_.random);
+    if (record.kind == TransferKind::kStream) {
+      record.path = get_partial_path(context_.settings.record_directory, record.id);
+    }
+    if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
+    std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
+    if (!transfer || transfer->has_ended()) {
+      if (table_.is_full()) {
+        return make_error(ErrorCode::kLimitExceeded,
+                          fmt::format("{} transfers are stored; confirm or cancel some",
+                                      kMaxStoredTransferCount));
+      }
+      transfer = std::make_shared<OutgoingTransfer>(context_, record, now);
+      table_.insert_transfer(transfer);
+    }
+    enqueue_transfer(transfer, now);
+    return transfer->get_record().id;
+  }
+
+  /// Returns the transfer `id` if the application can still act on it.
+  template <typename Transfer = StoredTransfer>
+  [[nodiscard]] Result<std::shared_ptr<Transfer>> find_transfer(TransferId id) const {
+    auto transfer = table_.find_transfer<Transfer>(id);
+    if (transfer && transfer->get_state()) return transfer;
+    return make_error(ErrorCode::kNotFound,
+                      fmt::format("no matching transfer has the id {}", to_string(id)));
+  }
+
+  template <typename Transfer>
+  [[nodiscard]] Result<std::shared_ptr<Transfer>> find_stream(TransferId id) const {
+    auto transfer = find_transfer<Transfer>(id);
+    if (!transfer || (*transfer)->get_record().kind == TransferKind::kStream) return transfer;
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("transfer {} is not a stream", to_string(id)));
+  }
+
+  [[nodiscard]] TransferStatus describe_transfer(const StoredTransfer& transfer,
+                                                 TimePoint now) const {
+    TransferStatus status = transfer.get_status(now).value();
+    const auto entry = sessions_.find(transfer.get_peer_id());
+    if (entry == sessions_.end() || status.state != TransferState::kActive) return status;
+    const LinkSet links = entry->second.session->get_used_links(status.direction, now);
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      if (links.test(index)) status.links.push_back(static_cast<LinkId>(index));
+    }
+    return status;
+  }
+
+  void handle_peer_connected(DeviceId peer, PeerChannel& channel, TimePoint now) {
+    channels_[peer] = &channel;
+    if (PeerSession* session = wake_session(peer)) session->handle_connected(channel, now);
+  }
+
+  void handle_peer_closed(DeviceId peer, CloseReason reason, TimePoint now) {
+    channels_.erase(peer);
+    if (PeerSession* session = wake_session(peer)) session->handle_closed(reason, now);
+  }
+
+  bool handle_packet(DeviceId peer, const TransferPacket& packet, TimePoint now) {
+    const auto channel = channels_.find(peer);
+    if (channel == channels_.end()) return false;
+    PeerSession* session = wake_session(peer);
+    if (session == nullptr) session = &obtain_session(channel->second->get_peer_name(), now);
+    return session->handle_packet(packet, now);
+  }
+
+  /// Returns the session of `peer`, if it has one, and schedules it for the next `advance`.
+  PeerSession* wake_session(DeviceId peer) {
+    const auto entry = sessions_.find(peer);
+    if (entry == sessions_.end()) return nullptr;
+    context_.ready_peers.insert(peer);
+    return entry->second.session.get();
+  }
+
+  void advance(TimePoint now) {
+    latest_time_ = now;
+    while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
+    check_expiry(now);
+    for (PendingAbort& abort : std::exchange(context_.aborts, {})) {
+      obtain_session(abort.peer, now).get_sender().enqueue_abort(std::move(abort.event), now);
+    }
+    for (; !timers_.empty() && timers_.begin()->first <= now; timers_.erase(timers_.begin())) {
+      context_.ready_peers.insert(timers_.begin()->second);
+    }
+    if (!context_.ready_peers.empty()) {
+      for (const DeviceId peer : std::exchange(context_.ready_peers, {}))
+        advance_session(peer, now);
+    }
+    for (const TransferId id : std::exchange(context_.ended_transfers, {})) {
+      table_.erase_transfer(id);
+    }
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    if (!context_.ready_peers.empty()) return latest_time_;
+    const TimePoint timeout = std::min({timers_.empty() ? kNever : timers_.begin()->first,
+                                        context_.storage.get_next_timeout(), expiry_check_time_});
+    return std::max(timeout, latest_time_);
+  }
+
+ private:
+  struct SessionEntry {
+    std::unique_ptr<PeerSession> session;
+    TimePoint timeout = kNever;
+  };
+
+  void restore_transfer(LoadedRecord loaded, TimePoint now) {
+    if (loaded.record.direction == TransferDirection::kIncoming) {
+      table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
+      return;
+    }
+    const bool should_resume = context_.settings.resumes_stored_transfers &&
+                               loaded.record.phase == RecordPhase::kTransferring;
+    const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
+    table_.insert_transfer(transfer);
+    if (should_resume) enqueue_transfer(transfer, now);
+  }
+
+  void enqueue_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
+    PeerSession& session = obtain_session(transfer->get_record().peer, now);
+    session.reset_backoff();
+    if (transfer->submit()) session.get_sender().enqueue_transfer(transfer);
+  }
+
+  PeerSession& obtain_session(std::string_view name, TimePoint now) {
+    const DeviceId peer = compute_device_id(name);
+    context_.ready_peers.insert(peer);
+    std::unique_ptr<PeerSession>& session = sessions_[peer].session;
+    if (!session) {
+      session = std::make_unique<PeerSession>(context_, table_, connector_, name);
+      const auto channel = channels_.find(peer);
+      if (channel != channels_.end()) session->handle_connected(*channel->second, now);
+    }
+    return *session;
+  }
+
+  void advance_session(DeviceId peer, TimePoint now) {
+    const auto found = sessions_.find(peer);
+    if (found == sessions_.end()) return;
+    SessionEntry& entry = found->second;
+    entry.session->advance(now);
+    timers_.erase({entry.timeout, peer});
+    entry.timeout = entry.session->get_next_timeout();
+    if (entry.session->is_idle()) {
+      sessions_.erase(found);
+    } else if (entry.timeout != kNever) {
+      timers_.insert({entry.timeout, peer});
+    }
+  }
+
+  void check_expiry(TimePoint now) {
+    if (table_.get_transfers().empty()) {
+      expiry_check_time_ = kNever;
+      return;
+    }
+    if (now < expiry_check_time_ && expiry_check_time_ != kNever) return;
+    for (const auto& [id, transfer] : table_.get_transfers()) transfer->check_expiry(now);
+    expiry_check_time_ =
+        now + std::max(context_.settings.expiry / kExpiryChecksPerExpiry, kMinExpiryCheckInterval);
+  }
+
+  TransferContext context_;
+  PeerConnector& connector_;
+  TransferTable table_;
+  absl::flat_hash_map<DeviceId, PeerChannel*> channels_;
+  absl::flat_hash_map<DeviceId, SessionEntry> sessions_;
+  absl::btree_set<std::pair<TimePoint, DeviceId>> timers_;
+  TimePoint latest_time_;
+  TimePoint expiry_check_time_ = kNever;
+};
+
+TransferManager::TransferManager(const TransferSettings& settings, const Tuning& tuning,
+                                 PeerConnector& connector, TransferStorage& storage,
+                                 RandomSource& random, TimePoint now)
+    : implementation_(
+          std::make_unique<Implementation>(settings, tuning, connector, storage, random, now)) {}
+
+TransferManager::~TransferManager() = default;
+
+Result<TransferId> TransferManager::send_file(std::string_view peer, std::string_view path,
+                                              const SendOptions& options, TimePoint now) {
+  return implementation_->submit_transfer(
+      {.peer = std::string(peer),
+       .name = options.name.empty() ? std::string(get_base_name(path)) : options.name,
+       .path = std::string(path)},
+      now);
+}
+
+Result<TransferId> TransferManager::open_stream(std::string_view peer, std::string_view name,
+                                                TimePoint now) {
+  return implementation_->submit_transfer({.kind = TransferKind::kStream,
+                                           .is_size_final = false,
+                                           .peer = std::string(peer),
+                                           .name = std::string(name)},
+                                          now);
+}
+
+Result<std::size_t> TransferManager::write_stream(TransferId id, std::uint64_t offset,
+                                                  ByteView data, TimePoint now) {
+  return implementation_->find_stream<OutgoingTransfer>(id).and_then(
+      [&](const auto& transfer) { return transfer->write_stream(offset, data, now); });
+}
+
+Result<void> TransferManager::finish_stream(TransferId id, TimePoint now) {
+  return implementation_->find_stream<OutgoingTransfer>(id).map(
+      [&](const auto& transfer) { transfer->finish_stream(now); });
+}
+
+Result<void> TransferManager::read_stream(TransferId id, std::uint64_t offset, std::size_t max_size,
+                                          TimePoint now) {
+  return implementation_->find_stream<IncomingTransfer>(id).and_then(
+      [&](const auto& transfer) { return transfer->read_stream(offset, max_size, now); });
+}
+
+Result<void> TransferManager::cancel_transfer(TransferId id, TimePoint now) {
+  return implementation_->find_transfer(id).and_then([&](const auto& transfer) -> Result<void> {
+    if (transfer->get_state() == TransferState::kCompleted) {
+      return make_error(ErrorCode::kClosed,
+                        fmt::format("transfer {} is already complete", to_string(id)));
+    }
+    transfer->cancel(now);
+    return {};
+  });
+}
+
+Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
+  return implementation_->find_transfer(id).and_then([&](const auto& transfer) -> Result<void> {
+    if (transfer->get_state() != TransferState::kCompleted) {
+      return make_error(ErrorCode::kUnavailable,
+                        fmt::format("transfer {} is not complete", to_string(id)));
+    }
+    transfer->confirm(now);
+    return {};
+  });
+}
+
+std::vector<TransferStatus> TransferManager::list_transfers(TimePoint now) const {
+  std::vector<TransferStatus> statuses;
+  for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
+    if (transfer->get_state())
+      statuses.push_back(implementation_->describe_transfer(*transfer, now));
+  }
+  std::ranges::stable_sort(statuses, {}, [](const TransferStatus& status) {
+    return std::tie(status.direction, status.peer, status.name);
+  });
+  return statuses;
+}
+
+Result<TransferStatus> TransferManager::get_transfer_status(TransferId id, TimePoint now) const {
+  return implementation_->find_transfer(id).map(
+      [&](const auto& transfer) { return implementation_->describe_transfer(*transfer, now); });
+}
+
+void TransferManager::handle_peer_connected(DeviceId peer, PeerChannel& channel, TimePoint now) {
+  implementation_->handle_peer_connected(peer, channel, now);
+}
+
+void TransferManager::handle_peer_closed(DeviceId peer, CloseReason reason, TimePoint now) {
+  implementation_->handle_peer_closed(peer, reason, now);
+}
+
+void TransferManager::handle_paths_changed(DeviceId peer, TimePoint /*now*/) {
+  if (auto* session = implementation_->wake_session(peer)) {
+    session->get_sender().handle_paths_changed();
+  }
+}
+
+bool TransferManager::handle_packet(DeviceId peer, const TransferPacket& packet, TimePoint now) {
+  return implementation_->handle_packet(peer, packet, now);
+}
+
+void TransferManager::advance(TimePoint now) { implementation_->advance(now); }
+
+TimePoint TransferManager::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+std::optional<TransferEvent> TransferManager::poll_event() {
+  std::list<TransferEvent>& events = implementation_->get_context().events;
+  if (events.empty()) return std::nullopt;
+  TransferEvent event = std::move(events.front());
+  events.pop_front();
+  return event;
+}
+
+}  // namespace roamlink

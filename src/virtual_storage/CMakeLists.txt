@@ -1,0 +1,1 @@
+roamlink_add_module(virtual_storage roamlink_transfer)

@@ -1,0 +1,187 @@
+#include "wire/transfer_messages.h"
+
+#include <limits>
+
+namespace roamlink {
+namespace {
+
+std::uint64_t read_bounded_varint(ByteReader& reader, std::uint64_t max_value) {
+  const std::uint64_t value = reader.read_varint();
+  if (value > max_value) reader.invalidate();
+  return reader.is_valid() ? value : 0;
+}
+
+std::uint64_t read_offset(ByteReader& reader) {
+  return read_bounded_varint(reader, kMaxTransferOffset - 1);
+}
+
+std::uint32_t read_varint32(ByteReader& reader) {
+  return read_bounded_varint(reader, std::numeric_limits<std::uint32_t>::max());
+}
+
+TransferHandle read_handle(ByteReader& reader) { return TransferHandle{read_varint32(reader)}; }
+bool read_flag(ByteReader& reader) { return read_enumerator(reader, true); }
+
+PrefixDigest read_digest(ByteReader& reader) {
+  return {read_offset(reader), reader.read_array<sizeof(ContentHash)>()};
+}
+
+void write_digest(const PrefixDigest& digest, ByteWriter& writer) {
+  writer.write_varint(digest.size);
+  writer.write_bytes(digest.hash);
+}
+
+void write_body(const PacketAcknowledgement& message, ByteWriter& writer) {
+  writer.write(message.space);
+  writer.write(message.arrival_time_us);
+  writer.write_varint(message.delay_us);
+  std::optional<std::uint64_t> previous_begin;
+  for (const IntegerRange& range : message.ranges) {
+    writer.write_varint(previous_begin ? *previous_begin - range.end : range.end);
+    writer.write_varint(range.end - range.begin);
+    previous_begin = range.begin;
+  }
+}
+
+void read_body(ByteReader& reader, PacketAcknowledgement& message) {
+  message.space = read_enumerator(reader, PacketSpace{kPacketSpaceCount - 1});
+  message.arrival_time_us = reader.read<std::uint32_t>();
+  message.delay_us = read_varint32(reader);
+  if (message.space < PacketSpace::kFirstFile) reader.invalidate();
+  std::uint64_t end = read_offset(reader);
+  while (message.ranges.size() < kMaxAcknowledgedRangeCount) {
+    const std::uint64_t begin = end - read_bounded_varint(reader, end);
+    if (begin == end) break;
+    message.ranges.push_back({begin, end});
+    if (reader.get_remaining_size() == 0) return;
+    end = begin - read_bounded_varint(reader, begin);
+    if (begin == end) break;
+  }
+  reader.invalidate();
+}
+
+void write_body(const TransferOffer& message, ByteWriter& writer) {
+  writer.write_varint(to_underlying(message.handle));
+  writer.write(message.id);
+  writer.write(message.kind);
+  writer.write_varint(message.size);
+  writer.write_varint(message.acknowledged_offset);
+  writer.write_sized_bytes(as_byte_view(message.name));
+}
+
+void read_body(ByteReader& reader, TransferOffer& message) {
+  message = {read_handle(reader),
+             reader.read<TransferId>(),
+             read_enumerator(reader, TransferKind::kStream),
+             read_offset(reader),
+             read_offset(reader),
+             std::string(as_string_view(reader.read_sized_bytes(kMaxTransferNameSize)))};
+  const bool has_invalid_size = message.kind == TransferKind::kDirectory && message.size != 0;
+  if (message.handle == kProbeHandle || has_invalid_size) reader.invalidate();
+}
+
+void write_body(const TransferAcceptance& message, ByteWriter& writer) {
+  writer.write_varint(to_underlying(message.handle));
+  write_digest(message.prefix, writer);
+  writer.write_varint(message.recorded_offset);
+  writer.write_varint(message.limit);
+}
+
+void read_body(ByteReader& reader, TransferAcceptance& message) {
+  message = {read_handle(reader), read_digest(reader), read_offset(reader), read_offset(reader)};
+}
+
+void write_body(const TransferQuery& message, ByteWriter& writer) {
+  writer.write_varint(to_underlying(message.handle));
+  writer.write(message.final_digest.has_value());
+  if (message.final_digest) write_digest(*message.final_digest, writer);
+}
+
+void read_body(ByteReader& reader, TransferQuery& message) {
+  message.handle = read_handle(reader);
+  if (read_flag(reader)) message.final_digest = read_digest(reader);
+}
+
+void write_body(const TransferProgress& message, ByteWriter& writer) {
+  writer.write_varint(to_underlying(message.handle));
+  writer.write_varint(message.durable_offset);
+  writer.write_varint(message.limit);
+  writer.write(message.has_final_digest);
+  writer.write(message.is_complete);
+}
+
+void read_body(ByteReader& reader, TransferProgress& message) {
+  message = {read_handle(reader), read_offset(reader), read_offset(reader), read_flag(reader),
+             read_flag(reader)};
+}
+
+void write_body(const TransferRejection& message, ByteWriter& writer) {
+  writer.write_varint(to_underlying(message.handle));
+  writer.write(message.failure.has_value());
+  if (message.failure) writer.write(*message.failure);
+  writer.write_varint(message.max_size);
+}
+
+void read_body(ByteReader& reader, TransferRejection& message) {
+  message.handle = read_handle(reader);
+  if (read_flag(reader)) message.failure = read_enumerator(reader, TransferFailure::kExpired);
+  message.max_size = reader.read_varint();
+}
+
+void write_body(const TransferAbort& message, ByteWriter& writer) {
+  writer.write(message.id);
+  writer.write(message.failure);
+}
+
+void read_body(ByteReader& reader, TransferAbort& message) {
+  message = {reader.read<TransferId>(), read_enumerator(reader, TransferFailure::kExpired)};
+}
+
+void write_body(const AbortConfirmation& message, ByteWriter& writer) { writer.write(message.id); }
+
+void read_body(ByteReader& reader, AbortConfirmation& message) {
+  message.id = reader.read<TransferId>();
+}
+
+/// Reads the alternative whose index is `type`.
+template <std::size_t Index = 0>
+std::optional<TransferMessage> read_message(std::size_t type, ByteReader& reader) {
+  if constexpr (Index == std::variant_size_v<TransferMessage>) {
+    return std::nullopt;
+  } else {
+    if (type != Index) return read_message<Index + 1>(type, reader);
+    std::variant_alternative_t<Index, TransferMessage> message;
+    read_body(reader, message);
+    if (!reader.is_complete()) return std::nullopt;
+    return message;
+  }
+}
+
+}  // namespace
+
+void encode_segment_header(const FileSegment& segment, ByteWriter& writer) {
+  writer.write(segment.sender_link);
+  writer.write_varint(to_underlying(segment.handle));
+  writer.write_varint(segment.offset);
+}
+
+std::optional<FileSegment> decode_file_segment(ByteView payload) {
+  ByteReader reader(payload);
+  const FileSegment segment{read_enumerator(reader, LinkId{kMaxLinkCount - 1}), read_handle(reader),
+                            read_offset(reader), reader.read_remaining()};
+  if (!reader.is_valid()) return std::nullopt;
+  return segment;
+}
+
+void encode_transfer_message(const TransferMessage& message, ByteWriter& writer) {
+  writer.write(message.index(), 1);
+  std::visit([&](const auto& body) { write_body(body, writer); }, message);
+}
+
+std::optional<TransferMessage> decode_transfer_message(ByteView payload) {
+  ByteReader reader(payload);
+  const auto type = reader.read<std::uint8_t>();
+  return read_message(type, reader);
+}
+
+}  // namespace roamlink

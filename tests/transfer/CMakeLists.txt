@@ -1,0 +1,2 @@
+add_subdirectory(testbed)
+roamlink_add_test(transfer roamlink_transfer_testbed roamlink_transfer_storage)

@@ -1,0 +1,2 @@
+roamlink_add_module(transfer_testbed roamlink_virtual_storage)
+target_include_directories(roamlink_transfer_testbed PUBLIC ${PROJECT_SOURCE_DIR}/tests)

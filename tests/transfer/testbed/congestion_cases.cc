@@ -1,0 +1,148 @@
+#include "transfer/testbed/congestion_cases.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+#include <numeric>
+
+#include "transfer/testbed/test_device.h"
+
+namespace roamlink::test {
+namespace {
+
+constexpr double kVoiceBitsPerSecond = 136 * 8 * 50;
+constexpr Duration kChangeTime = 5s;
+constexpr std::uint64_t kSourceSize = std::uint64_t{8} << 30;
+
+TestLink make_link(double bits_per_second, Duration delay, double loss_ratio = 0,
+                   Duration jitter = {}) {
+  return {bits_per_second, delay, jitter, 300ms, loss_ratio};
+}
+
+TestLink set_queue_limit(TestLink link, Duration queue_limit) {
+  link.queue_limit = queue_limit;
+  return link;
+}
+
+std::vector<double> get_acknowledged_bits(const std::list<TestDevice>& senders) {
+  std::vector<double> bit_counts;
+  for (const TestDevice& sender : senders) {
+    const auto events = sender.get_events<TransferProgressEvent>();
+    bit_counts.push_back(
+        events.empty() ? 0 : 8 * static_cast<double>(events.back().acknowledged_bytes));
+  }
+  return bit_counts;
+}
+
+}  // namespace
+
+std::vector<CongestionCase> list_congestion_cases() {
+  const auto make_link_pair = [](double loss_ratio) {
+    return std::vector{make_link(20e6, 15ms, loss_ratio), make_link(10e6, 30ms, loss_ratio)};
+  };
+  return {
+      {.name = "two_links", .links = make_link_pair(0), .duration = 15s},
+      {.name = "two_links_1_percent_loss", .links = make_link_pair(0.01), .duration = 15s},
+      {.name = "two_links_5_percent_loss", .links = make_link_pair(0.05), .duration = 15s},
+      {.name = "jitter_8_ms", .links = {make_link(20e6, 50ms, 0.005, 8ms)}, .warmup = 10s},
+      {.name = "jitter_20_ms", .links = {make_link(20e6, 30ms, 0.005, 20ms)}, .warmup = 10s},
+      {.name = "one_megabit", .links = {make_link(1e6, 30ms, 0.01)}, .duration = 40s},
+      {.name = "rate_falls_tenfold",
+       .links = {make_link(20e6, 15ms)},
+       .warmup = kChangeTime + 1s,
+       .change_link = [](TestLink& link) { link.bits_per_second = 2e6; }},
+      {.name = "rate_falls_to_300_kbit",
+       .links = {set_queue_limit(make_link(2e6, 30ms), 1s)},
+       .warmup = kChangeTime + 2s,
+       .change_link = [](TestLink& link) { link.bits_per_second = 300e3; }},
+      {.name = "rate_rises_tenfold",
+       .links = {make_link(2e6, 15ms)},
+       .warmup = kChangeTime,
+       .change_link = [](TestLink& link) { link.bits_per_second = 20e6; }},
+      {.name = "route_grows_40_ms",
+       .links = {make_link(10e6, 15ms)},
+       .warmup = kChangeTime,
+       .change_link = [](TestLink& link) { link.delay += 40ms; }},
+      {.name = "ten_senders",
+       .links = {make_link(5e6, 30ms, 0, 2ms)},
+       .sender_count = 10,
+       .duration = 60s},
+      {.name = "ten_senders_together",
+       .links = {make_link(5e6, 30ms)},
+       .sender_count = 10,
+       .start_interval = {},
+       .duration = 20s},
+      {.name = "twenty_senders_90_percent_voice",
+       .links = {make_link(12e6, 60ms, 0.005, 4ms)},
+       .sender_count = 20,
+       .start_interval = 100ms,
+       .voice_count = 198},
+      {.name = "beside_cubic",
+       .links = {make_link(10e6, 20ms)},
+       .warmup = kChangeTime,
+       .duration = 60s,
+       .has_cubic_flow = true},
+      {.name = "ten_senders_after_cubic",
+       .links = {make_link(5e6, 20ms)},
+       .sender_count = 10,
+       .warmup = 40s,
+       .has_cubic_flow = true,
+       .stops_cubic_flow = true},
+      {.name = "satellite", .links = {make_link(10e6, 300ms, 0.005)}, .duration = 60s},
+      {.name = "queue_of_3_ms", .links = {set_queue_limit(make_link(20e6, 15ms), 3ms)}},
+  };
+}
+
+CongestionResult run_congestion_case(const CongestionCase& scenario,
+                                     FileCongestionControl algorithm, std::uint64_t seed) {
+  TestNetwork network(seed);
+  const TimePoint start_time = network.get_time();
+  std::vector<TestPath> paths;
+  for (const TestLink& link : scenario.links) {
+    paths.push_back({{&network.add_link(link)}, {&network.add_link(link)}});
+  }
+  const TestRoute& first_route = paths.front().forward;
+  TestDevice receiver(network, "receiver");
+  receiver.start();
+  std::list<TestDevice> senders;
+  for (int index = 0; index < scenario.sender_count; ++index) {
+    TestDevice& sender = senders.emplace_back(network, fmt::format("sender{}", index));
+    for (const TestPath& path : paths) sender.add_path(receiver, path);
+    sender.get_tuning().file_congestion_control = algorithm;
+    sender.get_disk().put_file("/source", SparseContent(seed, kSourceSize));
+    sender.start();
+    network.schedule(start_time + index * scenario.start_interval, [&] {
+      sender.get_manager().send_file("receiver", "/source", {}, network.get_time()).value();
+    });
+  }
+  std::list<VoiceProbe> voices;
+  for (int index = 0; index < scenario.voice_count; ++index) {
+    network.schedule(start_time + Duration(network.get_random()() % Duration(20ms).count()),
+                     [&] { voices.emplace_back(network, first_route); });
+  }
+  std::optional<CubicFlow> cubic_flow;
+  network.schedule(start_time + kChangeTime, [&] {
+    if (scenario.change_link) scenario.change_link(*first_route.front());
+    if (scenario.has_cubic_flow) cubic_flow.emplace(network, first_route, first_route[0]->delay);
+  });
+  if (scenario.stops_cubic_flow) {
+    network.schedule(start_time + scenario.warmup - 5s, [&] { cubic_flow->stop(); });
+  }
+
+  network.run_for(scenario.warmup);
+  for (VoiceProbe& voice : voices) voice.clear_samples();
+  const std::vector<double> initial_bits = get_acknowledged_bits(senders);
+  network.run_for(scenario.duration);
+  std::vector<double> bits = get_acknowledged_bits(senders);
+  std::ranges::transform(bits, initial_bits, bits.begin(), std::minus());
+
+  double capacity = -kVoiceBitsPerSecond * scenario.voice_count;
+  for (const TestPath& path : paths) capacity += path.forward.front()->bits_per_second;
+  const double total_bits = std::reduce(bits.begin(), bits.end());
+  return {total_bits / (capacity * to_seconds(scenario.duration)),
+          std::ranges::min(bits) * scenario.sender_count / total_bits,
+          voices.front().get_added_delay(0.5), voices.front().get_added_delay(0.99)};
+}
+
+}  // namespace roamlink::test
