@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/time_util.h"
 
@@ -12,32 +13,33 @@ class DurationEstimator {
   DurationEstimator(Duration initial_mean, Duration initial_deviation)
       : mean_(initial_mean), deviation_(initial_deviation) {}
 
-  [[nodiscard]] bool has_sample() const { return has_sample_; }
+  [[nodiscard]] bool has_sample() const { return sample_count_ > 0; }
+  /// Returns whether there is more than the first sample, which may include a one-time wait.
+  [[nodiscard]] bool is_settled() const { return sample_count_ > 1; }
   [[nodiscard]] Duration get_mean() const { return mean_; }
   [[nodiscard]] Duration get_deviation() const { return deviation_; }
 
   /// Sets the mean that is reported until the first sample.
   void set_initial_mean(Duration mean) {
-    if (!has_sample_) mean_ = mean;
+    if (!has_sample()) mean_ = mean;
   }
 
   void add_sample(Duration sample) {
-    if (!has_sample_) mean_ = sample;
-    has_sample_ = true;
+    if (!is_settled()) mean_ = sample_count_++ == 0 ? sample : std::min(mean_, sample);
     deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / 4;
     mean_ += (sample - mean_) / 8;
   }
 
   /// Adds a sample that is far newer than the others, and therefore outweighs them.
   void add_sparse_sample(Duration sample) {
-    if (has_sample_) mean_ += (sample - mean_) / 2;
+    if (is_settled()) mean_ += (sample - mean_) / 2;
     add_sample(sample);
   }
 
  private:
   Duration mean_;
   Duration deviation_;
-  bool has_sample_ = false;
+  std::uint8_t sample_count_ = 0;  ///< Stops at 2.
 };
 
 /// The delay and loss of one path, in the direction from this device to the peer.
@@ -50,7 +52,9 @@ class PathEstimate {
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
   /// Returns the delay that a packet may achieve. It recovers from a spike with one sample.
   [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const {
-    if (is_measured() && is_stale(now)) return base_delay_;
+    // The first challenge may have waited for a binding's proof, for ARP or for a radio to wake.
+    if (!delay_.is_settled()) return std::min(get_delay(), initial_delay_);
+    if (is_stale(now)) return base_delay_;
     return std::min(get_delay(), latest_delay_) - std::min<Duration>(get_jitter(), 5ms);
   }
   /// Returns the delay that few packets exceed.
@@ -72,7 +76,10 @@ class PathEstimate {
   }
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
 
-  void set_initial_delay(Duration delay) { delay_.set_initial_mean(delay); }
+  void set_initial_delay(Duration delay) {
+    initial_delay_ = delay;
+    delay_.set_initial_mean(delay);
+  }
 
   /// `is_sparse` is true for the sample of a check, which may be seconds newer than the others.
   void add_delay_sample(Duration delay, bool is_sparse, TimePoint now) {
@@ -95,7 +102,8 @@ class PathEstimate {
  private:
   DurationEstimator delay_{60ms, 3ms};
   DurationEstimator rtt_{120ms, 5ms};
-  Duration latest_delay_ = 1h;
+  Duration initial_delay_ = 60ms;
+  Duration latest_delay_{};
   Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;

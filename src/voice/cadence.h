@@ -30,7 +30,7 @@ class Cadence {
  private:
   static DurationEstimator make_initial_estimator() {
     DurationEstimator estimator(20ms, 2ms);
-    estimator.add_sample(20ms);
+    while (!estimator.is_settled()) estimator.add_sample(20ms);
     return estimator;
   }
 

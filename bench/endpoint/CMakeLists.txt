@@ -1,0 +1,1 @@
+roamlink_add_benchmark(endpoint roamlink_endpoint roamlink_virtual_storage)

@@ -1,0 +1,1 @@
+roamlink_add_test(endpoint roamlink_endpoint roamlink_virtual_storage)
