@@ -8,6 +8,8 @@ import pytest
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 
+pytest_plugins = ["tests.support.loopback_fixtures"]
+
 
 @pytest.fixture(scope="session")
 def build_directory():

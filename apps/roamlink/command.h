@@ -7,6 +7,13 @@
 
 namespace roamlink {
 
+void add_up_command(CLI::App& app);
+void add_call_command(CLI::App& app);
+void add_send_command(CLI::App& app);
+void add_cancel_command(CLI::App& app);
+void add_lookup_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
 void add_fleet_command(CLI::App& app);
 void add_pool_command(CLI::App& app);
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "audio/audio_stream.h"
+
+namespace roamlink {
+
+/// Opens a regular file in any format of libsndfile, at any sample rate and channel count. If
+/// `is_looping`, the file repeats forever.
+[[nodiscard]] Result<std::unique_ptr<AudioSource>> open_audio_file_source(
+    const std::filesystem::path& path, bool is_looping);
+
+/// Checks that `path` is writable and ends in .wav, .flac, .ogg or .opus. The file is created or
+/// replaced only when the playback starts. A WAV file is valid at all times.
+[[nodiscard]] Result<std::unique_ptr<AudioSink>> open_audio_file_sink(
+    const std::filesystem::path& path);
+
+}  // namespace roamlink

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "roamlink/error.h"
+#include "roamlink/types.h"
+
+// All audio in this module is mono, 48 kHz, with samples from -1 to 1. Times are readings of
+// std::chrono::steady_clock.
+
+namespace roamlink {
+
+inline constexpr int kSampleRate = 48000;
+using SampleCount = std::chrono::duration<std::int64_t, std::ratio<1, kSampleRate>>;
+
+inline constexpr std::chrono::milliseconds kFrameDuration{20};
+inline constexpr std::size_t kFrameSampleCount = SampleCount(kFrameDuration).count();
+
+[[nodiscard]] constexpr Duration to_duration(std::size_t sample_count) {
+  return std::chrono::duration_cast<Duration>(SampleCount(sample_count));
+}
+
+struct CapturedFrame {
+  TimePoint end_time;  ///< The capture time of the last sample.
+  bool is_last = false;
+};
+
+/// A microphone or a file that is played in real time. Used by one thread.
+class AudioSource {
+ public:
+  virtual ~AudioSource() = default;
+  /// Blocks until `samples` is full. The first call starts the capture.
+  [[nodiscard]] virtual Result<CapturedFrame> read_frame(std::span<float> samples) = 0;
+};
+
+struct PlaybackBlock {
+  TimePoint start_time;  ///< Never in the future.
+  std::size_t sample_count = 0;
+};
+
+/// A speaker or a file that is recorded in real time. Used by one thread.
+class AudioSink {
+ public:
+  virtual ~AudioSink() = default;
+  /// Blocks until the sink needs samples. The first call starts the playback.
+  [[nodiscard]] virtual Result<PlaybackBlock> wait_for_block() = 0;
+  virtual Result<void> write_block(std::span<const float> samples) = 0;
+};
+
+}  // namespace roamlink

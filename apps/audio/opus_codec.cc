@@ -1,0 +1,69 @@
+#include "audio/opus_codec.h"
+
+#include <opus.h>
+
+#include <new>
+
+#include "audio/audio_stream.h"
+
+namespace roamlink {
+namespace {
+
+/// 32 kbit/s. The rate is constant so that packet sizes reveal nothing about the speech.
+constexpr int kPacketSize = 80;
+constexpr int kBitsPerSecond = kPacketSize * 8 * (std::chrono::seconds(1) / kFrameDuration);
+/// The longest Opus packet has 120 ms (RFC 6716, section 3.2.5).
+constexpr std::size_t kMaxPacketSampleCount = 6 * kFrameSampleCount;
+
+}  // namespace
+
+SpeechEncoder::SpeechEncoder()
+    : encoder_(opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_VOIP, nullptr),
+               opus_encoder_destroy) {
+  if (!encoder_) {
+    throw std::bad_alloc();
+  }
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(kBitsPerSecond));
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_VBR(0));
+}
+
+Bytes SpeechEncoder::encode_frame(std::span<const float> samples) {
+  Bytes packet(kPacketSize);
+  const int size = opus_encode_float(encoder_.get(), samples.data(),
+                                     static_cast<int>(samples.size()), packet.data(), kPacketSize);
+  packet.resize(static_cast<std::size_t>(std::max(size, 0)));
+  return packet;
+}
+
+SpeechDecoder::SpeechDecoder()
+    : decoder_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy) {
+  if (!decoder_) {
+    throw std::bad_alloc();
+  }
+}
+
+std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
+  if (packet.empty()) {
+    return conceal_frame();
+  }
+  std::vector<float> samples(kMaxPacketSampleCount);
+  const int sample_count =
+      opus_decode_float(decoder_.get(), packet.data(), static_cast<int>(packet.size()),
+                        samples.data(), static_cast<int>(samples.size()), /*decode_fec=*/0);
+  if (sample_count <= 0) {
+    return conceal_frame();
+  }
+  samples.resize(static_cast<std::size_t>(sample_count));
+  return samples;
+}
+
+std::vector<float> SpeechDecoder::conceal_frame() {
+  std::vector<float> samples(kFrameSampleCount);
+  if (opus_decode_float(decoder_.get(), nullptr, 0, samples.data(),
+                        static_cast<int>(samples.size()), /*decode_fec=*/0) < 0) {
+    samples.assign(kFrameSampleCount, 0);
+  }
+  return samples;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,84 @@
+#include "audio/playout_buffer.h"
+
+#include <algorithm>
+
+#include "audio/audio_stream.h"
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Leaves room for audio device buffers within the mouth-to-ear budget.
+constexpr Duration kDeadlineMargin = milliseconds(30);
+/// A contiguous frame plays up to this early, so that jitter in submit times is inaudible.
+constexpr Duration kContiguousAdvance = milliseconds(60);
+/// Concealment ends on the frame boundary that is nearest to the next frame's target time.
+constexpr Duration kConcealedAdvance = kFrameDuration / 2;
+/// Opus concealment has faded to near silence after 100 ms.
+constexpr int kMaxConcealedFrameCount = 5;
+/// Above the longest deadline at 2.5 ms per frame. Bounds memory if the sink stalls.
+constexpr std::size_t kMaxQueuedFrameCount = 1024;
+
+}  // namespace
+
+void PlayoutBuffer::add_frame(EncodedFrame frame) {
+  if (frames_.size() == kMaxQueuedFrameCount) {
+    frames_.pop_front();
+  }
+  frames_.push_back(std::move(frame));
+}
+
+void PlayoutBuffer::mix_samples(TimePoint start_time, std::span<float> output) {
+  for (std::size_t index = 0; index < output.size(); ++index) {
+    if (samples_.empty()) {
+      produce_samples(start_time + to_duration(index), output.size() - index);
+    }
+    output[index] += samples_.front();
+    samples_.pop_front();
+  }
+}
+
+TimePoint PlayoutBuffer::get_target_time(const EncodedFrame& frame) const {
+  return frame.submit_time + std::max(deadline_ - kDeadlineMargin, deadline_ / 2);
+}
+
+void PlayoutBuffer::drop_overdue_frames(TimePoint time) {
+  // Skipping to a successor that is due too removes the delay that a slow period added.
+  while (!frames_.empty() && (time > frames_[0].submit_time + deadline_ ||
+                              (frames_.size() > 1 && get_target_time(frames_[1]) <= time))) {
+    frames_.pop_front();
+  }
+}
+
+void PlayoutBuffer::produce_samples(TimePoint time, std::size_t max_silence_count) {
+  drop_overdue_frames(time);
+  std::size_t silence_count = max_silence_count;
+  if (!frames_.empty()) {
+    const EncodedFrame& frame = frames_.front();
+    const Duration max_advance = frame.sequence == contiguous_sequence_ ? kContiguousAdvance
+                                 : remaining_concealment_count_ > 0     ? kConcealedAdvance
+                                                                        : to_duration(1);
+    const Duration advance = get_target_time(frame) - time;
+    if (advance <= max_advance) {
+      const std::vector<float> decoded = decoder_.decode_frame(frame.packet);
+      samples_.assign(decoded.begin(), decoded.end());
+      contiguous_sequence_ = frame.sequence + 1;
+      remaining_concealment_count_ = kMaxConcealedFrameCount;
+      frames_.pop_front();
+      return;
+    }
+    silence_count = std::min(
+        silence_count, static_cast<std::size_t>(std::chrono::ceil<SampleCount>(advance).count()));
+  }
+  contiguous_sequence_.reset();
+  if (remaining_concealment_count_ > 0) {
+    --remaining_concealment_count_;
+    const std::vector<float> concealed = decoder_.conceal_frame();
+    samples_.assign(concealed.begin(), concealed.end());
+  } else {
+    samples_.assign(silence_count, 0);
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "audio/opus_codec.h"
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+struct EncodedFrame {
+  std::uint64_t sequence = 0;
+  TimePoint submit_time;  ///< When the peer submitted the frame, on the local clock.
+  Bytes packet;
+};
+
+/// Turns one call's frames into continuous audio. A frame normally starts 30 ms before its deadline
+/// and never after it. Missing frames are concealed. Reads no clock. Not thread-safe.
+class PlayoutBuffer {
+ public:
+  explicit PlayoutBuffer(Duration deadline) : deadline_(deadline) {}
+
+  /// Precondition: sequences increase.
+  void add_frame(EncodedFrame frame);
+  /// Adds the audio from `start_time` onward to `output`.
+  void mix_samples(TimePoint start_time, std::span<float> output);
+  /// Returns true if no received or concealed audio remains to be played.
+  [[nodiscard]] bool is_idle() const {
+    return frames_.empty() && samples_.empty() && remaining_concealment_count_ == 0;
+  }
+
+ private:
+  [[nodiscard]] TimePoint get_target_time(const EncodedFrame& frame) const;
+  void drop_overdue_frames(TimePoint time);
+  /// Appends decoded, concealed or silent samples that start at `time`. Silence ends where the next
+  /// frame is due, or after `max_silence_count` samples.
+  void produce_samples(TimePoint time, std::size_t max_silence_count);
+
+  Duration deadline_;
+  SpeechDecoder decoder_;
+  std::deque<EncodedFrame> frames_;
+  std::deque<float> samples_;
+  /// The sequence that continues the audio with no gap; empty unless a frame was just decoded.
+  std::optional<std::uint64_t> contiguous_sequence_;
+  int remaining_concealment_count_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,1 @@
+roamlink_add_module(control roamlink_app_common roamlink_platform_io)

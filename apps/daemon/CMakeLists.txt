@@ -1,0 +1,1 @@
+roamlink_add_module(daemon roamlink::roamlink roamlink_audio roamlink_control roamlink_fleet)

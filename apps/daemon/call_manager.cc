@@ -1,0 +1,127 @@
+#include "daemon/call_manager.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace roamlink {
+namespace {
+
+template <typename SpecificEvent>
+concept ConversationEvent = requires(Conversation& conversation, const SpecificEvent& event) {
+  conversation.handle_event(event);
+};
+
+bool uses_audio_device(const DaemonOptions& options) {
+  return !options.answer_media.microphone.empty() || !options.answer_media.speaker.empty();
+}
+
+bool uses_audio(const DaemonOptions& options) {
+  return uses_audio_device(options) || !options.answer_media.input_path.empty() ||
+         !options.record_directory.empty();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options) {
+  return open_media(options.answer_media).map([&](const std::shared_ptr<Media>& media) {
+    return options.role == DaemonRole::kResident && !uses_audio(options) ? media : nullptr;
+  });
+}
+
+CallManager::CallManager(DaemonContext context, const DaemonOptions& options,
+                         std::shared_ptr<Media> permanent_media, EventSink emit)
+    : context_(context), options_(options), emit_(std::move(emit)) {
+  if (permanent_media) {
+    permanent_conversation_ = conversations_.emplace_back(std::make_shared<Conversation>(
+        context_, ConversationOptions{.media = options.answer_media}, emit_));
+    permanent_conversation_->set_media(std::move(permanent_media));
+  }
+}
+
+std::weak_ptr<Conversation> CallManager::start_conversation(ConversationOptions options,
+                                                            EventSink emit) {
+  const auto conversation = create_conversation(std::move(options), std::move(emit));
+  if (permanent_conversation_ && options_.answer_media.udp_bridge.empty()) {
+    conversation->merge_calls(*permanent_conversation_);
+  }
+  return conversation;
+}
+
+void CallManager::hang_up(const std::weak_ptr<Conversation>& conversation) {
+  if (const auto target = conversation.lock()) {
+    target->hang_up();
+  }
+  remove_finished_conversations();
+}
+
+template <typename SpecificEvent>
+void CallManager::route_event(const SpecificEvent& event) {
+  const auto conversation = std::ranges::find_if(
+      conversations_, [&](const auto& candidate) { return candidate->has_call(event.call); });
+  if (conversation != conversations_.end()) {
+    (*conversation)->handle_event(event);
+  }
+  if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent>) {
+    remove_finished_conversations();
+  }
+}
+
+void CallManager::handle_event(const Event& event) {
+  std::visit(Overloaded{[this](const IncomingCallEvent& call) { answer_call(call); },
+                        [this](const ConversationEvent auto& specific) { route_event(specific); },
+                        [](const auto& /*other*/) {}},
+             event);
+}
+
+void CallManager::answer_call(const IncomingCallEvent& call) {
+  if (call.options.label == kProbeCallLabel) {
+    return;
+  }
+  if (const auto conversation = select_conversation(call)) {
+    conversation->add_incoming_call(call);
+  } else {
+    context_.endpoint.get_call(call.call).close();
+  }
+}
+
+std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {
+  if (!uses_audio(options_) && options_.answer_media.udp_bridge.empty()) {
+    const auto crew_call = std::ranges::find_if(conversations_, [&](const auto& candidate) {
+      return candidate->can_merge(call.peer, call.options.label);
+    });
+    return crew_call != conversations_.end() ? *crew_call : permanent_conversation_;
+  }
+  if (permanent_conversation_) {
+    return permanent_conversation_;
+  }
+  if (auto shared = device_conversation_.lock(); shared && !shared->is_ending()) {
+    return shared;
+  }
+  ConversationOptions options{.media = options_.answer_media};
+  if (!options_.record_directory.empty()) {
+    // A certificate admits only names that are safe in a path.
+    options.recording_prefix = std::filesystem::path(options_.record_directory) / call.peer;
+  }
+  auto conversation = create_conversation(std::move(options), emit_);
+  if (uses_audio_device(options_)) {
+    device_conversation_ = conversation;
+  }
+  return conversation;
+}
+
+std::shared_ptr<Conversation> CallManager::create_conversation(ConversationOptions options,
+                                                               EventSink emit) {
+  auto conversation = conversations_.emplace_back(
+      std::make_shared<Conversation>(context_, std::move(options), std::move(emit)));
+  conversation->load_media([this] { remove_finished_conversations(); });
+  return conversation;
+}
+
+void CallManager::remove_finished_conversations() {
+  conversations_.remove_if([this](const auto& conversation) {
+    return conversation != permanent_conversation_ && conversation->is_finished();
+  });
+}
+
+}  // namespace roamlink

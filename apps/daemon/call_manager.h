@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "daemon/conversation.h"
+#include "daemon/daemon_options.h"
+
+namespace roamlink {
+
+/// The label of a call that only measures paths. It is answered with no media and no event.
+inline constexpr std::string_view kProbeCallLabel = "probe";
+
+/// Checks that answered calls can use `options`. Returns the Media that serves all of them for
+/// the life of the Daemon, or null if each call opens its own.
+[[nodiscard]] Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options);
+
+/// Assigns every call of the Endpoint to a Conversation. Used on the main loop.
+class CallManager {
+ public:
+  /// `permanent_media` comes from `prepare_answer_media`. Events of answered calls go to `emit`.
+  CallManager(DaemonContext context, const DaemonOptions& options,
+              std::shared_ptr<Media> permanent_media, EventSink emit);
+
+  std::weak_ptr<Conversation> start_conversation(ConversationOptions options, EventSink emit);
+  /// Does nothing if the conversation has ended.
+  void hang_up(const std::weak_ptr<Conversation>& conversation);
+  /// Ignores events that do not concern calls.
+  void handle_event(const Event& event);
+
+ private:
+  template <typename SpecificEvent>
+  void route_event(const SpecificEvent& event);
+  void answer_call(const IncomingCallEvent& call);
+  /// Returns null if the call must be declined.
+  [[nodiscard]] std::shared_ptr<Conversation> select_conversation(const IncomingCallEvent& call);
+  std::shared_ptr<Conversation> create_conversation(ConversationOptions options, EventSink emit);
+  void remove_finished_conversations();
+
+  DaemonContext context_;
+  const DaemonOptions& options_;
+  EventSink emit_;
+  std::list<std::shared_ptr<Conversation>> conversations_;
+  /// Serves all answered calls if their Media is a bridge or silent. It lasts between calls.
+  std::shared_ptr<Conversation> permanent_conversation_;
+  /// Serves all answered calls if their Media is an audio device, which is open only during calls.
+  std::weak_ptr<Conversation> device_conversation_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,276 @@
+#include "daemon/conversation.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/protocol.h"
+#include "platform/fleet/file_io.h"
+#include "platform/io/clock.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::string_view kOpusLabel = "opus";
+constexpr std::string_view kBridgeLabel = "udp-bridge";
+/// After the input ends, the call lasts two deadlines and this margin, so that an echo of the last
+/// frame still arrives.
+constexpr std::chrono::milliseconds kInputEndMargin{200};
+
+/// Returns a message with one placeholder for the peer's name.
+std::string_view describe_close_reason(CloseReason reason) {
+  switch (reason) {
+    case CloseReason::kLocalClose:
+      return "Call with {} ended";
+    case CloseReason::kPeerClose:
+      return "{} hung up";
+    case CloseReason::kUnknownPeer:
+      return "unknown peer '{}': check the name, and run 'roamlink up' on that device once";
+    case CloseReason::kPeerUnreachable:
+      return "peer '{}' is unreachable: check that it runs 'roamlink up', or run 'roamlink doctor'";
+    case CloseReason::kHoldExpired:
+      return "lost the call with '{}': no path returned within 30 s; call again";
+    case CloseReason::kPeerRestarted:
+      return "lost the call with '{}': its Endpoint restarted; call again";
+    case CloseReason::kRevoked:
+      return "the call with '{}' ended because a certificate was revoked; ask the fleet operator";
+  }
+  return "the call with '{}' failed";
+}
+
+/// Creates the first of `prefix`-1.wav, `prefix`-2.wav and so on that does not exist.
+Result<std::string> reserve_recording_path(const std::string& prefix) {
+  for (int number = 1;; ++number) {
+    const std::string path = fmt::format("{}-{}.wav", prefix, number);
+    const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+    if (file || file.error().code != ErrorCode::kAlreadyExists) {
+      return file.map([&](const FileDescriptor& /*file*/) { return path; });
+    }
+  }
+}
+
+/// Returns the output path and the Media. Blocks.
+std::pair<std::string, Result<std::shared_ptr<Media>>> open_conversation_media(
+    ConversationOptions options) {
+  if (!options.recording_prefix.empty()) {
+    const Result<std::string> path = reserve_recording_path(options.recording_prefix);
+    if (!path) {
+      return {"", tl::unexpected(path.error())};
+    }
+    options.media.output_path = *path;
+  }
+  return {options.media.output_path, open_media(options.media)};
+}
+
+}  // namespace
+
+Conversation::Conversation(DaemonContext context, ConversationOptions options, EventSink emit)
+    : context_(context), options_(std::move(options)), emit_(std::move(emit)) {}
+
+Conversation::~Conversation() {
+  std::optional<Json> final_event;
+  if (is_outgoing()) {
+    final_event = error_ ? make_error_event(*error_) : Json{{"event", "conversation_ended"}};
+  } else if (is_media_started_ && !error_ && !options_.media.output_path.empty()) {
+    final_event = Json{{"event", "call_recorded"},
+                       {"path", options_.media.output_path},
+                       {"message", "Recorded " + options_.media.output_path}};
+  }
+  if (media_) {
+    media_->stop();
+  }
+  context_.worker.post(
+      [&loop = context_.loop, media = std::move(media_), emit = emit_, final_event]() mutable {
+        media.reset();
+        if (final_event) {
+          loop.post([emit, final_event] { emit(*final_event); });
+        }
+      });
+}
+
+void Conversation::load_media(Callback on_loaded) {
+  context_.run_in_background(
+      [options = options_] { return open_conversation_media(options); },
+      [weak_self = weak_from_this(), notify_loaded = std::move(on_loaded)](auto result) {
+        if (const auto self = weak_self.lock()) {
+          self->options_.media.output_path = result.first;
+          self->set_media(std::move(result.second));
+          notify_loaded();
+        }
+      });
+}
+
+void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
+  if (!media) {
+    handle_media_error(media.error());
+    return;
+  }
+  media_ = std::move(*media);
+  if (is_ending_) {
+    return;
+  }
+  open_calls();
+  for (const auto& [id, member] : members_) {
+    handle_event(FrameReadyEvent{id});
+  }
+  // Files wait for the connection, so that the peer hears the start of the input.
+  if (has_connected_ || (options_.media.input_path.empty() && options_.media.output_path.empty())) {
+    start_media();
+  }
+}
+
+void Conversation::open_calls() {
+  const std::string label(options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel);
+  for (const std::string& peer : options_.peers) {
+    const Result<Call> call =
+        context_.endpoint.open_call(peer, {.deadline = options_.deadline, .label = label});
+    if (!call) {
+      handle_media_error(call.error());
+      return;
+    }
+    members_[call->get_id()] = {.peer = peer, .deadline = options_.deadline, .is_outgoing = true};
+  }
+}
+
+void Conversation::start_media() {
+  if (media_ && !is_ending_ && !std::exchange(is_media_started_, true)) {
+    media_->start(context_.loop, *this);
+  }
+}
+
+void Conversation::add_incoming_call(const IncomingCallEvent& call) {
+  members_[call.call] = {.peer = call.peer,
+                         .label = call.options.label,
+                         .deadline = call.options.deadline,
+                         .is_connected = true};
+  Json event = make_call_event("incoming_call", call.call, "Answered a call from {}");
+  event["label"] = call.options.label;
+  emit_(event);
+  handle_connection();
+}
+
+void Conversation::merge_calls(Conversation& other) {
+  for (const auto& [id, member] : other.members_) {
+    if (can_merge(member.peer, member.label)) {
+      members_[id] = member;
+      handle_connection();
+    }
+  }
+  std::erase_if(other.members_, [this](const auto& entry) { return has_call(entry.first); });
+}
+
+bool Conversation::can_merge(const std::string& peer, std::string_view label) const {
+  return !is_ending_ && options_.media.udp_bridge.empty() && label == kOpusLabel &&
+         std::ranges::count(options_.peers, peer) > 0;
+}
+
+void Conversation::hang_up() {
+  is_ending_ = true;
+  for (const auto& [id, member] : members_) {
+    context_.endpoint.get_call(id).close();
+  }
+}
+
+void Conversation::handle_connection() {
+  if (!std::exchange(has_connected_, true) && options_.duration) {
+    hang_up_timer_.emplace(context_.loop, [this] { hang_up(); });
+    hang_up_timer_->set_deadline(read_clock() + *options_.duration);
+  }
+  start_media();
+}
+
+void Conversation::handle_event(const FrameReadyEvent& event) {
+  const Call call = context_.endpoint.get_call(event.call);
+  if (!media_) {
+    return;  // The frames wait in the Endpoint until `set_media`.
+  }
+  while (const std::optional<Frame> frame = call.receive_frame()) {
+    media_->deliver_frame(event.call, members_.at(event.call).deadline, *frame);
+  }
+}
+
+void Conversation::handle_event(const CallConnectedEvent& event) {
+  members_.at(event.call).is_connected = true;
+  emit_(make_call_event("call_connected", event.call, "Connected to {}"));
+  handle_connection();
+}
+
+void Conversation::handle_event(const CallHeldEvent& event) {
+  emit_(make_call_event("call_held", event.call, "No path to {}; holding the call for 30 s"));
+}
+
+void Conversation::handle_event(const CallResumedEvent& event) {
+  emit_(make_call_event("call_resumed", event.call, "Call with {} resumed"));
+}
+
+void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
+  const auto required_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(event.required_deadline).count();
+  Json record = make_call_event(
+      "deadline_unreachable", event.call,
+      fmt::format("No path to {{}} is fast enough, so frames are dropped; call with --deadline {}",
+                  required_ms));
+  record["required_deadline_ms"] = required_ms;
+  emit_(record);
+}
+
+void Conversation::handle_event(const CallClosedEvent& event) {
+  const bool was_declined =
+      event.reason == CloseReason::kPeerClose && !members_.at(event.call).is_connected;
+  Json record =
+      make_call_event("call_closed", event.call,
+                      was_declined ? "peer '{}' declined the call: check that it runs 'roamlink up'"
+                                   : describe_close_reason(event.reason));
+  members_.erase(event.call);
+  record["reason"] = to_string(event.reason);
+  record["is_failure"] = was_declined || (event.reason != CloseReason::kLocalClose &&
+                                          event.reason != CloseReason::kPeerClose);
+  record["is_last"] = members_.empty();
+  emit_(record);
+}
+
+bool Conversation::has_outgoing_call(const std::string& peer) const {
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    return entry.second.is_outgoing && entry.second.peer == peer;
+  });
+}
+
+void Conversation::send_frame(ByteView payload, FrameOptions options) {
+  for (const auto& [id, member] : members_) {
+    // A merged call only receives while this device has its own call to the same peer.
+    if (member.is_outgoing || !is_outgoing() || !has_outgoing_call(member.peer)) {
+      (void)context_.endpoint.get_call(id).send_frame(payload, options);  // Fails once closed.
+    }
+  }
+}
+
+void Conversation::handle_input_end() {
+  if (is_outgoing() && !options_.duration) {
+    hang_up_timer_.emplace(context_.loop, [this] { hang_up(); });
+    hang_up_timer_->set_deadline(read_clock() + 2 * options_.deadline + kInputEndMargin);
+  }
+}
+
+void Conversation::handle_media_warning(const std::string& message) {
+  emit_(make_warning_event(message));
+}
+
+void Conversation::handle_media_error(const Error& error) {
+  error_ = error;
+  if (!is_outgoing()) {
+    handle_media_warning(error.message);
+  }
+  hang_up();
+}
+
+Json Conversation::make_call_event(std::string_view name, CallId call,
+                                   std::string_view message) const {
+  const std::string& peer = members_.at(call).peer;
+  return {{"event", name},
+          {"peer", peer},
+          {"call", call},
+          {"message", fmt::format(fmt::runtime(message), peer)}};
+}
+
+}  // namespace roamlink

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/daemon_context.h"
+#include "daemon/media.h"
+
+namespace roamlink {
+
+struct ConversationOptions {
+  MediaOptions media;
+  /// The peers that this device calls. Empty for answered calls.
+  std::vector<std::string> peers;
+  Duration deadline = kDefaultFrameDeadline;
+  /// Counted from the first connection.
+  std::optional<Duration> duration;
+  /// If set, the output is the first of PREFIX-1.wav, PREFIX-2.wav and so on that does not exist.
+  std::string recording_prefix;
+};
+
+/// The calls that share one Media: each frame of its source goes to every peer, and every
+/// delivered frame goes to its destination. Used on the main loop.
+class Conversation final : public std::enable_shared_from_this<Conversation>,
+                           private MediaObserver {
+ public:
+  Conversation(DaemonContext context, ConversationOptions options, EventSink emit);
+  /// Reports the end once the Media is closed, so that a recording is complete by then.
+  ~Conversation() override;
+  Conversation(const Conversation&) = delete;
+  Conversation& operator=(const Conversation&) = delete;
+
+  /// Opens the Media in the background, then calls `set_media` and `on_loaded`.
+  void load_media(Callback on_loaded);
+  /// Supplies the result of `open_media`, and calls the peers if it succeeded.
+  void set_media(Result<std::shared_ptr<Media>> media);
+  void add_incoming_call(const IncomingCallEvent& call);
+  /// Takes the calls of `other` for which `can_merge` is true.
+  void merge_calls(Conversation& other);
+  /// Closes every call. Their CallClosedEvents follow.
+  void hang_up();
+
+  void handle_event(const FrameReadyEvent& event);
+  void handle_event(const CallConnectedEvent& event);
+  void handle_event(const CallHeldEvent& event);
+  void handle_event(const CallResumedEvent& event);
+  void handle_event(const DeadlineUnreachableEvent& event);
+  void handle_event(const CallClosedEvent& event);
+
+  [[nodiscard]] bool has_call(CallId call) const { return members_.contains(call); }
+  /// Returns true if an incoming call is a peer's side of the same crew call.
+  [[nodiscard]] bool can_merge(const std::string& peer, std::string_view label) const;
+  [[nodiscard]] bool is_ending() const { return is_ending_; }
+  [[nodiscard]] bool is_finished() const {
+    return members_.empty() && (media_ || is_ending_ || !is_outgoing());
+  }
+
+ private:
+  struct Member {
+    std::string peer;
+    std::string label;
+    Duration deadline{};
+    bool is_outgoing = false;
+    bool is_connected = false;
+  };
+
+  void send_frame(ByteView payload, FrameOptions options) override;
+  void handle_input_end() override;
+  void handle_media_warning(const std::string& message) override;
+  void handle_media_error(const Error& error) override;
+
+  [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
+  [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
+  void open_calls();
+  void start_media();
+  void handle_connection();
+  /// `message` has one placeholder for the peer's name.
+  [[nodiscard]] Json make_call_event(std::string_view name, CallId call,
+                                     std::string_view message) const;
+
+  DaemonContext context_;
+  ConversationOptions options_;
+  EventSink emit_;
+  std::map<CallId, Member> members_;
+  std::shared_ptr<Media> media_;
+  bool is_media_started_ = false;
+  bool has_connected_ = false;
+  bool is_ending_ = false;
+  std::optional<Error> error_;
+  std::optional<Timer> hang_up_timer_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,196 @@
+#include "daemon/daemon.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+
+#include "base/overloaded.h"
+#include "control/control_socket.h"
+#include "platform/fleet/file_io.h"
+
+namespace roamlink {
+namespace {
+
+/// Lets the loop read the bridges between batches of a long event queue.
+constexpr int kMaxEventsPerWakeup = 64;
+
+/// Creates `directory` if it is set, and checks that it is writable.
+Result<void> prepare_output_directory(const std::string& directory, std::string_view option_name) {
+  if (directory.empty()) {
+    return {};
+  }
+  return create_private_directories(directory).and_then([&]() -> Result<void> {
+    if (access((directory + "/").c_str(), W_OK) != 0) {
+      return make_file_error(fmt::format("write to {}", option_name), directory);
+    }
+    return {};
+  });
+}
+
+Result<Endpoint> open_endpoint(const DaemonOptions& options) {
+  EndpointOptions endpoint_options = options.endpoint;
+  endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
+  Result<Endpoint> endpoint = Endpoint::open(endpoint_options);
+  for (const auto& [peer, address] : options.peer_addresses) {
+    if (endpoint) {
+      endpoint =
+          endpoint->add_peer_candidate(peer, address).map([&] { return std::move(*endpoint); });
+    }
+  }
+  return endpoint;
+}
+
+}  // namespace
+
+Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
+  return lock_file(directory / "control.lock", LockMode::kFailIfLocked);
+}
+
+Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock) {
+  Result<std::shared_ptr<Media>> media =
+      prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
+          .and_then(
+              [&] { return prepare_output_directory(options.record_directory, "--record-dir"); })
+          .and_then([&] { return prepare_answer_media(options); });
+  if (!media) {
+    return tl::unexpected(media.error());
+  }
+  Result<Endpoint> endpoint = open_endpoint(options);
+  if (!endpoint) {
+    return tl::unexpected(endpoint.error());
+  }
+  Result<FileDescriptor> listener =
+      options.role == DaemonRole::kPrivate
+          ? FileDescriptor()
+          : listen_on_control_socket(options.endpoint.state_directory);
+  return listener.map([&](FileDescriptor& descriptor) {
+    return std::unique_ptr<Daemon>(new Daemon(options, std::move(lock), std::move(*endpoint),
+                                              std::move(descriptor), std::move(*media)));
+  });
+}
+
+Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
+               FileDescriptor listener, std::shared_ptr<Media> permanent_media)
+    : options_(std::move(options)),
+      lock_(std::move(lock)),
+      endpoint_(std::move(endpoint)),
+      calls_(context_, options_, std::move(permanent_media),
+             std::bind_front(&Daemon::emit_device_event, this)),
+      listener_(std::move(listener)),
+      event_watcher_(loop_, endpoint_.get_event_descriptor(), [this] { handle_events(); }) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "socketpair");
+  }
+  owner_socket_ = FileDescriptor(sockets[0]);
+  owner_ = add_client(FileDescriptor(sockets[1]));
+  if (listener_.is_valid()) {
+    listener_watcher_.emplace(loop_, listener_.get(), [this] { accept_clients(); });
+  }
+  emit_device_event({{"event", "ready"},
+                     {"name", endpoint_.get_name()},
+                     {"message", fmt::format("Device {} is up", endpoint_.get_name())}});
+  worker_thread_.emplace(worker_, "roamlink-worker");
+  loop_thread_.emplace(loop_, "roamlink-media");
+}
+
+Daemon::~Daemon() {
+  loop_thread_.reset();
+  worker_thread_.reset();
+  stop_listening();
+  clients_.clear();
+  endpoint_.close();
+}
+
+bool Daemon::stop_if_unused() {
+  std::promise<bool> is_unused;
+  loop_.post([&] {
+    if (!has_active_client()) {
+      stop_listening();
+    }
+    is_unused.set_value(!has_active_client());
+  });
+  return is_unused.get_future().get();
+}
+
+std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
+  const int key = socket.get();
+  return clients_[key] = std::make_shared<ClientHandler>(context_, calls_, std::move(socket),
+                                                         [this, key] { clients_.erase(key); });
+}
+
+void Daemon::accept_clients() {
+  while (true) {
+    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_valid()) {
+      return;
+    }
+    add_client(std::move(socket));
+  }
+}
+
+void Daemon::stop_listening() {
+  if (listener_.is_valid()) {
+    remove_control_socket(options_.endpoint.state_directory);
+    accept_clients();  // Those that connected before the removal.
+    listener_watcher_.reset();
+    listener_ = {};
+  }
+}
+
+bool Daemon::has_active_client() const {
+  return std::ranges::any_of(clients_,
+                             [](const auto& entry) { return !entry.second->is_watching(); });
+}
+
+void Daemon::handle_events() {
+  const Overloaded handle_event{
+      [this](const RegisteredEvent& event) {
+        emit_device_event({{"event", "registered"},
+                           {"version", event.version},
+                           {"message", "The pool has this device's current addresses"}});
+      },
+      [this](const LookupCompletedEvent& event) {
+        for (const auto& [key, client] : clients_) {
+          client->handle_lookup_result(event);
+        }
+      },
+      [this](const TransferEvent& event) { handle_transfer_event(event); },
+      [](const auto& /*call_event*/) {}};
+  for (int index = 0; index < kMaxEventsPerWakeup; ++index) {
+    const std::optional<Event> event = endpoint_.poll_event();
+    if (!event) {
+      return;
+    }
+    calls_.handle_event(*event);
+    std::visit(handle_event, *event);
+  }
+}
+
+void Daemon::handle_transfer_event(const TransferEvent& event) {
+  const std::optional<Json> description = transfer_describer_.describe_event(event);
+  if (!description) {
+    return;
+  }
+  const TransferId id = std::visit([](const auto& specific) { return specific.transfer; }, event);
+  const bool is_progress = std::holds_alternative<TransferProgressEvent>(event);
+  for (const auto& [key, client] : clients_) {
+    if (client->follows_transfer(id) && !(is_progress && client->has_backlog())) {
+      client->send_event(*description);
+    }
+  }
+  if (description->contains("message")) {
+    emit_device_event(*description);
+  }
+}
+
+void Daemon::emit_device_event(const Json& event) {
+  if (const auto owner = owner_.lock(); owner && options_.role == DaemonRole::kResident) {
+    owner->send_event(event);
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "daemon/client_handler.h"
+#include "daemon/transfer_json.h"
+#include "platform/io/loop_thread.h"
+
+namespace roamlink {
+
+/// Takes the lock that a Daemon needs. Fails with `kUnavailable` if another process holds it.
+[[nodiscard]] Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory);
+
+/// Runs an Endpoint and the media of its calls on background threads, and serves commands. The
+/// command that starts it is a client like any other, so no frame passes through a control
+/// connection and no output of a command can delay one.
+class Daemon {
+ public:
+  /// `lock` comes from `lock_state_directory`.
+  [[nodiscard]] static Result<std::unique_ptr<Daemon>> start(const DaemonOptions& options,
+                                                             FileDescriptor lock);
+  /// Closes all calls and connections, and completes the recordings.
+  ~Daemon();
+  Daemon(const Daemon&) = delete;
+  Daemon& operator=(const Daemon&) = delete;
+
+  /// Returns the client end of the first connection. With `kResident`, it receives the events of
+  /// the device as a whole.
+  [[nodiscard]] FileDescriptor take_owner_socket() { return std::move(owner_socket_); }
+  /// If no client needs the Endpoint, stops accepting clients and returns true.
+  [[nodiscard]] bool stop_if_unused();
+
+ private:
+  Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint, FileDescriptor listener,
+         std::shared_ptr<Media> permanent_media);
+
+  std::shared_ptr<ClientHandler> add_client(FileDescriptor socket);
+  void accept_clients();
+  void stop_listening();
+  [[nodiscard]] bool has_active_client() const;
+  void handle_events();
+  void handle_transfer_event(const TransferEvent& event);
+  void emit_device_event(const Json& event);
+
+  DaemonOptions options_;
+  FileDescriptor lock_;
+  Endpoint endpoint_;
+  EventLoop loop_;
+  EventLoop worker_;
+  DaemonContext context_{endpoint_, loop_, worker_};
+  TransferDescriber transfer_describer_{endpoint_};
+  std::weak_ptr<ClientHandler> owner_;
+  CallManager calls_;
+  std::map<int, std::shared_ptr<ClientHandler>> clients_;  ///< By descriptor.
+  FileDescriptor owner_socket_;
+  FileDescriptor listener_;
+  std::optional<DescriptorWatcher> listener_watcher_;
+  DescriptorWatcher event_watcher_;
+  std::optional<LoopThread> worker_thread_;
+  std::optional<LoopThread> loop_thread_;
+};
+
+}  // namespace roamlink

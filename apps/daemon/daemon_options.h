@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "daemon/media_options.h"
+#include "roamlink/endpoint_options.h"
+
+namespace roamlink {
+
+enum class DaemonRole : std::uint8_t {
+  kPrivate,   ///< Serves only the short command that started it.
+  kShared,    ///< Also serves other commands, through the control socket.
+  kResident,  ///< `roamlink up`: also answers calls and resumes stored transfers.
+};
+
+struct DaemonOptions {
+  DaemonRole role = DaemonRole::kPrivate;
+  EndpointOptions endpoint;
+  std::vector<std::pair<std::string, SocketAddress>> peer_addresses;
+  /// A bridge or an audio device serves all answered calls together; a file plays once per call.
+  MediaOptions answer_media;
+  std::string record_directory;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,122 @@
+#include "daemon/media.h"
+
+#include <vector>
+
+#include "audio/audio_device.h"
+#include "audio/audio_engine.h"
+#include "audio/audio_file.h"
+#include "daemon/udp_bridge.h"
+
+namespace roamlink {
+namespace {
+
+struct AudioStreams {
+  std::unique_ptr<AudioSource> source;
+  std::unique_ptr<AudioSink> sink;
+  std::vector<std::string> warnings;
+};
+
+/// Carries 20 ms Opus packets, one per frame.
+class AudioMedia final : public Media {
+ public:
+  explicit AudioMedia(AudioStreams streams)
+      : warnings_(std::move(streams.warnings)),
+        engine_(std::move(streams.source), std::move(streams.sink),
+                {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
+                 .handle_error = std::bind_front(&AudioMedia::post_error, this)}) {}
+
+  void start(EventLoop& loop, MediaObserver& observer) override {
+    loop_ = &loop;
+    *observer_ = &observer;
+    for (const std::string& warning : warnings_) {
+      observer.handle_media_warning(warning);
+    }
+    engine_.start();
+  }
+
+  void stop() override {
+    *observer_ = nullptr;
+    engine_.request_stop();
+  }
+
+  void deliver_frame(CallId call, Duration deadline, const Frame& frame) override {
+    engine_.add_frame(call, deadline,
+                      {.sequence = frame.sequence,
+                       .submit_time = std::chrono::steady_clock::now() - frame.age,
+                       .packet = frame.payload});
+  }
+
+ private:
+  void post_packet(ByteView packet, const CapturedFrame& frame) {
+    post_to_observer([payload = Bytes(packet.begin(), packet.end()), frame](MediaObserver& target) {
+      target.send_frame(payload, {.ends_talkspurt = frame.is_last,
+                                  .age = std::chrono::steady_clock::now() - frame.end_time});
+      if (frame.is_last) {
+        target.handle_input_end();
+      }
+    });
+  }
+
+  void post_error(const Error& error) {
+    post_to_observer([error](MediaObserver& target) { target.handle_media_error(error); });
+  }
+
+  void post_to_observer(std::function<void(MediaObserver&)> notify) {
+    loop_->post([observer = observer_, notify_observer = std::move(notify)] {
+      if (*observer != nullptr) {
+        notify_observer(**observer);
+      }
+    });
+  }
+
+  std::vector<std::string> warnings_;
+  EventLoop* loop_ = nullptr;
+  /// Shared with posted tasks, which may run after `stop`.
+  std::shared_ptr<MediaObserver*> observer_ = std::make_shared<MediaObserver*>(nullptr);
+  AudioEngine engine_;
+};
+
+/// Moves an opened stream into `stream`. If `warnings` is not null, it receives the error instead.
+template <typename Stream>
+Result<void> assign_stream(Stream& stream, Result<Stream> result,
+                           std::vector<std::string>* warnings = nullptr) {
+  if (result) {
+    stream = std::move(*result);
+  } else if (warnings != nullptr) {
+    warnings->push_back(result.error().message);
+  } else {
+    return tl::unexpected(result.error());
+  }
+  return {};
+}
+
+Result<AudioStreams> open_audio_streams(const MediaOptions& options) {
+  AudioStreams streams;
+  std::vector<std::string>* warnings = options.are_devices_optional ? &streams.warnings : nullptr;
+  Result<void> result;
+  if (!options.input_path.empty()) {
+    result = assign_stream(streams.source,
+                           open_audio_file_source(options.input_path, options.loops_input));
+  } else if (!options.microphone.empty()) {
+    result = assign_stream(streams.source, open_microphone(options.microphone), warnings);
+  }
+  if (result && !options.output_path.empty()) {
+    result = assign_stream(streams.sink, open_audio_file_sink(options.output_path));
+  } else if (result && !options.speaker.empty()) {
+    result = assign_stream(streams.sink, open_speaker(options.speaker), warnings);
+  }
+  return result.map([&] { return std::move(streams); });
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Media>> open_media(const MediaOptions& options) {
+  if (!options.udp_bridge.empty()) {
+    return parse_bridge_addresses(options.udp_bridge).and_then(open_udp_bridge);
+  }
+  return open_audio_streams(options).map([](AudioStreams streams) -> std::shared_ptr<Media> {
+    return std::make_shared<AudioMedia>(std::move(streams));
+  });
+}
+
+}  // namespace roamlink

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "daemon/media_options.h"
+#include "platform/io/event_loop.h"
+#include "roamlink/call.h"
+
+namespace roamlink {
+
+/// Receives the output of a Media, on the loop's thread.
+class MediaObserver {
+ public:
+  virtual ~MediaObserver() = default;
+  virtual void send_frame(ByteView payload, FrameOptions options) = 0;
+  virtual void handle_input_end() = 0;
+  virtual void handle_media_warning(const std::string& message) = 0;
+  virtual void handle_media_error(const Error& error) = 0;
+};
+
+/// The source and the destination of the frames of some calls. Its methods run on the loop's thread
+/// and never block. Opening and destroying it may block, so both happen on another thread.
+class Media {
+ public:
+  virtual ~Media() = default;
+  /// Precondition: called at most once. `observer` must stay valid until `stop`.
+  virtual void start(EventLoop& loop, MediaObserver& observer) = 0;
+  /// Ends all use of the loop and the observer.
+  virtual void stop() = 0;
+  virtual void deliver_frame(CallId call, Duration deadline, const Frame& frame) = 0;
+};
+
+/// Opens a bridge, or audio files and devices. With no option set, the Media is silent.
+[[nodiscard]] Result<std::shared_ptr<Media>> open_media(const MediaOptions& options);
+
+}  // namespace roamlink

@@ -1,0 +1,130 @@
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "command.h"
+#include "device_session.h"
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr double kMaxDurationSeconds = 365.0 * 24 * 3600;
+
+struct CallCommandOptions {
+  DeviceOptions device;
+  std::vector<std::string> peers;
+  MediaOptions media;
+  bool is_silent = false;
+  std::int64_t deadline_ms = std::chrono::floor<milliseconds>(kDefaultFrameDeadline).count();
+  double duration_seconds = 0;
+};
+
+Result<MediaOptions> select_media(const CallCommandOptions& options) {
+  MediaOptions media = options.media;
+  std::error_code error;
+  if (std::filesystem::equivalent(media.input_path, media.output_path, error)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("--output '{}' would overwrite --input", media.output_path));
+  }
+  if (!options.is_silent && media.udp_bridge.empty() && media.input_path.empty() &&
+      media.output_path.empty()) {
+    media.are_devices_optional = media.microphone.empty() && media.speaker.empty();
+    select_default_audio_devices(media);
+  }
+  return media;
+}
+
+/// Prints events until the conversation ends. Fails if any call ended other than by a hang-up.
+Result<void> follow_conversation(DeviceSession& session, bool is_json) {
+  std::vector<std::string> failures;
+  while (true) {
+    const Result<Json> event = session.receive_event();
+    if (!event) {
+      if (is_json && event.error().code == ErrorCode::kClosed) {
+        print_line(format_json({{"event", "call_closed"}, {"reason", "endpoint_stopped"}}));
+      }
+      return tl::unexpected(event.error());
+    }
+    const std::string name = get_event_name(*event);
+    if (name == "interrupted") {
+      session.send_request({{"command", "hang_up"}});
+    } else if (name == "conversation_ended") {
+      break;
+    } else if (name == "call_closed" && event->at("is_failure")) {
+      failures.push_back(event->at("message"));
+      if (is_json || !event->at("is_last")) {
+        print_event(is_json, *event);
+      }
+    } else {
+      print_event(is_json, *event);
+    }
+  }
+  if (!failures.empty()) {
+    return make_error(ErrorCode::kUnavailable, absl::StrJoin(failures, "; "));
+  }
+  return {};
+}
+
+Result<void> run_call(CallCommandOptions options) {
+  if (std::set(options.peers.begin(), options.peers.end()).size() < options.peers.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "PEER lists a device more than once");
+  }
+  const Result<MediaOptions> media = select_media(options);
+  if (!media) {
+    return tl::unexpected(media.error());
+  }
+  options.device.daemon.role = DaemonRole::kShared;
+  return DeviceSession::open(options.device).and_then([&](const auto& session) {
+    session->send_request(
+        {{"command", "call"},
+         {"peers", options.peers},
+         {"media", to_json(*media)},
+         {"deadline_ms", options.deadline_ms},
+         {"duration_ms",
+          std::chrono::ceil<milliseconds>(convert_seconds(options.duration_seconds)).count()}});
+    return follow_conversation(*session, options.device.is_json);
+  });
+}
+
+}  // namespace
+
+void add_call_command(CLI::App& app) {
+  auto options = std::make_shared<CallCommandOptions>();
+  CLI::App& command = add_command(
+      app, {.name = "call",
+            .description = "Call one or more devices; by default with the microphone and speaker.",
+            .example = "roamlink call --state-dir fleet/devices/alice bob carol\n"
+                       "roamlink call bob --input question.wav --output answer.wav\n"
+                       "roamlink call bob --udp-bridge 127.0.0.1:5004=127.0.0.1:5006 --json"});
+  command.add_option("PEER", options->peers, "The devices to call; their audio is mixed")
+      ->required()
+      ->type_name("")
+      ->check(make_peer_validator());
+  add_device_options(command, options->device);
+  add_media_options(command, options->media);
+  command
+      .add_option("--output", options->media.output_path,
+                  "Record the received audio as .wav, .flac, .ogg or .opus")
+      ->type_name("FILE")
+      ->transform(make_absolute_path_transformer())
+      ->excludes("--udp-bridge", "--speaker");
+  command.add_flag("--silent", options->is_silent, "Send no frames and discard received ones")
+      ->excludes("--udp-bridge", "--input", "--output", "--microphone", "--speaker");
+  command
+      .add_option("--deadline", options->deadline_ms,
+                  "Drop frames that would take longer than this (default: 110)")
+      ->type_name("MILLISECONDS")
+      ->check(make_range_validator(kMinFrameDeadline / milliseconds(1),
+                                   kMaxFrameDeadline / milliseconds(1)));
+  command
+      .add_option("--duration", options->duration_seconds,
+                  "Hang up this long after connecting (default: when --input ends, or never)")
+      ->type_name("SECONDS")
+      ->check(make_range_validator(0.001, kMaxDurationSeconds));
+  set_action(command, [options] { return run_call(*options); });
+}
+
+}  // namespace roamlink

@@ -1,0 +1,174 @@
+#include "device_options.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "crypto/certificate.h"
+#include "daemon/udp_bridge.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::string_view kDefaultAudioDevice = "default";
+
+/// Adapts a function that returns a Result for a value.
+template <typename Check>
+CLI::Validator make_validator(Check check) {
+  return {[check](const std::string& value) {
+            const auto result = check(value);
+            return result ? std::string() : result.error().message;
+          },
+          ""};
+}
+
+std::pair<std::string, std::string> split_assignment(const std::string& text) {
+  return absl::StrSplit(text, absl::MaxSplits('=', 1));
+}
+
+Result<void> apply_link_kind(const std::string& text, DaemonOptions& options) {
+  const auto [name, kind_name] = split_assignment(text);
+  const std::optional<LinkKind> kind = parse_link_kind(kind_name);
+  if (name.empty() || !kind) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("'{}' is not NAME=KIND with a KIND of wifi, cellular, mesh or "
+                                  "wired",
+                                  text));
+  }
+  options.endpoint.network.link_kinds[name] = *kind;
+  return {};
+}
+
+Result<void> apply_peer_address(const std::string& text, DaemonOptions& options) {
+  const std::pair<std::string, std::string> parts = split_assignment(text);
+  return validate_device_name(parts.first)
+      .and_then([&] { return SocketAddress::parse(parts.second); })
+      .map([&](const SocketAddress& address) {
+        options.peer_addresses.emplace_back(parts.first, address);
+      });
+}
+
+/// Makes an option take one value per occurrence, so that it never consumes PEER or FILE.
+CLI::Option* allow_repetition(CLI::Option* option) {
+  return option->expected(1)->allow_extra_args(false)->take_all();
+}
+
+void add_link_options(CLI::App& command, DaemonOptions& options) {
+  NetworkOptions& network = options.endpoint.network;
+  const std::vector<CLI::Option*> link_options{
+      allow_repetition(
+          command.add_option("--link", "Set a link's kind: wifi, cellular, mesh, wired"))
+          ->type_name("NAME=KIND")
+          ->check(make_validator(
+              [&options](const std::string& text) { return apply_link_kind(text, options); })),
+      allow_repetition(command.add_option("--metered", network.metered_links,
+                                          "Keep files off these links while another works"))
+          ->type_name("PATTERN"),
+      allow_repetition(
+          command.add_option("--exclude-link", network.excluded_links, "Never use these links"))
+          ->type_name("PATTERN"),
+      allow_repetition(command.add_option("--peer-address", "Also try this address of a peer"))
+          ->type_name("PEER=IP:PORT")
+          ->check(make_validator(
+              [&options](const std::string& text) { return apply_peer_address(text, options); })),
+      command.add_option("--port", network.port, "The UDP port of every link (default: any)")
+          ->type_name("PORT")
+          ->check(make_range_validator(0, UINT16_MAX))};
+  for (CLI::Option* option : link_options) {
+    option->group("Link options (ignored if an Endpoint is already running)");
+  }
+}
+
+void log_endpoint_message(LogLevel level, std::string_view message) {
+  spdlog::log(level == LogLevel::kWarning ? spdlog::level::warn : spdlog::level::debug, "{}",
+              escape_text(message));
+}
+
+}  // namespace
+
+void add_device_options(CLI::App& command, DeviceOptions& options) {
+  command
+      .add_option_function<std::string>(
+          "--state-dir",
+          [&options](const std::string& path) { options.daemon.endpoint.state_directory = path; },
+          "The directory from 'fleet enroll' (default: $ROAMLINK_STATE_DIR, else "
+          "$XDG_STATE_HOME/roamlink)")
+      ->type_name("DIR")
+      ->transform(make_absolute_path_transformer());
+  add_json_flag(command, options.is_json);
+  add_link_options(command, options.daemon);
+}
+
+void add_media_options(CLI::App& command, MediaOptions& options) {
+  command
+      .add_option("--udp-bridge", options.udp_bridge,
+                  "Send each datagram at LISTEN as a frame, and each received frame to FORWARD")
+      ->type_name("LISTEN=FORWARD")
+      ->check(make_validator(parse_bridge_addresses));
+  command.add_option("--input", options.input_path, "Play this audio file to the peer")
+      ->type_name("FILE")
+      ->transform(make_absolute_path_transformer())
+      ->excludes("--udp-bridge");
+  command.add_flag("--loop", options.loops_input, "Repeat --input")->needs("--input");
+  command.add_option("--microphone", options.microphone, "Capture from this ALSA device")
+      ->type_name("DEVICE")
+      ->excludes("--udp-bridge", "--input");
+  command.add_option("--speaker", options.speaker, "Play on this ALSA device")
+      ->type_name("DEVICE")
+      ->excludes("--udp-bridge");
+}
+
+void select_default_audio_devices(MediaOptions& options) {
+  for (std::string* device : {&options.microphone, &options.speaker}) {
+    if (device->empty()) {
+      *device = kDefaultAudioDevice;
+    }
+  }
+}
+
+bool has_link_options(const DeviceOptions& options) {
+  const NetworkOptions& network = options.daemon.endpoint.network;
+  return !network.link_kinds.empty() || !network.metered_links.empty() ||
+         !network.excluded_links.empty() || network.port != 0 ||
+         !options.daemon.peer_addresses.empty();
+}
+
+Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options) {
+  DaemonOptions daemon = options.daemon;
+  daemon.endpoint.log = log_endpoint_message;
+  if (!daemon.endpoint.state_directory.empty()) {
+    return daemon;
+  }
+  return find_default_state_directory().map([&](const std::filesystem::path& directory) {
+    daemon.endpoint.state_directory = absolute(directory);
+    return daemon;
+  });
+}
+
+CLI::Validator make_peer_validator() { return make_validator(validate_device_name); }
+
+CLI::Validator make_absolute_path_transformer() {
+  return {[](std::string& path) {
+            if (path.empty()) {
+              return std::string("the path is empty");
+            }
+            path = std::filesystem::absolute(path);
+            return std::string();
+          },
+          ""};
+}
+
+CLI::Validator make_range_validator(double min_value, double max_value) {
+  return {[=](const std::string& text) {
+            double value = 0;
+            const bool is_valid =
+                absl::SimpleAtod(text, &value) && value >= min_value && value <= max_value;
+            return is_valid ? std::string()
+                            : fmt::format("'{}' is not a number from {} to {}", text, min_value,
+                                          max_value);
+          },
+          ""};
+}
+
+}  // namespace roamlink

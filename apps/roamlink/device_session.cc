@@ -1,0 +1,196 @@
+#include "device_session.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "control/control_socket.h"
+#include "control/protocol.h"
+#include "platform/fleet/state_directory.h"
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+/// Covers a `lookup` or a `doctor` that holds the state directory without serving other commands.
+constexpr std::chrono::seconds kLockTimeout{30};
+constexpr milliseconds kRetryInterval{20};
+/// Covers closing the calls and finishing their recordings.
+constexpr std::chrono::seconds kExitTimeout{5};
+
+tl::unexpected<Error> make_interruption_error() {
+  return make_error(ErrorCode::kClosed, "interrupted by a signal");
+}
+
+}  // namespace
+
+void print_event(bool is_json, const Json& event) {
+  const std::string message = event.value("message", "");
+  if (!is_json && get_event_name(event) == "warning") {
+    spdlog::warn("{}", escape_text(message));
+  } else {
+    print_record(is_json, event, message);
+  }
+}
+
+Result<std::unique_ptr<DeviceSession>> DeviceSession::open(const DeviceOptions& options) {
+  std::unique_ptr<DeviceSession> session(new DeviceSession());
+  return session->connect(options).map([&] { return std::move(session); });
+}
+
+DeviceSession::DeviceSession() : exit_thread_([this] { enforce_exit_timeout(); }) {}
+
+DeviceSession::~DeviceSession() {
+  socket_ = {};
+  for (int attempt = 0; daemon_ && !termination_signal_.wait_for({}) && !daemon_->stop_if_unused();
+       ++attempt) {
+    if (attempt == std::chrono::seconds(1) / kRetryInterval) {
+      spdlog::info("finished; waiting for other commands that use this process's Endpoint");
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  daemon_.reset();
+  is_closing_.set();
+}
+
+// Ends the process after a signal even if the main thread is blocked on a full stdout.
+void DeviceSession::enforce_exit_timeout() const {
+  std::array<pollfd, 2> requests{{{.fd = is_closing_.get_descriptor(), .events = POLLIN},
+                                  {.fd = termination_signal_.get_descriptor(), .events = POLLIN}}};
+  while (poll(requests.data(), requests.size(), -1) <= 0) {
+  }
+  if (poll(requests.data(), 1, milliseconds(kExitTimeout).count()) == 0) {
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
+Result<void> DeviceSession::connect(const DeviceOptions& options) {
+  const Result<DaemonOptions> daemon_options = resolve_daemon_options(options);
+  if (!daemon_options) {
+    return tl::unexpected(daemon_options.error());
+  }
+  const std::filesystem::path& directory = daemon_options->endpoint.state_directory;
+  // Leaves a directory that is no state directory unchanged.
+  if (const Result<DeviceIdentity> identity = load_device_identity(directory); !identity) {
+    return make_error(ErrorCode::kIo, identity.error().message);
+  }
+  const TimePoint deadline = steady_clock::now() + kLockTimeout;
+  while (true) {
+    Result<FileDescriptor> socket = connect_to_control_socket(directory);
+    if (socket && daemon_options->role == DaemonRole::kResident) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        fmt::format("an Endpoint is already running on state directory '{}'; stop "
+                                    "it first, or use another --state-dir",
+                                    directory.string()));
+    }
+    if (socket || socket.error().code != ErrorCode::kUnavailable) {
+      if (socket && has_link_options(options)) {
+        spdlog::warn("ignoring the link options, because an Endpoint is already running");
+      }
+      return socket.map([this](FileDescriptor& descriptor) { socket_ = std::move(descriptor); });
+    }
+    Result<FileDescriptor> lock = lock_state_directory(directory);
+    if (lock) {
+      return Daemon::start(*daemon_options, std::move(*lock)).map([this](auto daemon) {
+        daemon_ = std::move(daemon);
+        socket_ = daemon_->take_owner_socket();
+      });
+    }
+    if (lock.error().code != ErrorCode::kUnavailable || steady_clock::now() > deadline) {
+      return tl::unexpected(lock.error());
+    }
+    if (termination_signal_.wait_for(kRetryInterval)) {
+      return make_interruption_error();
+    }
+  }
+}
+
+void DeviceSession::send_request(Json request) {
+  request["version"] = kControlProtocolVersion;
+  Bytes bytes;
+  append_control_message(request, bytes);
+  for (ByteView unsent = bytes; !unsent.empty();) {
+    const ssize_t size = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+    if (size < 0) {
+      return;
+    }
+    unsent = unsent.subspan(static_cast<std::size_t>(size));
+  }
+}
+
+Result<Json> DeviceSession::receive_event(std::optional<Duration> timeout) {
+  if (queued_events_.empty()) {
+    return read_event(timeout);
+  }
+  Result<Json> event(tl::in_place, std::move(queued_events_.front()));
+  queued_events_.pop_front();
+  return event;
+}
+
+Result<Json> DeviceSession::execute_request(Json request) {
+  send_request(std::move(request));
+  while (true) {
+    Result<Json> event = read_event(kReplyTimeout);
+    if (!event) {
+      return event;
+    }
+    const std::string name = get_event_name(*event);
+    if (name == "reply") {
+      return Result<Json>(tl::in_place, std::move(event->at("value")));
+    }
+    if (name == "interrupted") {
+      return make_interruption_error();
+    }
+    if (name == "timeout") {
+      return make_error(ErrorCode::kUnavailable,
+                        fmt::format("the Endpoint did not answer within {} s; check whether its "
+                                    "process is paused",
+                                    kReplyTimeout.count()));
+    }
+    queued_events_.push_back(std::move(*event));
+  }
+}
+
+Result<Json> DeviceSession::execute_single_request(const DeviceOptions& options, Json request) {
+  return open(options).and_then([&](const std::unique_ptr<DeviceSession>& session) {
+    return session->execute_request(std::move(request));
+  });
+}
+
+Result<Json> DeviceSession::read_event(std::optional<Duration> timeout) {
+  const TimePoint start_time = steady_clock::now();
+  while (true) {
+    const Result<std::optional<Json>> message = reader_.poll_message();
+    if (!message) {
+      return tl::unexpected(message.error());
+    }
+    if (message->has_value()) {
+      return parse_error_event(**message);
+    }
+    std::array<pollfd, 2> requests{
+        {{.fd = socket_.get(), .events = POLLIN},
+         {.fd = is_interrupted_ ? -1 : termination_signal_.get_descriptor(), .events = POLLIN}}};
+    const Duration elapsed = steady_clock::now() - start_time;
+    const auto timeout_ms =
+        timeout ? std::chrono::ceil<milliseconds>(std::max(*timeout - elapsed, {})).count() : -1;
+    if (poll(requests.data(), requests.size(), static_cast<int>(timeout_ms)) == 0) {
+      return Json{{"event", "timeout"}};
+    }
+    if (requests[1].revents != 0) {
+      is_interrupted_ = true;
+      return Json{{"event", "interrupted"}};
+    }
+    if (requests[0].revents != 0 && !reader_.read_descriptor(socket_.get())) {
+      return make_error(ErrorCode::kClosed,
+                        "the Endpoint's process stopped; run the command again to continue");
+    }
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include "common/termination_signal.h"
+#include "control/message_codec.h"
+#include "daemon/daemon.h"
+#include "device_options.h"
+
+namespace roamlink {
+
+/// Far above the time that a running Endpoint needs to answer any request.
+inline constexpr std::chrono::seconds kReplyTimeout{30};
+
+/// Returns the name of `event`.
+[[nodiscard]] inline std::string get_event_name(const Json& event) { return event.at("event"); }
+
+/// Prints `event` as JSON or its "message" as text. Without `is_json`, a warning goes to stderr.
+void print_event(bool is_json, const Json& event);
+
+/// A command's connection to the device's Endpoint, which runs in another process or in this one.
+/// At most one may exist, and it must be opened before any thread starts.
+class DeviceSession {
+ public:
+  /// Uses the Endpoint that is up, unless the role is `kResident`, or else starts one.
+  [[nodiscard]] static Result<std::unique_ptr<DeviceSession>> open(const DeviceOptions& options);
+  /// If other commands still use an Endpoint of this process, waits for them or for a signal.
+  ~DeviceSession();
+
+  /// A failure shows in the next `receive_event`.
+  void send_request(Json request);
+  /// Returns the Endpoint's next event, {"event":"timeout"} after `timeout`, or
+  /// {"event":"interrupted"}, once, for a termination signal. An "error" event becomes an error.
+  [[nodiscard]] Result<Json> receive_event(std::optional<Duration> timeout = std::nullopt);
+  /// Sends `request` and returns the value of its "reply" event. Other events stay queued.
+  [[nodiscard]] Result<Json> execute_request(Json request);
+
+  /// Opens a session for one request.
+  [[nodiscard]] static Result<Json> execute_single_request(const DeviceOptions& options,
+                                                           Json request);
+
+  [[nodiscard]] bool owns_endpoint() const { return daemon_ != nullptr; }
+
+ private:
+  DeviceSession();
+  Result<void> connect(const DeviceOptions& options);
+  Result<Json> read_event(std::optional<Duration> timeout);
+  void enforce_exit_timeout() const;
+
+  TerminationSignal termination_signal_;
+  bool is_interrupted_ = false;
+  std::unique_ptr<Daemon> daemon_;
+  FileDescriptor socket_;
+  MessageReader reader_;
+  std::deque<Json> queued_events_;
+  Notification is_closing_;
+  std::jthread exit_thread_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,174 @@
+#include "diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "roamlink/call_types.h"
+#include "text_format.h"
+
+namespace roamlink {
+namespace {
+
+/// Leaves 30 ms of the frame deadline for jitter and one retransmission on another path.
+constexpr double kMaxVoiceRttMs = 2 * (kDefaultFrameDeadline / std::chrono::milliseconds(1) - 30);
+/// The minimum of IPv6, which handshakes and the largest frames assume.
+constexpr int kMinMtu = 1280;
+
+Json add_problem(Json finding, std::string_view severity, std::string_view remedy) {
+  finding["severity"] = severity;
+  finding["remedy"] = remedy;
+  return finding;
+}
+
+Json list_candidate_addresses(const Json& link, std::string_view kind) {
+  Json addresses = Json::array();
+  for (const Json& candidate : link.at("candidates")) {
+    if (candidate.at("kind") == kind) {
+      addresses.push_back(candidate.at("address"));
+    }
+  }
+  return addresses;
+}
+
+bool reaches_pool(const Json& link) {
+  return link.at("responsive") && !link.at("server_rtt_ms").is_null();
+}
+
+/// Compares the IPv4 address that servers observe with the link's own.
+std::string_view classify_nat(const Json& link) {
+  if (!reaches_pool(link)) {
+    return "unknown";
+  }
+  if (link.at("has_symmetric_nat")) {
+    return "symmetric";
+  }
+  const Json& local_addresses = link.at("addresses");
+  for (const Json& address : list_candidate_addresses(link, "reflexive")) {
+    if (std::ranges::count(local_addresses, address) == 0) {
+      return "endpoint_independent";
+    }
+  }
+  return "none";
+}
+
+Json diagnose_link(const Json& link) {
+  const std::string_view nat = classify_nat(link);
+  const Json& rtt_ms = link.at("server_rtt_ms");
+  const Json relays = list_candidate_addresses(link, "relay");
+  const std::string reachability = reaches_pool(link)
+                                       ? fmt::format("pool RTT {} ms, NAT {}, {} relay bindings",
+                                                     format_cell(rtt_ms), nat, relays.size())
+                                       : "no server answers";
+  Json finding{{"event", "link"},
+               {"severity", "ok"},
+               {"name", link.at("name")},
+               {"kind", link.at("kind")},
+               {"reachable", reaches_pool(link)},
+               {"nat", nat},
+               {"rtt_ms", rtt_ms},
+               {"mtu", link.at("mtu")},
+               {"public_addresses", list_candidate_addresses(link, "reflexive")},
+               {"relays", relays},
+               {"message", fmt::format("link {} ({}): {}, MTU {}", format_cell(link.at("name")),
+                                       format_cell(link.at("kind")), reachability,
+                                       format_cell(link.at("mtu")))}};
+  if (link.at("mtu") < kMinMtu) {
+    return add_problem(finding, "warning",
+                       fmt::format("Large packets are lost. Raise the MTU to {}.", kMinMtu));
+  }
+  if (!reaches_pool(link) && link.at("kind") != "mesh") {
+    return add_problem(finding, "warning",
+                       "Only peers on the same network are reachable. Check the link's default "
+                       "route, a captive portal, and that firewalls pass UDP to the pool's ports.");
+  }
+  if (reaches_pool(link) && rtt_ms > kMaxVoiceRttMs) {
+    return add_problem(finding, "warning",
+                       "Relayed frames may miss their deadline. Use a closer server or a faster "
+                       "link, or call with a longer --deadline.");
+  }
+  if (nat == "symmetric") {
+    return add_problem(finding, "warning",
+                       "Calls to peers behind a NAT use a relay. IPv6 allows a direct path.");
+  }
+  return finding;
+}
+
+Json diagnose_device(const Json& links) {
+  const auto working_count = std::ranges::count_if(links, reaches_pool);
+  Json finding{
+      {"event", "device"},
+      {"severity", "ok"},
+      {"message", fmt::format("{} of {} links reach the pool", working_count, links.size())}};
+  if (links.empty()) {
+    return add_problem(finding, "fault", "Connect to a network, and check --exclude-link.");
+  }
+  if (working_count == 0) {
+    return add_problem(finding, "fault",
+                       "Check the servers with 'roamlink pool status', the network, and that this "
+                       "device is not revoked.");
+  }
+  if (links.size() == 1) {
+    return add_problem(finding, "warning",
+                       "A call is silent while its only link is down. Enable a second network.");
+  }
+  return finding;
+}
+
+Json list_leased_paths(const Json& peer_status) {
+  Json paths = Json::array();
+  if (!peer_status.is_null()) {
+    std::ranges::copy_if(peer_status.at("paths"), std::back_inserter(paths),
+                         [](const Json& path) -> bool { return path.at("has_lease"); });
+  }
+  return paths;
+}
+
+}  // namespace
+
+std::vector<Json> diagnose_links(const Json& links) {
+  std::vector<Json> findings;
+  std::ranges::transform(links, std::back_inserter(findings), diagnose_link);
+  findings.push_back(diagnose_device(links));
+  return findings;
+}
+
+Json diagnose_registry(const Json& record) {
+  Json finding{{"event", "registry"}, {"severity", "ok"}, {"message", "this device is registered"}};
+  if (record.contains("error") || record.at("stale")) {
+    finding["message"] = "registry: " + record.value("error", "no quorum confirms the record");
+    return add_problem(finding, "fault",
+                       "Two of this device's three home servers must be up and reachable; see "
+                       "'roamlink pool status'. Calls can work meanwhile.");
+  }
+  return finding;
+}
+
+Json diagnose_peer(const std::string& name, const Json& record, const Json& peer_status) {
+  const Json paths = list_leased_paths(peer_status);
+  Json finding{{"event", "peer"}, {"severity", "ok"},
+               {"name", name},    {"reachable", !paths.empty()},
+               {"paths", paths},  {"message", fmt::format("peer {} does not answer", name)}};
+  if (paths.empty()) {
+    return add_problem(finding, "fault",
+                       record.value("is_unknown", false)
+                           ? "The name is unknown to the pool. Check its spelling, and run "
+                             "'roamlink up' on that device."
+                           : "Run 'roamlink up' and then 'roamlink doctor' on that device.");
+  }
+  const Json& best_path = *std::min_element(
+      paths.begin(), paths.end(),
+      [](const Json& left, const Json& right) { return left.at("rtt_ms") < right.at("rtt_ms"); });
+  finding["rtt_ms"] = best_path.at("rtt_ms");
+  finding["message"] =
+      fmt::format("peer {}: {} paths; the fastest is {} on {}, RTT {} ms", name, paths.size(),
+                  format_cell(best_path.at("kind")), format_cell(best_path.at("link")),
+                  format_cell(finding["rtt_ms"]));
+  if (best_path.at("rtt_ms") > kMaxVoiceRttMs) {
+    return add_problem(finding, "warning",
+                       "Frames may miss their deadline. Call with a longer --deadline.");
+  }
+  return finding;
+}
+
+}  // namespace roamlink

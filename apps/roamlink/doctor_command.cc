@@ -1,0 +1,128 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "command.h"
+#include "device_session.h"
+#include "diagnosis.h"
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kPollInterval{100};
+/// Several round trips of a satellite link.
+constexpr milliseconds kProbeTimeout{4000};
+/// After the first answers, lets slower servers and paths answer too.
+constexpr milliseconds kSettleDuration{500};
+
+struct DoctorOptions {
+  DeviceOptions device;
+  std::string peer;
+};
+
+/// Returns the status `kSettleDuration` after `is_ready` accepts one, or after `kProbeTimeout`.
+Result<Json> wait_for_status(DeviceSession& session,
+                             const std::function<bool(const Json&)>& is_ready) {
+  TimePoint deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+  while (true) {
+    Result<Json> status = session.execute_request({{"command", "status"}});
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (!status || now >= deadline) {
+      return status;
+    }
+    if (is_ready(*status)) {
+      deadline = std::min(deadline, now + kSettleDuration);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+/// Returns the form that `diagnose_registry` takes.
+Result<Json> look_up_record(DeviceSession& session, const std::string& name) {
+  Result<Json> record = session.execute_request({{"command", "lookup"}, {"peer", name}});
+  if (record || record.error().code == ErrorCode::kClosed) {
+    return record;
+  }
+  return Json{{"error", record.error().message},
+              {"is_unknown", record.error().code == ErrorCode::kNotFound}};
+}
+
+Json find_peer_status(const Json& status, const std::string& name) {
+  const Json& peers = status.at("peers");
+  const auto peer = std::find_if(peers.begin(), peers.end(),
+                                 [&](const Json& entry) { return entry.at("name") == name; });
+  return peer == peers.end() ? Json() : *peer;
+}
+
+Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
+  const auto is_connected = [&](const Json& status) {
+    const Json peer = find_peer_status(status, name);
+    return !peer.is_null() && peer.at("state") == "connected";
+  };
+  return session.execute_request({{"command", "probe"}, {"peer", name}})
+      .and_then([&](const Json& /*reply*/) { return look_up_record(session, name); })
+      .and_then([&](const Json& record) {
+        return wait_for_status(session, is_connected).map([&](const Json& status) {
+          return diagnose_peer(name, record, find_peer_status(status, name));
+        });
+      });
+}
+
+bool has_link_results(const Json& status) {
+  const Json& links = status.at("links");
+  return std::all_of(links.begin(), links.end(),
+                     [](const Json& link) { return !link.at("server_rtt_ms").is_null(); });
+}
+
+Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
+  int fault_count = 0;
+  const auto print_finding = [&](const Json& finding) {
+    fault_count += finding.at("severity") == "fault" ? 1 : 0;
+    print_record(options.device.is_json, finding,
+                 fmt::format("{:8} {}", absl::AsciiStrToUpper(finding.value("severity", "")),
+                             finding.value("message", "")));
+    if (!options.device.is_json && finding.contains("remedy")) {
+      print_line(fmt::format("{:8} {}", "", finding.value("remedy", "")));
+    }
+  };
+  Result<void> result =
+      wait_for_status(session, has_link_results)
+          .and_then([&](const Json& status) {
+            std::ranges::for_each(diagnose_links(status.at("links")), print_finding);
+            return look_up_record(session, status.at("name"));
+          })
+          .map(diagnose_registry)
+          .map(print_finding);
+  if (result && !options.peer.empty()) {
+    result = examine_peer(session, options.peer).map(print_finding);
+  }
+  if (result && fault_count > 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      fmt::format("{} of the checks failed; each lists its remedy", fault_count));
+  }
+  return result;
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& app) {
+  auto options = std::make_shared<DoctorOptions>();
+  CLI::App& command = add_command(
+      app, {.name = "doctor",
+            .description = "Check each link's NAT, reachability, delay and MTU, and list remedies.",
+            .example = "roamlink doctor --state-dir fleet/devices/alice bob"});
+  command.add_option("PEER", options->peer, "Also check the paths to this device")
+      ->type_name("")
+      ->check(make_peer_validator());
+  add_device_options(command, options->device);
+  set_action(command, [options] {
+    return DeviceSession::open(options->device).and_then([&](const auto& session) {
+      return run_checks(*session, *options);
+    });
+  });
+}
+
+}  // namespace roamlink

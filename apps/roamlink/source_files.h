@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "roamlink/error.h"
+
+namespace roamlink {
+
+/// A regular file or an empty directory to send.
+struct SourceFile {
+  std::string path;  ///< Canonical, so that every spelling resumes the same transfer.
+  std::string name;  ///< The path below the receive directory.
+  std::uint64_t size_bytes = 0;
+};
+
+/// Expands the FILE arguments of `send`. Fails if any file is missing or unreadable. Symbolic links
+/// are followed in `arguments`; inside a directory, they and special files are skipped with a
+/// warning.
+[[nodiscard]] Result<std::vector<SourceFile>> list_source_files(
+    const std::vector<std::string>& arguments);
+
+}  // namespace roamlink

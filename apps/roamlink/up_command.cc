@@ -1,0 +1,88 @@
+#include "command.h"
+#include "device_session.h"
+
+namespace roamlink {
+namespace {
+
+/// 100 years, which still fits twice in a Duration.
+constexpr double kMaxExpiryHours = 24.0 * 365 * 100;
+
+struct UpOptions {
+  DeviceOptions device;
+  bool is_live = false;
+};
+
+Result<void> run_up(UpOptions options) {
+  DaemonOptions& daemon = options.device.daemon;
+  daemon.role = DaemonRole::kResident;
+  if (options.is_live) {
+    select_default_audio_devices(daemon.answer_media);
+  }
+  const auto session = DeviceSession::open(options.device);
+  if (!session) {
+    return tl::unexpected(session.error());
+  }
+  while (true) {
+    const Result<Json> event = (*session)->receive_event();
+    if (!event) {
+      return tl::unexpected(event.error());
+    }
+    const std::string name = get_event_name(*event);
+    if (name == "interrupted") {
+      return {};
+    }
+    print_event(options.device.is_json, *event);
+    if (name == "file_received" || name == "directory_received") {
+      (*session)->send_request({{"command", "confirm_transfer"}, {"id", event->at("id")}});
+    }
+  }
+}
+
+void add_receive_options(CLI::App& command, TransferSettings& settings) {
+  command
+      .add_option("--receive-dir", settings.receive_directory,
+                  "Accept files into this directory (default: refuse files)")
+      ->type_name("DIR")
+      ->transform(make_absolute_path_transformer());
+  command
+      .add_option("--max-file-size", settings.max_size_bytes,
+                  "Refuse larger files, such as 500MB (default: 16GiB)")
+      ->type_name("SIZE")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
+  command
+      .add_option_function<double>(
+          "--partial-expiry",
+          [&settings](double hours) { settings.expiry = convert_seconds(hours * 3600); },
+          "Delete an unfinished transfer after this time without progress (default: 168)")
+      ->type_name("HOURS")
+      ->check(make_range_validator(0.0001, kMaxExpiryHours));
+}
+
+}  // namespace
+
+void add_up_command(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& command = add_command(
+      app, {.name = "up",
+            .description = "Run this device's Endpoint: answer calls and receive files.",
+            .example = "roamlink up --state-dir fleet/devices/bob --receive-dir inbox --live\n"
+                       "roamlink up --udp-bridge 127.0.0.1:5004=127.0.0.1:5006 --json"});
+  DaemonOptions& daemon = options->device.daemon;
+  add_device_options(command, options->device);
+  add_receive_options(command, daemon.endpoint.transfer);
+  add_media_options(command, daemon.answer_media);
+  command
+      .add_option("--record-dir", daemon.record_directory,
+                  "Record each answered call as PEER-NUMBER.wav in this directory")
+      ->type_name("DIR")
+      ->transform(make_absolute_path_transformer())
+      ->excludes("--udp-bridge", "--microphone", "--speaker");
+  command
+      .add_flag("--live", options->is_live,
+                "Connect answered calls to the default microphone and speaker")
+      ->excludes("--udp-bridge", "--input", "--record-dir");
+  command.get_option("--input")->excludes("--speaker");
+  set_action(command, [options] { return run_up(*options); });
+}
+
+}  // namespace roamlink

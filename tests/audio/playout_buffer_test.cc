@@ -1,0 +1,103 @@
+#include "audio/playout_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numbers>
+
+#include "audio/audio_stream.h"
+
+namespace roamlink {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TimePoint kStartTime{1000s};
+constexpr std::size_t kSamplesPerMillisecond = kSampleRate / 1000;
+constexpr float kAudibleLevel = 0.05F;
+
+struct FrameTiming {
+  Duration submit_jitter{};
+  std::optional<Duration> delay = 10ms;  ///< Empty for a lost frame.
+};
+
+/// Plays `frame_count` frames of a 1 kHz tone in 5 ms blocks. Returns each millisecond's peak.
+std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(int)>& get_timing) {
+  std::vector<float> tone(kFrameSampleCount);
+  for (std::size_t index = 0; index < tone.size(); ++index) {
+    tone[index] = 0.5F * std::sin(2 * std::numbers::pi_v<float> * static_cast<float>(index) /
+                                  kSamplesPerMillisecond);
+  }
+  SpeechEncoder encoder;
+  PlayoutBuffer buffer(110ms);
+  std::vector<float> peaks;
+  int next_index = 0;
+  const TimePoint end_time = kStartTime + frame_count * kFrameDuration + 400ms;
+  for (TimePoint now = kStartTime; now < end_time; now += 5ms) {
+    for (; next_index < frame_count; ++next_index) {
+      const FrameTiming timing = get_timing(next_index);
+      const TimePoint submit_time = kStartTime + next_index * kFrameDuration + timing.submit_jitter;
+      if (submit_time + timing.delay.value_or(0ms) > now) {
+        break;
+      }
+      Bytes packet = encoder.encode_frame(tone);
+      if (timing.delay) {
+        buffer.add_frame({static_cast<std::uint64_t>(next_index), submit_time, std::move(packet)});
+      }
+    }
+    std::vector<float> block(5 * kSamplesPerMillisecond);
+    buffer.mix_samples(now, block);
+    for (auto start = block.begin(); start != block.end(); start += kSamplesPerMillisecond) {
+      peaks.push_back(*std::max_element(start, start + kSamplesPerMillisecond));
+    }
+  }
+  EXPECT_TRUE(buffer.is_idle());
+  return peaks;
+}
+
+std::ptrdiff_t find_onset_ms(const std::vector<float>& peaks) {
+  return std::ranges::find_if(peaks, [](float peak) { return peak > kAudibleLevel; }) -
+         peaks.begin();
+}
+
+TEST(PlayoutBufferTest, StartsThirtyMillisecondsBeforeTheDeadline) {
+  const auto peaks = play_tone(20, [](int) { return FrameTiming{}; });
+  EXPECT_GE(find_onset_ms(peaks), 80);
+  EXPECT_LE(find_onset_ms(peaks), 88);  // Opus adds 6.5 ms.
+  EXPECT_EQ(peaks.back(), 0);
+}
+
+TEST(PlayoutBufferTest, HidesJitterInDelayAndSubmitTime) {
+  const auto jittered_peaks = play_tone(50, [](int index) {
+    return FrameTiming{index % 7 == 3 ? 15ms : 0ms, index % 5 == 4 ? 60ms : 10ms};
+  });
+  EXPECT_EQ(jittered_peaks, play_tone(50, [](int) { return FrameTiming{}; }));
+}
+
+TEST(PlayoutBufferTest, ConcealsALostFrame) {
+  const auto peaks = play_tone(40, [](int index) {
+    return index == 20 ? FrameTiming{.delay = std::nullopt} : FrameTiming{};
+  });
+  EXPECT_GT(*std::min_element(peaks.begin() + 400, peaks.begin() + 600), kAudibleLevel);
+}
+
+TEST(PlayoutBufferTest, PlaysAPathThatNeedsMostOfTheDeadline) {
+  const auto peaks = play_tone(40, [](int) { return FrameTiming{.delay = 105ms}; });
+  EXPECT_GT(*std::min_element(peaks.begin() + 150, peaks.begin() + 880), kAudibleLevel);
+}
+
+TEST(PlayoutBufferTest, NeverPlaysAFramePastItsDeadline) {
+  const auto peaks = play_tone(20, [](int) { return FrameTiming{.delay = 115ms}; });
+  EXPECT_EQ(std::ranges::max(peaks), 0);
+}
+
+TEST(SpeechDecoderTest, TreatsAMalformedPacketAsLost) {
+  SpeechDecoder decoder;
+  EXPECT_EQ(decoder.decode_frame(Bytes{0xff}).size(), kFrameSampleCount);
+  EXPECT_EQ(decoder.decode_frame({}).size(), kFrameSampleCount);
+}
+
+}  // namespace
+}  // namespace roamlink

@@ -1,0 +1,94 @@
+"""Calls with audio files and devices. A busy machine may drop frames, so half of a tone suffices."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.audio_signals import measure_tone_duration_s, write_tone
+
+
+@pytest.mark.parametrize(
+    ("name", "sample_rate", "channel_count"),
+    [("a.wav", 8000, 1), ("a.wav", 22050, 1), ("a.flac", 44100, 2), ("a.wav", 96000, 6)],
+)
+def test_files_play_in_both_directions(alice, bob, tmp_path, name, sample_rate, channel_count):
+    answer = write_tone(tmp_path / "answer.wav", 1000, 1)
+    up = bob.start_up("--input", answer, "--record-dir", tmp_path / "recordings")
+    question = write_tone(tmp_path / name, 400, 1, sample_rate, channel_count)
+    output = tmp_path / "output.wav"
+    alice.run_command("call", "bob", "--input", question, "--output", output)
+
+    recording = Path(up.wait_for_event("call_recorded")["path"])
+    assert recording.name == "alice-1.wav"
+    assert 0.5 < measure_tone_duration_s(recording, 400) < 1.3
+    assert 0.5 < measure_tone_duration_s(output, 1000) < 1.3
+    assert measure_tone_duration_s(output, 400) == 0
+
+
+def test_recordings_never_overwrite_each_other(alice, bob, tmp_path):
+    (tmp_path / "alice-1.wav").write_text("earlier")
+    up = bob.start_up("--record-dir", tmp_path)
+    alice.run_command("call", "bob", "--silent", "--duration=1")
+    assert up.wait_for_event("call_recorded")["path"] == str(tmp_path / "alice-2.wav")
+    assert (tmp_path / "alice-1.wav").read_text() == "earlier"
+
+
+def test_failed_call_keeps_an_existing_output(alice, tmp_path):
+    output = tmp_path / "output.wav"
+    output.write_text("earlier")
+    alice.run_command("call", "nobody", "--output", output, expected_status=1)
+    assert output.read_text() == "earlier"
+
+
+def test_crew_call_mixes_all_peers(alice, bob, carol, tmp_path):
+    for device, frequency_hz in [(bob, 400), (carol, 1000)]:
+        device.start_up("--input", write_tone(tmp_path / f"{device.name}.wav", frequency_hz, 1), "--loop")
+    output = tmp_path / "mix.flac"
+    alice.run_command("call", "bob", "carol", "--output", output, "--duration=3")
+    assert measure_tone_duration_s(output, 400) > 1.5
+    assert measure_tone_duration_s(output, 1000) > 1.5
+
+
+def test_members_that_call_each_other_hear_each_other_once(alice, bob, carol, tmp_path):
+    frequencies_hz = {"alice": 400, "bob": 700, "carol": 1100}
+    devices = [alice, bob, carol]
+    for device in devices:
+        device.start_up()
+    calls = [
+        device.start_call(
+            *(frequencies_hz.keys() - {device.name}),
+            f"--input={write_tone(tmp_path / f'{device.name}.wav', frequencies_hz[device.name], 4)}",
+            f"--output={tmp_path / f'{device.name}-mix.wav'}",
+        )
+        for device in devices
+    ]
+    for call in calls:
+        call.wait_for_success()
+    for listener in frequencies_hz:
+        for speaker, frequency_hz in frequencies_hz.items():
+            duration_s = measure_tone_duration_s(tmp_path / f"{listener}-mix.wav", frequency_hz)
+            assert duration_s < 0.1 if speaker == listener else duration_s > 1
+
+
+def test_call_uses_the_default_alsa_device(alice, bob, tmp_path, monkeypatch):
+    microphone = write_tone(tmp_path / "tone.wav", 400, 20)
+    monkeypatch.setenv("ALSA_CONFIG_PATH", str(tmp_path / "alsa.conf"))
+    (tmp_path / "alsa.conf").write_text(f"""
+        pcm.default {{ type asym; capture.pcm microphone; playback.pcm speaker }}
+        pcm.microphone {{ type plug; slave {{ format S16_LE; pcm {{
+            type file; slave.pcm {{ type null }}; file "/dev/null"; infile "{microphone}" }} }} }}
+        pcm.speaker {{ type plug; slave {{ format S16_LE; pcm {{
+            type file; slave.pcm {{ type null }}; file "{tmp_path}/speaker.wav"; format wav }} }} }}
+    """)
+    answer = write_tone(tmp_path / "answer.wav", 1000, 2)
+    up = bob.start_up("--input", answer, "--record-dir", tmp_path)
+    assert alice.run_command("call", "bob", "--duration=2").get_events("warning") == []
+    assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 1
+    assert measure_tone_duration_s(tmp_path / "speaker.wav", 1000) > 1
+
+
+def test_call_without_a_sound_card_warns_and_connects(alice, bob, monkeypatch):
+    monkeypatch.setenv("ALSA_CONFIG_PATH", "/dev/null")
+    bob.start_up()
+    call = alice.start_call("bob")
+    assert "microphone 'default'" in call.get_events("warning")[0]["message"]

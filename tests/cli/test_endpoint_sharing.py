@@ -1,0 +1,87 @@
+"""`up`, the control socket, `lookup`, `status` and `doctor`."""
+
+import signal
+import socket
+import stat
+
+from lab.process import wait_until
+
+
+def test_lookup_returns_the_registered_version(alice, bob):
+    up = bob.start_up()
+    assert up.events[0]["event"] == "ready"
+    record = alice.run_command("lookup", "bob").events[-1]
+    assert record["version"] >= up.get_events("registered")[0]["version"]
+    assert (record["peer"], record["stale"], record["age_ms"]) == ("bob", False, 0)
+    addresses = [entry["address"] for entry in record["candidates"] if entry["kind"] == "host"]
+    assert addresses == bob.get_status()["links"][0]["addresses"]
+    assert addresses[0] in alice.run_command("lookup", "bob", is_json=False).read_stdout()
+
+
+def test_lookup_of_unknown_peer_fails(alice):
+    assert "nobody" in alice.run_command("lookup", "nobody", expected_status=1).read_stderr()
+
+
+def test_second_up_is_refused_and_a_killed_one_blocks_nothing(alice):
+    first = alice.start_up()
+    assert "already running" in alice.run_command("up", expected_status=1).read_stderr()
+    assert alice.get_status()["name"] == "alice"
+    first.kill()
+    assert alice.get_status()["name"] == "alice"
+    assert alice.start_up().terminate() == 0
+    assert not (alice.state_directory / "control.sock").exists()
+
+
+def test_control_socket_works_below_a_long_path_and_is_private(alice, tmp_path):
+    parent = tmp_path / ("d" * 200)
+    parent.mkdir()
+    alice.state_directory = alice.state_directory.rename(parent / "alice")
+    alice.start_up()
+    assert "not running" not in alice.run_command("status", is_json=False).read_stdout()
+    assert stat.S_IMODE((alice.state_directory / "control.sock").stat().st_mode) == 0o600
+
+
+def test_concurrent_commands_without_up_all_succeed(alice, bob):
+    bob.start_up()
+    commands = [["status"], ["lookup", "bob"], ["call", "bob", "--silent", "--duration=0.2"]] * 3
+    for process in [alice.start_command(*command) for command in commands]:
+        process.wait_for_success(60)
+
+
+def test_malformed_control_messages_leave_up_running(alice, monkeypatch):
+    alice.start_up()
+    monkeypatch.chdir(alice.state_directory)
+    empty_map = b"\0\0\0\1\xa0"
+    for message in [b"\xff" * 64, b"\0\0\0\3abc", empty_map]:
+        with socket.socket(socket.AF_UNIX) as client:
+            client.settimeout(20)
+            client.connect("control.sock")
+            client.sendall(message)
+            assert (b"error" in client.recv(1000)) == (message == empty_map)
+    assert "not running" not in alice.run_command("status", is_json=False).read_stdout()
+
+
+def test_status_watch_follows_a_call(alice, bob):
+    bob.start_up()
+    watch = bob.start_command("status", "--watch", "--interval=0.05")
+    wait_until(lambda: watch.events, "the first status")
+    assert watch.events[0]["peers"] == []
+    alice.start_call("bob", "--silent")
+    wait_until(lambda: any(peer["calls"] for peer in watch.events[-1]["peers"]), "the call")
+    watch.send_signal(signal.SIGINT)
+    watch.wait_for_success()
+
+
+def test_doctor_passes_on_a_working_pool_without_ringing_the_peer(alice, bob):
+    up = bob.start_up()
+    doctor = alice.run_command("doctor", "bob")
+    link, peer = doctor.get_events("link")[0], doctor.get_events("peer")[0]
+    assert (link["reachable"], link["nat"]) == (True, "none")
+    assert peer["reachable"]
+    assert up.get_events("incoming_call") == []
+
+
+def test_doctor_gives_a_remedy_for_each_fault(stopped_pool):
+    doctor = stopped_pool.add_device("alice").run_command("doctor", "bob", expected_status=1)
+    faults = {event["event"]: event["remedy"] for event in doctor.events if "remedy" in event}
+    assert faults.keys() == {"link", "device", "registry", "peer"}

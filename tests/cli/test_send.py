@@ -1,0 +1,171 @@
+"""`send`, `cancel` and the receiving side of `up`."""
+
+import contextlib
+import filecmp
+import os
+import pty
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab.process import wait_until
+from lab.sandbox import find_program
+
+
+def write_random_file(path, size):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(random.Random(size).randbytes(size))
+    return path
+
+
+def read_tree(root):
+    return {
+        path.relative_to(root): path.is_file() and path.read_bytes() for path in root.rglob("*")
+    }
+
+
+@pytest.fixture
+def large_file(tmp_path):
+    """Takes long enough on loopback for a test to act during its transfer."""
+    path = tmp_path / "large.bin"
+    path.write_bytes(random.Random(0).randbytes(1_000_003) * 200)
+    yield path
+    for copy in tmp_path.rglob("large*.bin"):
+        copy.unlink()
+
+
+def start_stalled_transfer(sender, receiver_process, path):
+    """Return a `send` that has made progress, with the receiver paused."""
+    send = sender.start_command("send", "bob", path)
+    wait_until(lambda: any(event.get("acknowledged_bytes") for event in send.events), "progress")
+    receiver_process.pause()
+    return send
+
+
+@pytest.mark.parametrize("size", [0, 1, 3_000_000])
+@pytest.mark.parametrize("is_sender_up", [False, True])
+def test_file_arrives_with_the_documented_events(alice, bob, tmp_path, size, is_sender_up):
+    up = bob.start_receiver()
+    if is_sender_up:
+        alice.start_up()
+    path = write_random_file(tmp_path / "map.bin", size)
+    send = alice.run_command("send", "bob", path)
+
+    assert (send.events[0]["event"], send.events[0]["offset_bytes"]) == ("transfer_started", 0)
+    assert send.events[-1]["event"] == "transfer_completed"
+    offsets = [event["acknowledged_bytes"] for event in send.get_events("progress")]
+    assert offsets == sorted(offsets)
+    received = up.wait_for_event("file_received")
+    assert received["size_bytes"] == size
+    assert Path(received["path"]).read_bytes() == path.read_bytes()
+    assert alice.get_status()["transfers"] == []
+
+
+def test_directory_arrives_with_its_structure(alice, bob, tmp_path, monkeypatch):
+    root = tmp_path / "photos"
+    for index in range(150):
+        write_random_file(root / f"day {index % 4}" / f"é{index}.jpg", index * 100)
+    (root / "empty").mkdir()
+    expected_tree = read_tree(root)
+    (root / "link").symlink_to(alice.state_directory / "private-key")
+    bob.start_receiver()
+    alice.start_up()
+    monkeypatch.chdir(tmp_path)
+    send = alice.run_command("send", "bob", "photos/")
+    assert "skipping" in send.read_stderr()
+    assert read_tree(bob.receive_directory / "photos") == expected_tree
+
+
+def test_hostile_file_name_stays_text(alice, bob, tmp_path):
+    path = write_random_file(tmp_path / os.fsdecode(b"a\x1b[2J\n\xff.txt"), 10)
+    up = bob.start_command("up", "--receive-dir", bob.receive_directory, is_json=False)
+    wait_until(lambda: "pool has" in up.read_stdout(), "the registration")
+    send = alice.run_command("send", "bob", path, is_json=False)
+    wait_until(lambda: "Received" in up.read_stdout(), "the file")
+    assert send.read_stdout().count("\n") == 1
+    assert "\x1b" not in send.read_stdout() + up.read_stdout()
+
+
+@pytest.mark.parametrize("is_sender_up", [False, True])
+def test_same_command_resumes_after_a_kill(alice, bob, large_file, is_sender_up):
+    up = bob.start_receiver()
+    if is_sender_up:
+        alice.start_up()
+    first = start_stalled_transfer(alice, up, large_file)
+    first.kill()
+    up.resume()
+    second = alice.run_command("send", "bob", large_file)
+    acknowledged_bytes = first.get_events("progress")[-1]["acknowledged_bytes"]
+    assert second.get_events("transfer_started")[0]["offset_bytes"] >= acknowledged_bytes
+    assert filecmp.cmp(up.wait_for_event("file_received")["path"], large_file, shallow=False)
+    assert len(up.get_events("file_received")) == 1
+
+
+def test_up_resumes_a_stored_transfer_by_itself(alice, bob, large_file):
+    up = bob.start_receiver()
+    send = start_stalled_transfer(alice, up, large_file)
+    assert send.terminate() == 1
+    assert "again to resume" in send.read_stderr()
+    up.resume()
+    alice.start_up()
+    received = up.wait_for_event("file_received", timeout_s=60)
+    assert filecmp.cmp(received["path"], large_file, shallow=False)
+
+
+def test_listed_transfer_can_be_cancelled(alice, bob, large_file):
+    up = bob.start_receiver()
+    alice.start_up()
+    send = start_stalled_transfer(alice, up, large_file)
+    (transfer,) = alice.get_status()["transfers"]
+    assert (transfer["name"], transfer["direction"]) == ("large.bin", "outgoing")
+    assert transfer["id"] in alice.run_command("status", is_json=False).read_stdout()
+    alice.run_command("cancel", transfer["id"])
+    assert send.wait_for_exit() == 1
+    up.resume()
+    assert up.wait_for_event("transfer_failed")["reason"] == "cancelled_by_peer"
+    assert up.get_events("file_received") == []
+
+
+def test_timeout_ends_a_stalled_send(alice, bob, tmp_path):
+    bob.start_receiver().pause()
+    path = write_random_file(tmp_path / "map.bin", 10)
+    send = alice.run_command("send", "bob", path, "--timeout=0.5", expected_status=1)
+    assert "no progress" in send.read_stderr()
+
+
+@pytest.mark.parametrize(("peer", "reason"), [("nobody", "unknown_peer"), ("bob", "refused")])
+def test_failure_of_all_files_gives_one_message(alice, bob, tmp_path, peer, reason):
+    bob.start_up()
+    paths = [write_random_file(tmp_path / f"{size}.bin", size) for size in range(3)]
+    send = alice.run_command("send", peer, *paths, expected_status=1)
+    assert send.events[-1]["reason"] == reason
+    assert send.read_stderr().count("\n") == 1
+
+
+def test_repeating_a_partly_failed_send_duplicates_nothing(alice, bob, tmp_path):
+    paths = [write_random_file(tmp_path / f"{size}.bin", size) for size in (10, 2000)]
+    up = bob.start_receiver("--max-file-size=1kB")
+    assert "1 of 2 files" in alice.run_command("send", "bob", *paths, expected_status=1).read_stderr()
+    up.terminate()
+    bob.start_receiver()
+    alice.run_command("send", "bob", *paths)
+    assert sorted(path.name for path in bob.receive_directory.glob("*.bin")) == ["10.bin", "2000.bin"]
+
+
+def test_progress_bar_appears_only_on_a_terminal(alice, bob, large_file):
+    bob.start_receiver()
+    terminal, program_end = pty.openpty()
+    command = [find_program("roamlink"), "send", "--state-dir", alice.state_directory, "bob"]
+    output = b""
+    with subprocess.Popen([*command, large_file], stdout=program_end), contextlib.suppress(OSError):
+        os.close(program_end)
+        while True:
+            output += os.read(terminal, 4096)
+    os.close(terminal)
+    for expected_text in [b"% of 200.0 MB", b"B/s", b" left", b"via lo", b"Sent large.bin"]:
+        assert expected_text in output
+    small_file = write_random_file(large_file.with_name("small.bin"), 2000)
+    send = alice.run_command("send", "bob", small_file, is_json=False)
+    assert send.stdout_path.read_bytes() == b"Sent small.bin (2.0 kB)\n"
