@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <semaphore>
+#include <thread>
+
+#include "platform/transfer_storage/posix_file_system.h"
+#include "platform/transfer_storage/threaded_transfer_storage.h"
+#include "support/result_matchers.h"
+#include "support/temporary_directory.h"
+#include "transfer/file_names.h"
+#include "transfer/partial_file.h"
+#include "transfer/source_reader.h"
+
+namespace roamlink::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::string read_text(const fs::path& path) {
+  std::ifstream stream(path);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+class PosixStorageTest : public testing::Test {
+ protected:
+  PosixStorageTest() {
+    fs::create_directory(inbox_);
+    fs::create_directory(outside_);
+  }
+
+  /// Stores a file whose content is its name, and returns its path below the receive directory.
+  std::string receive_file(const std::string& name) {
+    const auto id = static_cast<TransferId>(++transfer_count_);
+    PartialFile file({.id = id, .size = name.size(), .name = name, .path = inbox_},
+                     RecordFile(directory_.get_path() / "records", id));
+    EXPECT_EQ(file.open(file_system_, inbox_), true);
+    const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
+    EXPECT_TRUE(file.append(file_system_, parts,
+                            PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))}));
+    EXPECT_EQ(read_text(inbox_ / file.get_record().stored_name), name);
+    return file.get_record().stored_name;
+  }
+
+  TemporaryDirectory directory_;
+  fs::path inbox_ = directory_.get_path() / "inbox";
+  fs::path outside_ = directory_.get_path() / "outside";
+  PosixFileSystem file_system_;
+  std::uint64_t transfer_count_ = 0;
+};
+
+TEST_F(PosixStorageTest, NeverOverwritesExistingEntry) {
+  std::ofstream(inbox_ / "map.png") << "old";
+  fs::create_directory(inbox_ / "photos");
+  EXPECT_EQ(receive_file("map.png"), "map (1).png");
+  EXPECT_EQ(receive_file("map.png"), "map (2).png");
+  EXPECT_EQ(receive_file("map.png/inner"), "map (3).png/inner");
+  EXPECT_EQ(receive_file("photos"), "photos (1)");
+  EXPECT_EQ(receive_file("photos/a"), "photos/a");
+  EXPECT_EQ(read_text(inbox_ / "map.png"), "old");
+}
+
+TEST_F(PosixStorageTest, NeverFollowsSymbolicLink) {
+  fs::create_symlink(outside_ / "target", inbox_ / "dangling");
+  fs::create_directory_symlink(outside_, inbox_ / "link");
+  EXPECT_EQ(receive_file("dangling"), "dangling (1)");
+  EXPECT_EQ(receive_file("link/x"), "link (1)/x");
+  EXPECT_EQ(receive_file("link/y"), "link (1)/y");
+  EXPECT_THAT(file_system_.list_directory(outside_).value(), IsEmpty());
+}
+
+TEST_F(PosixStorageTest, StoresUnusualNames) {
+  EXPECT_EQ(receive_file("Фото 📷 -rf *?:\\.jpg"), "Фото 📷 -rf *?:\\.jpg");
+  EXPECT_EQ(receive_file("a\nb\x1b\xff"), "a_b__");
+  EXPECT_EQ(receive_file(".roamlink-0000000000000009.part"), "_roamlink-0000000000000009.part");
+  std::string long_stem;
+  for (int count = 0; count < 250; ++count) long_stem += "地";
+  EXPECT_EQ(receive_file(long_stem + ".jpg"), long_stem.substr(0, 249) + ".jpg");
+  EXPECT_EQ(receive_file(long_stem + ".jpg"), long_stem.substr(0, 246) + " (1).jpg");
+}
+
+TEST_F(PosixStorageTest, DiscardsFileWithWrongHash) {
+  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordFile(outside_, TransferId{}));
+  ASSERT_EQ(file.open(file_system_, inbox_), true);
+  const std::array parts{SharedBytes{nullptr, as_byte_view("a")}};
+  EXPECT_TRUE(file.append(file_system_, parts, PrefixDigest{1, compute_content_hash(Bytes{'b'})}));
+  EXPECT_EQ(file.get_record().phase, RecordPhase::kFailed);
+  EXPECT_EQ(file.get_record().failure, TransferFailure::kHashMismatch);
+  EXPECT_THAT(file_system_.list_directory(inbox_).value(), IsEmpty());
+}
+
+TEST_F(PosixStorageTest, RenameDoesNotReplace) {
+  std::ofstream(inbox_ / "a") << "a";
+  std::ofstream(inbox_ / "b") << "b";
+  EXPECT_THAT(file_system_.rename_file(inbox_ / "a", inbox_ / "b"),
+              IsError(ErrorCode::kAlreadyExists, "inbox/b"));
+}
+
+TEST_F(PosixStorageTest, RefusesFifoAsSourceWithoutBlocking) {
+  const std::string path = outside_ / "fifo";
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  EXPECT_EQ(inspect_source(file_system_, {.path = path}).error().reason,
+            TransferFailure::kSourceUnreadable);
+}
+
+TEST(ThreadedTransferStorageTest, RunsTasksInOrderWithoutBlockingTheCaller) {
+  std::counting_semaphore<> wakeups(0);
+  std::binary_semaphore disk_ready(0);
+  const auto storage = create_threaded_transfer_storage([&] { wakeups.release(); });
+  std::vector<int> order;
+  for (const int index : {0, 1, 2}) {
+    storage->submit_task(
+        [&, index](FileSystem& /*file_system*/) -> StorageCallback {
+          if (index == 0) disk_ready.acquire();
+          return [&, index](TimePoint /*now*/) { order.push_back(index); };
+        },
+        {});
+  }
+  EXPECT_FALSE(storage->poll_callback({}));
+  disk_ready.release();
+  while (order.size() < 3) {
+    wakeups.acquire();
+    while (auto callback = storage->poll_callback({})) (*callback)({});
+  }
+  EXPECT_THAT(order, ElementsAre(0, 1, 2));
+}
+
+TEST(FileNamesTest, RejectsNamesThatLeaveTheDirectory) {
+  using std::string_view_literals::operator""sv;
+  for (const auto name : {""sv, "/a"sv, "a/"sv, "a//b"sv, "."sv, ".."sv, "a/../b"sv, "a\0b"sv}) {
+    EXPECT_FALSE(is_valid_transfer_name(name)) << name;
+  }
+  EXPECT_TRUE(is_valid_transfer_name("...a/..b"));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,121 @@
+#include "crypto/certificate.h"
+#include "support/result_matchers.h"
+#include "transfer/transfer_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class RefusalTest : public TransferFixture {
+ protected:
+  RefusalTest() { create_source("map", 1000); }
+
+  Result<TransferId> send_as(const std::string& name, std::string_view peer = "bob") {
+    return alice.get_manager().send_file(peer, "/outbox/map", {name}, get_time());
+  }
+
+  void expect_failure(const TestDevice& device, TransferFailure reason, const std::string& text) {
+    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(device));
+    EXPECT_THAT(list_failures(device), ElementsAre(reason));
+    EXPECT_THAT(device.get_events<TransferFailedEvent>()[0].message, HasSubstr(text));
+  }
+
+  void expect_refusal(TransferFailure reason, const std::string& text) {
+    expect_failure(alice, reason, text);
+    expect_failure(bob, reason, text);
+    EXPECT_THAT(bob.get_disk().list_paths(), IsEmpty());
+    EXPECT_THAT(alice.get_manager().list_transfers(get_time()), IsEmpty());
+  }
+};
+
+TEST_F(RefusalTest, RefusesFileWithoutReceiveDirectory) {
+  bob.kill();
+  bob.get_settings().receive_directory.clear();
+  bob.start();
+  send_file("map");
+  expect_refusal(TransferFailure::kRefused, "--receive-dir");
+}
+
+TEST_F(RefusalTest, RefusesFileAboveSizeLimit) {
+  bob.kill();
+  bob.get_settings().max_size_bytes = 999;
+  bob.start();
+  send_file("map");
+  expect_refusal(TransferFailure::kSizeLimitExceeded, "1000 bytes; the limit is 999");
+}
+
+TEST_F(RefusalTest, RefusesParentComponentAndEscapesTheName) {
+  ASSERT_THAT(send_as("../x\x1b[2J"), IsOk());
+  expect_refusal(TransferFailure::kInvalidName, R"("../x\x1b[2J")");
+}
+
+TEST_F(RefusalTest, RefusesAbsolutePath) {
+  ASSERT_THAT(send_as("/state/x"), IsOk());
+  expect_refusal(TransferFailure::kInvalidName, "/state/x");
+}
+
+TEST_F(RefusalTest, ReportsMissingSource) {
+  send_file("missing");
+  expect_failure(alice, TransferFailure::kSourceUnreadable, "/outbox/missing");
+}
+
+TEST_F(RefusalTest, ReportsUnknownPeer) {
+  ASSERT_THAT(send_as("map", "carol"), IsOk());
+  expect_failure(alice, TransferFailure::kUnknownPeer, "carol");
+}
+
+TEST_F(RefusalTest, ReportsOfflinePeerAndStoresNothing) {
+  bob.kill();
+  send_file("map");
+  expect_failure(alice, TransferFailure::kPeerUnreachable, "offline");
+  network.run_for(1s);
+  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+}
+
+TEST_F(RefusalTest, RejectsInvalidArguments) {
+  EXPECT_THAT(send_as(std::string(kMaxTransferNameSize + 1, 'x')),
+              IsError(ErrorCode::kInvalidArgument, "881 bytes"));
+  EXPECT_FALSE(send_as("map", "no such/peer"));
+  EXPECT_THAT(alice.get_manager().confirm_transfer(send_file("map"), get_time()),
+              IsError(ErrorCode::kUnavailable, "not complete"));
+}
+
+TEST_F(RefusalTest, SenderWithFullDiskStillSends) {
+  alice.get_disk().set_capacity(0);
+  send_file("map");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(RefusalTest, RandomPacketsDoNotDisturbAnotherPeersTransfer) {
+  TestDevice carol(network, "carol");
+  carol.add_path(bob, {{&network.add_link({})}, {&network.add_link({})}});
+  carol.get_disk().put_file("/note", SparseContent(1, 5'000'000));
+  carol.start();
+  ASSERT_THAT(carol.get_manager().send_file("bob", "/note", {}, get_time()), IsOk());
+  create_and_send("large", 5'000'000);
+  ASSERT_TRUE(wait_for_progress(1));
+
+  SeededRandom random(1);
+  std::size_t accepted_count = 0;
+  for (std::uint64_t number = 0; number < 100'000; ++number) {
+    // Small values make valid types, handles and lengths likely.
+    Bytes payload(random() % 24);
+    for (std::uint8_t& byte : payload) byte = random() % (random() % 4 == 0 ? 256 : 8);
+    const auto space = static_cast<PacketSpace>(1 + random() % 2);
+    const auto [device, peer] = random() % 2 == 0 ? std::pair(&bob, "carol") : std::pair(&carol, "bob");
+    accepted_count += static_cast<std::size_t>(device->get_manager().handle_packet(
+        compute_device_id(peer), {space, number, payload}, get_time()));
+    network.run_for(10us);
+  }
+  EXPECT_GT(accepted_count, 1000);
+  EXPECT_LT(accepted_count, 90'000);
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("large", 5'000'000));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,287 @@
+#include "support/result_matchers.h"
+#include "transfer/transfer_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kFileSize = 4'000'000;
+constexpr const char* kSourcePath = "/outbox/map";
+
+/// Starts with half of one file acknowledged.
+class ResumptionTest : public TransferFixture {
+ protected:
+  void SetUp() override { ASSERT_TRUE(wait_for_progress(kFileSize / 2)); }
+
+  void expect_resumption() {
+    const std::uint64_t offset = acknowledged_size;
+    ASSERT_TRUE(wait_for_completion());
+    EXPECT_GE(alice.get_events<TransferStartedEvent>().back().offset_bytes, offset);
+    EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+    expect_one_copy();
+  }
+
+  void expect_one_copy() {
+    EXPECT_TRUE(has_received("map", kFileSize));
+    EXPECT_THAT(list_inbox(), ElementsAre("map"));
+  }
+
+  void expect_data_loss_report() {
+    ASSERT_TRUE(wait_for_completion());
+    for (const TestDevice* device : {&alice, &bob}) {
+      const auto events = device->get_events<TransferDataLostEvent>();
+      ASSERT_EQ(events.size(), 1);
+      EXPECT_GE(events[0].acknowledged_bytes, kFileSize / 2);
+      EXPECT_LT(events[0].offset_bytes, events[0].acknowledged_bytes);
+    }
+    expect_one_copy();
+  }
+
+  void expect_failures(TransferFailure at_sender, TransferFailure at_receiver) {
+    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+    network.run_for(1s);
+    EXPECT_THAT(list_failures(alice), ElementsAre(at_sender));
+    EXPECT_THAT(list_failures(bob), ElementsAre(at_receiver));
+    EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 0);
+    EXPECT_FALSE(alice.is_retaining_peer());
+    EXPECT_FALSE(bob.is_retaining_peer());
+  }
+
+  static void overwrite_byte(TestDevice& device, const std::string& path, std::uint64_t offset) {
+    const auto file = device.get_disk().open_file(path, OpenMode::kWrite).value();
+    std::array<std::uint8_t, 1> byte{};
+    ASSERT_THAT(file->read(offset, byte), IsOk());
+    byte[0] ^= 1;
+    ASSERT_THAT(file->write(offset, byte), IsOk());
+  }
+
+  void change_source_keeping_its_time(std::initializer_list<std::uint64_t> offsets) {
+    const std::uint64_t stamp = alice.get_disk().get_info(kSourcePath)->modification_stamp;
+    for (const std::uint64_t offset : offsets) overwrite_byte(alice, kSourcePath, offset);
+    alice.get_disk().set_modification_stamp(kSourcePath, stamp);
+  }
+
+  TransferId id_ = create_and_send("map", kFileSize);
+  std::string partial_path_ = get_partial_path(kReceiveDirectory, id_);
+};
+
+TEST_F(ResumptionTest, ResumesAfterOutageLongerThanTheHold) {
+  set_links_down(true);
+  network.run_for(36s);
+  alice.disconnect(bob);
+  network.run_for(10min);
+  EXPECT_EQ(alice.count_events<TransferInterruptedEvent>(), 1);
+  set_links_down(false);
+  EXPECT_TRUE(wait_for_events<TransferStartedEvent>(alice, 2, 9s));
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, RestartedSenderResumesByItself) {
+  alice.kill();
+  alice.start();
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, SenderWithoutAutomaticResumptionWaitsForSubmission) {
+  alice.kill();
+  alice.get_settings().resumes_stored_transfers = false;
+  alice.start();
+  EXPECT_FALSE(wait_for_events<TransferStartedEvent>(alice, 2, 60s));
+  EXPECT_EQ(send_file("map"), id_);
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, SenderWithOldDiskDoesNotDeliverTwice) {
+  const auto snapshot = alice.get_disk().take_snapshot();
+  ASSERT_TRUE(wait_for_completion());
+  ASSERT_THAT(bob.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  network.run_for(1s);
+  alice.kill();
+  bob.kill();
+  alice.get_disk().restore_snapshot(snapshot);
+  alice.start();
+  bob.start();
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+  expect_one_copy();
+}
+
+TEST_F(ResumptionTest, CompletionEventsRepeatUntilConfirmed) {
+  ASSERT_TRUE(wait_for_completion());
+  for (const bool should_confirm : {false, true}) {
+    for (TestDevice* device : {&alice, &bob}) {
+      if (should_confirm) std::ignore = device->get_manager().confirm_transfer(id_, get_time());
+      network.run_for(1s);
+      device->kill();
+      device->start();
+    }
+    network.run_for(1s);
+    EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 2);
+    EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 2);
+  }
+}
+
+TEST_F(ResumptionTest, SendingAgainMakesACopyOnlyAfterConfirmation) {
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(send_file("map"), id_);
+  ASSERT_TRUE(wait_for_completion(2));
+  expect_one_copy();
+
+  checks_progress = false;
+  ASSERT_THAT(alice.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  EXPECT_NE(send_file("map"), id_);
+  ASSERT_TRUE(wait_for_completion(3));
+  EXPECT_THAT(list_inbox(), ElementsAre("map", "map (1)"));
+}
+
+TEST_F(ResumptionTest, ReportsReceiverWithOldDisk) {
+  const auto snapshot = bob.get_disk().take_snapshot();
+  ASSERT_TRUE(wait_for_progress(acknowledged_size + 500'000));
+  bob.kill();
+  bob.get_disk().restore_snapshot(snapshot);
+  bob.start();
+  expect_data_loss_report();
+  EXPECT_GE(alice.get_events<TransferDataLostEvent>().at(0).offset_bytes, kFileSize / 2);
+}
+
+TEST_F(ResumptionTest, ReportsReceiverWithEmptyDisk) {
+  bob.kill();
+  bob.get_disk().restore_snapshot({});
+  bob.start();
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsTruncatedPartialFile) {
+  bob.kill();
+  ASSERT_THAT(bob.get_disk().open_file(partial_path_, OpenMode::kWrite).value()->truncate(1000),
+              IsOk());
+  bob.start();
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsCorruptPartialFile) {
+  bob.kill();
+  overwrite_byte(bob, partial_path_, 1000);
+  bob.start();
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsPartialFileDeletedWhileOpen) {
+  checks_progress = false;
+  ASSERT_THAT(bob.get_disk().remove_file(partial_path_), IsOk());
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedWhileSending) {
+  overwrite_byte(alice, kSourcePath, 1000);
+  expect_failures(TransferFailure::kSourceChanged, TransferFailure::kSourceChanged);
+  EXPECT_GE(bob.get_disk().get_durable_matching_size(partial_path_, kFileSize), acknowledged_size);
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedWhileSendingWithRestoredTime) {
+  checks_progress = false;
+  change_source_keeping_its_time({1000, kFileSize - 1});
+  expect_failures(TransferFailure::kSourceChanged, TransferFailure::kSourceChanged);
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedWhileStoppedWithRestoredTime) {
+  alice.kill();
+  change_source_keeping_its_time({1000});
+  alice.start();
+  expect_failures(TransferFailure::kSourceChanged, TransferFailure::kSourceChanged);
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedWhileStoppedAndThenSendsTheNewContent) {
+  alice.kill();
+  create_source("map", kFileSize + 1);
+  alice.start();
+  expect_failures(TransferFailure::kSourceChanged, TransferFailure::kSourceChanged);
+  EXPECT_NE(send_file("map"), id_);
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", kFileSize + 1));
+}
+
+TEST_F(ResumptionTest, ResumesAfterDiskFull) {
+  bob.get_disk().set_capacity(3 * kFileSize / 4);
+  expect_failures(TransferFailure::kDiskFull, TransferFailure::kDiskFull);
+  EXPECT_EQ(alice.get_manager().get_transfer_status(id_, get_time())->state,
+            TransferState::kSuspended);
+
+  EXPECT_EQ(send_file("map"), id_);
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 2));
+  EXPECT_THAT(bob.get_events<TransferFailedEvent>().back().message, HasSubstr("free bytes"));
+
+  bob.get_disk().set_capacity(2 * kFileSize);
+  EXPECT_EQ(send_file("map"), id_);
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, SenderCancels) {
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id_, get_time()), IsOk());
+  expect_failures(TransferFailure::kCancelled, TransferFailure::kCancelledByPeer);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  EXPECT_THAT(alice.get_manager().cancel_transfer(id_, get_time()),
+              IsError(ErrorCode::kNotFound, to_string(id_)));
+}
+
+TEST_F(ResumptionTest, ReceiverCancels) {
+  checks_progress = false;
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id_, get_time()), IsOk());
+  expect_failures(TransferFailure::kCancelledByPeer, TransferFailure::kCancelled);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(ResumptionTest, ReceiverCancelsWhileSenderIsOffline) {
+  alice.kill();
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id_, get_time()), IsOk());
+  network.run_for(1s);
+  bob.kill();
+  bob.start();
+  alice.start();
+  expect_failures(TransferFailure::kCancelledByPeer, TransferFailure::kCancelled);
+}
+
+TEST_F(ResumptionTest, AbandonedPartialFileExpiresAndTheSenderIsTold) {
+  alice.kill();
+  bob.kill();
+  bob.get_settings().expiry = 1h;
+  network.run_for(50min);
+  bob.start();
+  network.run_for(9min);
+  EXPECT_EQ(list_inbox().size(), 1);
+  network.run_for(6min);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  alice.start();
+  expect_failures(TransferFailure::kExpired, TransferFailure::kExpired);
+  network.run_for(3h);
+  EXPECT_THAT(bob.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+}
+
+TEST_F(ResumptionTest, OutgoingTransferExpiresWhileThePeerIsOffline) {
+  bob.kill();
+  alice.kill();
+  alice.get_settings().expiry = 1h;
+  alice.start();
+  network.run_for(65min);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
+  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+}
+
+TEST_F(ResumptionTest, KeepsRecordOfNewerVersion) {
+  bob.kill();
+  const std::string path = "/state/transfers/0000000000000001.transfer";
+  SparseContent record;
+  record.write(0, Bytes{'R', 'L', 'T', 'R', 2});
+  record.resize(1024);
+  bob.get_disk().put_file(path, record);
+  bob.start();
+  expect_resumption();
+  EXPECT_NE(bob.get_disk().find_node(path), nullptr);
+}
+
+}  // namespace
+}  // namespace roamlink::test
