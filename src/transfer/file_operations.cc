@@ -24,6 +24,14 @@ Result<void> create_directories(FileSystem& file_system, const std::string& path
   });
 }
 
+void sync_ancestors(FileSystem& file_system, std::string path) {
+  while (get_parent_path(path) != path) {
+    path = get_parent_path(path);
+    // An ancestor that is missing or unreadable was not created by this program.
+    std::ignore = file_system.sync_directory(path);
+  }
+}
+
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output) {
   return file.read(offset, output).and_then([&](std::size_t size) -> Result<void> {
     if (size == output.size()) return {};

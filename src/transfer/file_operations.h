@@ -25,6 +25,9 @@ using SharedBuffer = decltype(allocate_shared_bytes(0));
 /// Durably creates `path` and its missing parents.
 Result<void> create_directories(FileSystem& file_system, const std::string& path);
 
+/// Syncs every ancestor of `path`, because a killed process may have created one without a sync.
+void sync_ancestors(FileSystem& file_system, std::string path);
+
 /// Fails with kCorruptData if `file` ends before `output` is full.
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output);
 

@@ -112,12 +112,7 @@ void IncomingTransfer::end_attempt(TimePoint now) {
   attempt_.reset();
   ++attempt_count_;
   if (!may_be_open) return;
-  run_file_task(
-      [](PartialFile& file, FileSystem& /*file_system*/) {
-        file.close();
-        return std::monostate();
-      },
-      kIgnoreResult, now);
+  tasks_.run_task([file = file_](FileSystem& /*file_system*/) { file->close(); }, now);
 }
 
 void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
@@ -312,12 +307,7 @@ void IncomingTransfer::confirm(TimePoint now) {
   record_.phase = RecordPhase::kConfirmed;
   activity_time_ = now;
   requested_read_size_.reset();
-  run_file_task(
-      [](PartialFile& file, FileSystem& file_system) {
-        file.confirm(file_system);
-        return std::monostate();
-      },
-      kIgnoreResult, now);
+  tasks_.run_task(std::bind_front(&PartialFile::confirm, file_), now);
 }
 
 void IncomingTransfer::check_expiry(TimePoint now) {
@@ -328,12 +318,7 @@ void IncomingTransfer::check_expiry(TimePoint now) {
   if (record_.phase == RecordPhase::kConfirmed && age < 2 * context_.settings.expiry) return;
   end_attempt(now);
   context_.ended_transfers.push_back(record_.id);
-  tasks_.run_task(
-      [file = file_](FileSystem& file_system) {
-        file->remove(file_system);
-        return std::monostate();
-      },
-      kIgnoreResult, now);
+  tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);
 }
 
 }  // namespace roamlink

@@ -196,7 +196,12 @@ void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
 }
 
 void OutgoingTransfer::end_attempt(TimePoint now) {
-  if (attempt_ && attempt_->reader) tasks_.release_object(std::move(attempt_->reader), now);
+  if (attempt_ && attempt_->reader) {
+    // Closing a file may block.
+    tasks_.run_task([reader = std::move(attempt_->reader)](
+                        FileSystem& /*file_system*/) mutable { reader.reset(); },
+                    now);
+  }
   attempt_.reset();
   request_advance();
 }
@@ -375,9 +380,9 @@ void OutgoingTransfer::remove(TimePoint now) {
         if (record.kind == TransferKind::kStream) {
           std::ignore = file_system.remove_file(record.path);
         }
-        return file->remove(file_system);
+        std::ignore = file->remove(file_system);
       },
-      [](const Result<void>& /*result*/, TimePoint /*time*/) {}, now);
+      now);
 }
 
 std::optional<TransferState> OutgoingTransfer::get_state() const {

@@ -85,8 +85,7 @@ Result<void> PartialFile::open_file(FileSystem& file_system, const std::string& 
         file_ = std::move(file);
         hasher_.emplace();
         return file_system.sync_directory(directory);
-      })
-      .and_then([&] { return file_system.sync_directory(get_parent_path(directory)); });
+      });
 }
 
 Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {

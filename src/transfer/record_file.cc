@@ -171,7 +171,7 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system, const std::strin
     }
   }
   std::ignore = file_system.sync_directory(directory);
-  std::ignore = file_system.sync_directory(get_parent_path(directory));
+
   std::ranges::stable_sort(records, std::greater(), &LoadedRecord::age);
   return records;
 }

@@ -27,11 +27,12 @@ class TaskScope {
         now);
   }
 
-  /// Drops `object` in a task, because closing a file may block.
-  void release_object(std::shared_ptr<void> object, TimePoint now) {
+  /// Runs `work(file_system)` as a task without a result.
+  template <typename Work>
+  void run_task(Work work, TimePoint now) {
     storage_->submit_task(
-        [object = std::move(object)](FileSystem& /*file_system*/) mutable -> StorageCallback {
-          object.reset();
+        [work = std::move(work)](FileSystem& file_system) mutable -> StorageCallback {
+          work(file_system);
           return [](TimePoint /*finish_time*/) {};
         },
         now);

@@ -184,11 +184,23 @@ class TransferManager::Implementation {
     context_.ready_peers.insert(peer);
     std::unique_ptr<PeerSession>& session = sessions_[peer].session;
     if (!session) {
+      if (!std::exchange(has_synced_directories_, true)) sync_directories(now);
       session = std::make_unique<PeerSession>(context_, table_, connector_, name);
       const auto channel = channels_.find(peer);
       if (channel != channels_.end()) session->handle_connected(*channel->second, now);
     }
     return *session;
+  }
+
+  void sync_directories(TimePoint now) {
+    TaskScope(context_.storage)
+        .run_task(
+            [settings = context_.settings](FileSystem& file_system) {
+              sync_ancestors(file_system, settings.record_directory);
+              if (!settings.receive_directory.empty())
+                sync_ancestors(file_system, settings.receive_directory);
+            },
+            now);
   }
 
   void advance_session(DeviceId peer, TimePoint now) {
@@ -224,6 +236,7 @@ class TransferManager::Implementation {
   absl::btree_set<std::pair<TimePoint, DeviceId>> timers_;
   TimePoint latest_time_;
   TimePoint expiry_check_time_ = kNever;
+  bool has_synced_directories_ = false;
 };
 
 TransferManager::TransferManager(const TransferSettings& settings, const Tuning& tuning,

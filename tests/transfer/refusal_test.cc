@@ -106,7 +106,8 @@ TEST_F(RefusalTest, RandomPacketsDoNotDisturbAnotherPeersTransfer) {
     Bytes payload(random() % 24);
     for (std::uint8_t& byte : payload) byte = random() % (random() % 4 == 0 ? 256 : 8);
     const auto space = static_cast<PacketSpace>(1 + random() % 2);
-    const auto [device, peer] = random() % 2 == 0 ? std::pair(&bob, "carol") : std::pair(&carol, "bob");
+    const auto [device, peer] =
+        random() % 2 == 0 ? std::pair(&bob, "carol") : std::pair(&carol, "bob");
     accepted_count += static_cast<std::size_t>(device->get_manager().handle_packet(
         compute_device_id(peer), {space, number, payload}, get_time()));
     network.run_for(10us);

@@ -20,6 +20,11 @@ class TransferWorld {
     alice.set_event_handler([this](const TransferEvent& event) {
       if (const auto* progress = std::get_if<TransferProgressEvent>(&event)) {
         check_progress(*progress);
+      } else if (const auto* started = std::get_if<TransferStartedEvent>(&event)) {
+        EXPECT_GE(started->offset_bytes, acknowledged_sizes_[started->transfer])
+            << "the transfer restarted instead of resuming";
+      } else if (const auto* lost = std::get_if<TransferDataLostEvent>(&event)) {
+        acknowledged_sizes_[lost->transfer] = lost->offset_bytes;
       }
     });
     alice.start();
@@ -86,7 +91,7 @@ class TransferWorld {
 
  private:
   void check_progress(const TransferProgressEvent& event) {
-    acknowledged_size = event.acknowledged_bytes;
+    acknowledged_sizes_[event.transfer] = acknowledged_size = event.acknowledged_bytes;
     if (!checks_progress || !names_.contains(event.transfer)) return;
     std::uint64_t durable_size = 0;
     for (const std::string& path : {get_partial_path(kReceiveDirectory, event.transfer),
@@ -98,6 +103,7 @@ class TransferWorld {
   }
 
   std::map<TransferId, std::string> names_;
+  std::map<TransferId, std::uint64_t> acknowledged_sizes_;
 };
 
 class TransferFixture : public TransferWorld, public testing::Test {};
