@@ -1,3 +1,5 @@
+#include "fleet_command.h"
+
 #include <fmt/format.h>
 
 #include <memory>
@@ -13,16 +15,15 @@
 namespace roamlink {
 namespace {
 
-struct FleetOptions {
-  std::string fleet_directory;
+struct InitOptions : FleetOptions {
   std::vector<std::string> servers;
-  std::vector<std::string> names;
-  bool skips_enrolled = false;
-  bool is_replacement = false;
-  bool is_json = false;
 };
 
-Result<void> run_init(const FleetOptions& options) {
+struct RevokeOptions : FleetOptions {
+  std::vector<std::string> names;
+};
+
+Result<void> run_init(const InitOptions& options) {
   std::vector<ServerSpec> servers;
   for (const std::string& text : options.servers) {
     Result<ServerSpec> server = resolve_server_spec(text);
@@ -54,71 +55,70 @@ Result<void> run_init(const FleetOptions& options) {
   return {};
 }
 
-Result<void> run_enroll(const FleetOptions& options) {
-  std::vector<Enrollment> enrollments;
-  for (const std::string& name : options.names) enrollments.push_back({name});
-  ExistingNamePolicy policy = ExistingNamePolicy::kFail;
-  if (options.skips_enrolled) policy = ExistingNamePolicy::kSkip;
-  if (options.is_replacement) policy = ExistingNamePolicy::kReplace;
-
+Result<void> run_revoke(const RevokeOptions& options) {
   auto fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
-  SystemRandom random;
-  const auto names = fleet->enroll_devices(enrollments, policy, random);
-  if (!names) return tl::unexpected(names.error());
-  for (const std::string& name : *names) {
-    const std::string path = get_device_directory(options.fleet_directory, name);
+  return fleet->revoke_devices(options.names).map([&] {
+    const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
     print_record(options.is_json,
-                 {{"event", "device_enrolled"}, {"name", name}, {"state_dir", path}},
-                 fmt::format("Enrolled {} in {}", name, path));
-  }
-  return {};
+                 {{"event", "devices_revoked"}, {"names", options.names}, {"epoch", epoch}},
+                 fmt::format("Pool map epoch {} revokes {}. {}", epoch,
+                             fmt::join(options.names, ", "), kPoolMapDistributionHint));
+  });
 }
 
-CLI::App& add_fleet_subcommand(CLI::App& parent, const CommandHelp& help,
-                               const std::shared_ptr<FleetOptions>& options,
-                               Result<void> (*action)(const FleetOptions&)) {
-  CLI::App& command = add_command(parent, help);
-  command.add_option("--fleet-dir", options->fleet_directory, "The fleet directory")
-      ->type_name("DIR")
+Result<void> run_list(const FleetOptions& options) {
+  return FleetDirectory::open(options.fleet_directory).map([&](const FleetDirectory& fleet) {
+    for (const auto& [name, certificate] : fleet.get_certificates()) {
+      const bool is_revoked = fleet.get_authority().get_pool_map()->is_revoked(certificate);
+      print_record(options.is_json,
+                   {{"name", name},
+                    {"serial", certificate.serial},
+                    {"revoked", is_revoked},
+                    {"public_key", format_public_key(certificate.public_key)}},
+                   is_revoked ? name + " (revoked)" : name);
+    }
+  });
+}
+
+void add_init_command(CLI::App& fleet) {
+  const auto options = std::make_shared<InitOptions>();
+  add_fleet_subcommand(
+      fleet,
+      {"init", "Create the fleet's authority, and a state directory DIR/servers/NAME per server.",
+       "roamlink fleet init --fleet-dir fleet --server a=127.0.0.1:7400 --server b=127.0.0.1:7410 "
+       "--server c=127.0.0.1:7420"},
+      options, run_init)
+      .add_option("--server", options->servers,
+                  "A server, which uses four ports from PORT. Three or more tolerate a crash")
+      ->type_name("NAME=HOST:PORT[,zone=ZONE][,tls_port=PORT]")
       ->required();
-  add_json_flag(command, options->is_json);
-  set_action(command, [options, action] { return action(*options); });
-  return command;
+}
+
+void add_revoke_command(CLI::App& fleet) {
+  const auto options = std::make_shared<RevokeOptions>();
+  add_fleet_subcommand(fleet,
+                       {"revoke", "Sign a new pool map that excludes devices from the fleet.",
+                        "roamlink fleet revoke --fleet-dir fleet alice"},
+                       options, run_revoke)
+      .add_option("NAME", options->names, "Device names")
+      ->required();
 }
 
 }  // namespace
 
 void add_fleet_command(CLI::App& app) {
-  const auto options = std::make_shared<FleetOptions>();
   CLI::App& fleet =
       add_command(app, {"fleet", "Create a fleet and manage its devices.",
                         "roamlink fleet init --fleet-dir fleet --server a=127.0.0.1:7400\n"
                         "roamlink fleet enroll --fleet-dir fleet alice bob"});
-
-  CLI::App& init = add_fleet_subcommand(
+  add_init_command(fleet);
+  add_enrollment_commands(fleet);
+  add_revoke_command(fleet);
+  add_fleet_subcommand(
       fleet,
-      {"init", "Create the fleet's authority, and a state directory DIR/servers/NAME per server.",
-       "roamlink fleet init --fleet-dir fleet --server a=127.0.0.1:7400 --server b=127.0.0.1:7410 "
-       "--server c=127.0.0.1:7420"},
-      options, run_init);
-  init.add_option("--server", options->servers,
-                  "A server, which uses four ports from PORT. Three or more tolerate a crash")
-      ->type_name("NAME=HOST:PORT[,zone=ZONE][,tls_port=PORT]")
-      ->required();
-
-  CLI::App& enroll =
-      add_fleet_subcommand(fleet,
-                           {"enroll", "Create a state directory DIR/devices/NAME per device.",
-                            "roamlink fleet enroll --fleet-dir fleet alice bob"},
-                           options, run_enroll);
-  enroll.add_option("NAME", options->names, "Device names")->required();
-  CLI::Option* skip_flag = enroll.add_flag("--skip-enrolled", options->skips_enrolled,
-                                           "Leave names that are already enrolled unchanged");
-  enroll
-      .add_flag("--replace", options->is_replacement,
-                "Revoke each name's certificate and issue a new one, for a replacement phone")
-      ->excludes(skip_flag);
+      {"list", "List the enrolled and revoked devices.", "roamlink fleet list --fleet-dir fleet"},
+      std::make_shared<FleetOptions>(), run_list);
 }
 
 }  // namespace roamlink

@@ -1,1 +1,1 @@
-roamlink_add_test(fleet roamlink_fleet)
+roamlink_add_test(fleet roamlink_roster)

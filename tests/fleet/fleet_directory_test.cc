@@ -119,9 +119,19 @@ TEST_F(FleetDirectoryTest, LoadErrorsNameTheCause) {
 
   ASSERT_THAT(store_pool_map(server_path, *create_test_fleet(random).get_pool_map()), IsOk());
   EXPECT_THAT(load_server_identity(server_path), IsError(ErrorCode::kCorruptData, "another fleet"));
-  fs::copy_file(server_path / kPrivateKeyFileName, alice_path / kPrivateKeyFileName,
-                fs::copy_options::overwrite_existing);
-  EXPECT_THAT(load_device_identity(alice_path), IsError(ErrorCode::kCorruptData, "private key"));
+}
+
+TEST_F(FleetDirectoryTest, LoadsIdentityBesideKeyFromDevice) {
+  const fs::path phone_path = directory.get_path() / "phone";
+  const fs::path issued_path = get_device_directory(path, "bob");
+  const KeyPair keys = load_or_create_key_pair(phone_path, random).value();
+  ASSERT_THAT(enroll({{"bob", keys.public_key}}), IsOk());
+  fs::copy(issued_path, phone_path);
+  EXPECT_EQ(load_device_identity(phone_path).value().private_key, keys.private_key);
+
+  EXPECT_THAT(load_device_identity(issued_path), IsError(ErrorCode::kNotFound, "private key"));
+  ASSERT_THAT(load_or_create_key_pair(issued_path, random), IsOk());
+  EXPECT_THAT(load_device_identity(issued_path), IsError(ErrorCode::kNotFound, "private key"));
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ def test_secrets_are_private_under_any_umask(tmp_path, run_roamlink):
     run_roamlink("fleet", "init", *options, "--server", "a=localhost:7400", umask=0)
     run_roamlink("fleet", "enroll", *options, "alice", umask=0)
     paths = list(tmp_path.rglob("*"))
-    assert tmp_path / "fleet/devices/alice/private-key" in paths
+    assert tmp_path / "fleet/devices/alice/identity" in paths
     for path in paths:
         expected_mode = 0o700 if path.is_dir() else 0o644 if path.name == "pool-map" else 0o600
         assert stat.S_IMODE(path.stat().st_mode) == expected_mode, path
@@ -93,6 +93,48 @@ def test_killed_enrollment_is_atomic(build_directory, fleet_directory, run_fleet
     run_fleet("enroll", "alice")
     assert list_devices(fleet_directory) in (["alice"], sorted(["alice", *names]))
     run_fleet("enroll", "--skip-enrolled", *names)
-    for name in names:
-        files = sorted(path.name for path in (fleet_directory / "devices" / name).iterdir())
-        assert files == ["identity", "pool-map", "private-key"]
+    assert all((fleet_directory / "devices" / name / "identity").stat().st_size for name in names)
+
+
+def list_certificates(run_fleet):
+    records = map(json.loads, run_fleet("list", "--json").stdout.splitlines())
+    return {record["name"]: record for record in records}
+
+
+def test_roster_with_duplicates_enrolls_nothing(tmp_path, run_fleet):
+    roster = tmp_path / "roster.csv"
+    roster.write_text("Name;Crew\nalice;1\nbob;1\nalice;2\nbob;2\n", "utf-8-sig", newline="\r\n")
+    errors = run_fleet("enroll", "--roster", roster, expected_status=1).stderr
+    assert "row 4: name 'alice' duplicates row 2" in errors
+    assert "row 5: name 'bob' duplicates row 3" in errors
+    assert list_certificates(run_fleet) == {}
+
+    roster.write_text("Name;Crew\nalice;1\nbob;1\n")
+    run_fleet("enroll", "--roster", roster)
+    assert list(list_certificates(run_fleet)) == ["alice", "bob"]
+
+
+def test_phone_key_stays_on_phone(tmp_path, fleet_directory, run_fleet, run_roamlink):
+    keygen = ["fleet", "keygen", "--state-dir", tmp_path / "phone"]
+    public_key = run_roamlink(*keygen).stdout.strip()
+    assert run_roamlink(*keygen).stdout.strip() == public_key
+    run_fleet("enroll", "alice", "--public-key", public_key)
+    assert list_certificates(run_fleet)["alice"]["public_key"] == public_key
+    private_key = (tmp_path / "phone/private-key").read_bytes().split(b"\n", 1)[1][:32]
+    assert not any(private_key in contents for contents in read_tree(fleet_directory).values())
+
+
+def test_revoked_name_returns_only_by_replacement(run_fleet):
+    run_fleet("enroll", "alice", "bob")
+    old_certificates = list_certificates(run_fleet)
+    run_fleet("revoke", "bob", "carol", expected_status=1)
+    for _ in range(2):
+        assert json.loads(run_fleet("revoke", "alice", "--json").stdout)["epoch"] == 2
+    run_fleet("enroll", "--skip-enrolled", "alice")
+    assert list_certificates(run_fleet)["alice"]["revoked"]
+
+    run_fleet("enroll", "--replace", "alice")
+    certificates = list_certificates(run_fleet)
+    assert not certificates["alice"]["revoked"]
+    assert certificates["alice"]["public_key"] != old_certificates["alice"]["public_key"]
+    assert certificates["bob"] == old_certificates["bob"]

@@ -1,1 +1,1 @@
-roamlink_add_module(fleet roamlink_crypto roamlink_platform_io)
+roamlink_add_module(fleet roamlink_crypto roamlink_platform_io absl::strings)

@@ -1,27 +1,17 @@
 #pragma once
 
-#include <cstddef>
 #include <filesystem>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "crypto/fleet_authority.h"
+#include "platform/fleet/enrollment.h"
 #include "platform/fleet/file_io.h"
 
 namespace roamlink {
-
-/// The limit for the device names of one fleet, including revoked ones.
-inline constexpr std::size_t kMaxDeviceCount = 1'000'000;
-
-struct Enrollment {
-  std::string name;
-  /// A key that the device generated. If absent, a key pair is generated for the device.
-  std::optional<PublicKey> public_key;
-};
 
 /// What `enroll_devices` does with a name that was enrolled earlier, even if it is now revoked.
 enum class ExistingNamePolicy {

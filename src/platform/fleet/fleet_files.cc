@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "platform/fleet/fleet_directory.h"
+#include "platform/fleet/enrollment.h"
+#include "platform/fleet/file_io.h"
 #include "platform/fleet/tagged_file.h"
 
 namespace roamlink {

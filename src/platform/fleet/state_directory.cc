@@ -9,8 +9,9 @@
 namespace roamlink {
 namespace {
 
-constexpr TaggedFormat kIdentityFormat{
-    "identity", 1, kMaxCertificateSize + sizeof(AuthorityKey) + sizeof(SymmetricKey)};
+constexpr std::size_t kMaxFieldsSize =
+    kMaxCertificateSize + sizeof(AuthorityKey) + sizeof(SymmetricKey) + sizeof(PrivateKey);
+constexpr TaggedFormat kIdentityFormat{"identity", 1, kMaxFieldsSize + kMaxPoolMapSize};
 constexpr TaggedFormat kPrivateKeyFormat{"private-key", 1, sizeof(PrivateKey)};
 
 // The contents of the identity file.
@@ -18,6 +19,8 @@ struct Membership {
   Certificate certificate;
   AuthorityKey authority_key{};
   SymmetricKey shared_secret{};  // The beacon key of a device, or the pool secret of a server.
+  PrivateKey private_key{};      // Zero if the device generated its own key.
+  Bytes encoded_pool_map;
 };
 
 std::string_view get_role_name(CertificateRole role) {
@@ -29,12 +32,13 @@ Result<Membership> load_membership(const std::filesystem::path& directory) {
   return read_tagged_file(path, kIdentityFormat)
       .and_then([&](const Bytes& body) -> Result<Membership> {
         ByteReader reader(body);
-        const Membership membership{decode_certificate(reader).value_or(Certificate{}),
-                                    reader.read_array<sizeof(AuthorityKey)>(),
-                                    reader.read_array<sizeof(SymmetricKey)>()};
-        if (!reader.is_complete()) {
-          return make_corrupt_file_error(path, kIdentityFormat);
-        }
+        Membership membership{decode_certificate(reader).value_or(Certificate{}),
+                              reader.read_array<sizeof(AuthorityKey)>(),
+                              reader.read_array<sizeof(SymmetricKey)>(),
+                              reader.read_array<sizeof(PrivateKey)>()};
+        const ByteView pool_map = reader.read_remaining();
+        if (!reader.is_valid()) return make_corrupt_file_error(path, kIdentityFormat);
+        membership.encoded_pool_map.assign(pool_map.begin(), pool_map.end());
         return membership;
       });
 }
@@ -67,23 +71,39 @@ Result<Membership> load_membership_with_role(const std::filesystem::path& direct
   return membership;
 }
 
+Result<PrivateKey> load_private_key(const std::filesystem::path& directory,
+                                    const Membership& membership) {
+  if (membership.private_key != PrivateKey{}) return membership.private_key;
+  const Result<KeyPair> keys = load_key_pair(directory);
+  if (!keys && keys.error().code != ErrorCode::kNotFound) return tl::unexpected(keys.error());
+  if (keys && keys->public_key == membership.certificate.public_key) return keys->private_key;
+  return make_error(
+      ErrorCode::kNotFound,
+      fmt::format("'{}' does not hold the private key of '{}'; copy its '{}' file to the "
+                  "directory in which 'roamlink fleet keygen' created that key",
+                  directory.string(), membership.certificate.name, kIdentityFileName));
+}
+
+// Returns the newer of the map in the identity file and the map in the pool map file, if any.
+Result<std::shared_ptr<const PoolMap>> load_newest_pool_map(const std::filesystem::path& directory,
+                                                            const Membership& membership) {
+  auto initial_map = PoolMap::decode(membership.encoded_pool_map, membership.authority_key);
+  if (!initial_map) return initial_map;
+  auto stored_map = load_pool_map(directory, membership.authority_key);
+  if (!stored_map)
+    return stored_map.error().code == ErrorCode::kNotFound ? initial_map : stored_map;
+  return (*stored_map)->get_epoch() > (*initial_map)->get_epoch() ? stored_map : initial_map;
+}
+
 // Returns the identity and the secret that it shares with the other members of its role.
 Result<std::pair<MemberIdentity, SymmetricKey>> load_member(const std::filesystem::path& directory,
                                                             CertificateRole role) {
   const Result<Membership> membership = load_membership_with_role(directory, role);
   if (!membership) return tl::unexpected(membership.error());
-  const Result<KeyPair> keys = load_key_pair(directory);
-  if (!keys && keys.error().code != ErrorCode::kNotFound) return tl::unexpected(keys.error());
-  if (!keys || keys->public_key != membership->certificate.public_key) {
-    return make_error(
-        keys ? ErrorCode::kCorruptData : ErrorCode::kNotFound,
-        fmt::format("'{}' does not hold the private key of '{}'; copy the whole state directory, "
-                    "or put '{}' and '{}' beside the key that 'roamlink fleet keygen' created",
-                    directory.string(), membership->certificate.name, kIdentityFileName,
-                    kPoolMapFileName));
-  }
-  return load_pool_map(directory, membership->authority_key).map([&](auto pool_map) {
-    return std::pair(MemberIdentity{membership->certificate, keys->private_key,
+  const Result<PrivateKey> private_key = load_private_key(directory, *membership);
+  if (!private_key) return tl::unexpected(private_key.error());
+  return load_newest_pool_map(directory, *membership).map([&](auto pool_map) {
+    return std::pair(MemberIdentity{membership->certificate, *private_key,
                                     membership->authority_key, std::move(pool_map)},
                      membership->shared_secret);
   });
@@ -93,20 +113,15 @@ Result<void> create_member_directory(const std::filesystem::path& directory,
                                      const MemberIdentity& identity,
                                      const SymmetricKey& shared_secret) {
   if (mkdir(directory.c_str(), S_IRWXU) != 0) return make_file_error("create directory", directory);
-  std::array<std::uint8_t, kIdentityFormat.max_body_size> body{};
+  Bytes body(kMaxFieldsSize + identity.pool_map->get_encoded().size());
   ByteWriter writer(body);
   encode_certificate(identity.certificate, writer);
   writer.write_bytes(identity.authority_key);
   writer.write_bytes(shared_secret);
-  Result<void> result = write_new_file(directory / kIdentityFileName,
-                                       encode_tagged_file(kIdentityFormat, writer.get_written()));
-  if (result && identity.private_key != PrivateKey{}) {
-    result = write_new_file(directory / kPrivateKeyFileName,
-                            encode_tagged_file(kPrivateKeyFormat, identity.private_key));
-  }
-  if (!result) return result;
-  return write_new_file(directory / kPoolMapFileName, identity.pool_map->get_encoded(),
-                        kPublicFileMode);
+  writer.write_bytes(identity.private_key);
+  writer.write_bytes(identity.pool_map->get_encoded());
+  return write_new_file(directory / kIdentityFileName,
+                        encode_tagged_file(kIdentityFormat, writer.get_written()));
 }
 
 }  // namespace
@@ -175,7 +190,10 @@ Result<void> create_state_directory(const std::filesystem::path& directory,
 
 Result<void> create_state_directory(const std::filesystem::path& directory,
                                     const ServerIdentity& identity) {
-  return create_member_directory(directory, identity, identity.pool_secret);
+  return create_member_directory(directory, identity, identity.pool_secret).and_then([&] {
+    return write_new_file(directory / kPoolMapFileName, identity.pool_map->get_encoded(),
+                          kPublicFileMode);
+  });
 }
 
 }  // namespace roamlink

@@ -12,8 +12,10 @@
 namespace roamlink {
 
 inline constexpr std::string_view kIdentityFileName = "identity";
+/// Exists only on a device that generated its own key.
 inline constexpr std::string_view kPrivateKeyFileName = "private-key";
-/// Holds `PoolMap::get_encoded()`, in a state directory and in the fleet directory.
+/// Holds `PoolMap::get_encoded()`, in the fleet directory and in a server's state directory. In
+/// a device's state directory it is optional.
 inline constexpr std::string_view kPoolMapFileName = "pool-map";
 
 /// Loads the files and checks that they belong together. Errors name the remedy.
@@ -26,14 +28,14 @@ inline constexpr std::string_view kPoolMapFileName = "pool-map";
 [[nodiscard]] Result<void> store_pool_map(const std::filesystem::path& directory,
                                           const PoolMap& pool_map);
 
-/// Returns the key pair in `directory`. If there is none, creates the directory and a key durably.
+/// Returns the key pair in the private key file. If there is none, creates the directory and a key
+/// durably.
 [[nodiscard]] Result<KeyPair> load_or_create_key_pair(const std::filesystem::path& directory,
                                                       RandomSource& random);
 /// Returns the certificate of a device or a server. Needs no private key.
 [[nodiscard]] Result<Certificate> load_certificate(const std::filesystem::path& directory);
 
 /// Creates `directory`, which must not exist, and its identity files, without synchronizing them.
-/// A private key that is zero is not written.
 [[nodiscard]] Result<void> create_state_directory(const std::filesystem::path& directory,
                                                   const DeviceIdentity& identity);
 [[nodiscard]] Result<void> create_state_directory(const std::filesystem::path& directory,

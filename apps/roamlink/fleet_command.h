@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/program.h"
+
+namespace roamlink {
+
+inline constexpr std::string_view kPoolMapDistributionHint =
+    "Run 'roamlink pool publish' to put it into effect.";
+
+/// The options of every subcommand that works on a fleet directory.
+struct FleetOptions {
+  std::string fleet_directory;
+  bool is_json = false;
+};
+
+/// Adds a subcommand with `--fleet-dir` and `--json`. `Options` derives from `FleetOptions`.
+template <typename Options>
+CLI::App& add_fleet_subcommand(CLI::App& parent, const CommandHelp& help,
+                               const std::shared_ptr<Options>& options,
+                               Result<void> (*action)(const Options&)) {
+  CLI::App& command = add_command(parent, help);
+  command.add_option("--fleet-dir", options->fleet_directory, "The fleet directory")
+      ->type_name("DIR")
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "DIR is empty" : ""; });
+  add_json_flag(command, options->is_json);
+  set_action(command, [options, action] { return action(*options); });
+  return command;
+}
+
+/// Adds `enroll` and `keygen` to the command `fleet`.
+void add_enrollment_commands(CLI::App& fleet);
+
+}  // namespace roamlink

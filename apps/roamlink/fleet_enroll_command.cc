@@ -1,0 +1,166 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/output.h"
+#include "crypto/random_sources.h"
+#include "fleet_command.h"
+#include "platform/fleet/fleet_directory.h"
+#include "platform/fleet/state_directory.h"
+#include "roster/roster.h"
+
+namespace roamlink {
+namespace {
+
+// A longer enrollment prints only its summary, unless the output is JSON.
+constexpr std::size_t kMaxPrintedDeviceCount = 50;
+
+struct EnrollOptions : FleetOptions {
+  std::vector<std::string> names;
+  std::optional<std::string> roster_path;
+  std::string name_column = "name";
+  std::optional<std::string> public_key;
+  bool skips_enrolled = false;
+  bool is_replacement = false;
+};
+
+Result<std::vector<Enrollment>> read_roster(const std::string& path, std::string_view name_column) {
+  const Result<Bytes> contents = read_file(path, kMaxRosterSize);
+  if (!contents) return tl::unexpected(contents.error());
+  auto enrollments = parse_roster(as_string_view(*contents), name_column);
+  if (enrollments) return enrollments;
+  const std::vector<std::string> lines = absl::StrSplit(enrollments.error().message, '\n');
+  for (const std::string& line : std::span(lines).subspan(1)) print_error(path, line);
+  return make_error(enrollments.error().code, fmt::format("roster '{}': {}", path, lines.front()));
+}
+
+Result<std::vector<Enrollment>> collect_enrollments(const EnrollOptions& options) {
+  if (options.roster_path) return read_roster(*options.roster_path, options.name_column);
+  if (options.names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "give at least one NAME, or --roster");
+  }
+  std::vector<Enrollment> enrollments;
+  for (const std::string& name : options.names) enrollments.push_back({name});
+  if (!options.public_key) return enrollments;
+  if (enrollments.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "--public-key requires exactly one NAME");
+  }
+  return parse_public_key(*options.public_key).map([&](const PublicKey& key) {
+    enrollments.front().public_key = key;
+    return enrollments;
+  });
+}
+
+void print_enrollment(const EnrollOptions& options, const std::vector<std::string>& names,
+                      const std::vector<Enrollment>& enrollments, std::uint64_t epoch) {
+  if (options.is_json || names.size() <= kMaxPrintedDeviceCount) {
+    for (const std::string& name : names) {
+      const std::string path = get_device_directory(options.fleet_directory, name);
+      print_record(options.is_json,
+                   {{"event", "device_enrolled"}, {"name", name}, {"state_dir", path}},
+                   fmt::format("Enrolled {} in {}", name, path));
+    }
+  }
+  const std::size_t skipped_count = enrollments.size() - names.size();
+  std::string summary = fmt::format("{} enrolled, {} skipped.", names.size(), skipped_count);
+  if (enrollments.front().public_key) {
+    summary += " Copy each 'identity' file into the state directory on its phone.";
+  }
+  if (options.is_replacement) {
+    summary +=
+        fmt::format(" Pool map epoch {} revokes the old keys. {}", epoch, kPoolMapDistributionHint);
+  }
+  print_record(options.is_json,
+               {{"event", "enrollment_completed"},
+                {"enrolled_count", names.size()},
+                {"skipped_count", skipped_count},
+                {"epoch", epoch}},
+               summary);
+}
+
+Result<void> run_enroll(const EnrollOptions& options) {
+  const auto enrollments = collect_enrollments(options);
+  if (!enrollments) return tl::unexpected(enrollments.error());
+  ExistingNamePolicy policy = ExistingNamePolicy::kFail;
+  if (options.skips_enrolled) policy = ExistingNamePolicy::kSkip;
+  if (options.is_replacement) policy = ExistingNamePolicy::kReplace;
+
+  auto fleet = FleetDirectory::open(options.fleet_directory);
+  if (!fleet) return tl::unexpected(fleet.error());
+  SystemRandom random;
+  return fleet->enroll_devices(*enrollments, policy, random).map([&](const auto& names) {
+    print_enrollment(options, names, *enrollments,
+                     fleet->get_authority().get_pool_map()->get_epoch());
+  });
+}
+
+void add_enroll_command(CLI::App& fleet) {
+  const auto options = std::make_shared<EnrollOptions>();
+  CLI::App& command = add_fleet_subcommand(
+      fleet,
+      {"enroll", "Create a state directory DIR/devices/NAME per device; all of them or none.",
+       "roamlink fleet enroll --fleet-dir fleet alice bob\n"
+       "roamlink fleet enroll --fleet-dir fleet --roster roster.csv --skip-enrolled\n"
+       "roamlink fleet enroll --fleet-dir fleet --replace alice"},
+      options, run_enroll);
+  CLI::Option* names = command.add_option("NAME", options->names, "Device names");
+  CLI::Option* roster =
+      command
+          .add_option(
+              "--roster", options->roster_path,
+              "A CSV file with a header, a name column and optionally a 'public key' column")
+          ->type_name("FILE")
+          ->excludes(names);
+  command.add_option("--name-column", options->name_column, "The roster's column of device names")
+      ->capture_default_str()
+      ->needs(roster);
+  command
+      .add_option(
+          "--public-key", options->public_key,
+          "The output of 'roamlink fleet keygen' on the phone, whose private key stays there")
+      ->type_name("KEY")
+      ->excludes(roster);
+  CLI::Option* skip = command.add_flag("--skip-enrolled", options->skips_enrolled,
+                                       "Leave names that are enrolled or revoked unchanged");
+  command
+      .add_flag("--replace", options->is_replacement,
+                "Revoke each name's certificate and issue a new one, for a replacement phone")
+      ->excludes(skip);
+}
+
+void add_keygen_command(CLI::App& fleet) {
+  struct KeygenOptions {
+    std::string state_directory;
+    bool is_json = false;
+  };
+  const auto options = std::make_shared<KeygenOptions>();
+  CLI::App& command = add_command(
+      fleet,
+      {"keygen",
+       "On a phone: print its public key for 'fleet enroll'. Creates a key pair if there is none.",
+       "roamlink fleet keygen --state-dir ~/.local/state/roamlink"});
+  command.add_option("--state-dir", options->state_directory, "The phone's state directory")
+      ->type_name("DIR")
+      ->envname("ROAMLINK_STATE_DIR")
+      ->required();
+  add_json_flag(command, options->is_json);
+  set_action(command, [options] {
+    SystemRandom random;
+    return load_or_create_key_pair(options->state_directory, random).map([&](const KeyPair& keys) {
+      const std::string text = format_public_key(keys.public_key);
+      print_record(options->is_json, {{"public_key", text}}, text);
+    });
+  });
+}
+
+}  // namespace
+
+void add_enrollment_commands(CLI::App& fleet) {
+  add_enroll_command(fleet);
+  add_keygen_command(fleet);
+}
+
+}  // namespace roamlink

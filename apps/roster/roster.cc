@@ -1,0 +1,183 @@
+#include "roster/roster.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "crypto/certificate.h"
+#include "roster/csv_reader.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::string_view kPublicKeyColumn = "publickey";
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+// Holds any title block and a header, and keeps the search cheap.
+constexpr std::size_t kMaxHeaderSearchSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxListedErrorCount = 50;
+
+struct Header {
+  char delimiter = ',';
+  CsvRow row;
+  std::vector<std::size_t> name_indexes;
+  std::vector<std::size_t> key_indexes;
+};
+
+std::string normalize_label(std::string_view text) {
+  std::string label(text);
+  absl::AsciiStrToLower(&label);
+  std::erase_if(label, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+  return label;
+}
+
+std::vector<std::size_t> find_columns(const CsvRow& row, std::string_view normalized_label) {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < row.cells.size(); ++index) {
+    if (normalize_label(row.cells[index]) == normalized_label) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::optional<Header> find_header(std::string_view text, std::string_view name_column) {
+  const std::string label = normalize_label(name_column);
+  std::optional<Header> header;
+  for (const char delimiter : kDelimiters) {
+    read_csv_rows(text.substr(0, kMaxHeaderSearchSize), delimiter, [&](const CsvRow& row) {
+      if (header && header->row.number <= row.number) return;
+      if (auto indexes = find_columns(row, label); !indexes.empty()) {
+        header = {delimiter, row, std::move(indexes), find_columns(row, kPublicKeyColumn)};
+      }
+    });
+  }
+  return header;
+}
+
+tl::unexpected<Error> make_roster_error(std::string message) {
+  return make_error(ErrorCode::kCorruptData, std::move(message));
+}
+
+std::string_view get_cell(const CsvRow& row, std::size_t index) {
+  return index < row.cells.size() ? row.cells[index] : std::string_view();
+}
+
+// Collects the enrollments and the errors of the rows below the header.
+class RosterBuilder {
+ public:
+  explicit RosterBuilder(const Header& header)
+      : header_(header), label_(normalize_label(header.row.cells[header.name_indexes[0]])) {}
+
+  void add_row(const CsvRow& row) {
+    last_row_number_ = row.number;
+    // A header repeats where lists were concatenated.
+    if (row.number <= header_.row.number || row.cells == header_.row.cells) return;
+    if (const Result<void> result = add_enrollment(row); !result) {
+      add_error(row.number, result.error().message);
+    }
+  }
+
+  void add_open_quote_error() {
+    add_error(last_row_number_ + 1, "a quotation mark here or below is never closed");
+  }
+
+  Result<std::vector<Enrollment>> take_enrollments() {
+    if (error_count_ > 0) {
+      return make_roster_error(fmt::format(
+          "{} invalid {}, so nothing was enrolled{}{}", error_count_,
+          error_count_ == 1 ? "row" : "rows",
+          error_count_ > kMaxListedErrorCount ? " (only the first are listed)" : "", errors_));
+    }
+    if (enrollments_.empty()) {
+      return make_roster_error(
+          fmt::format("no device follows the header in row {}", header_.row.number));
+    }
+    return std::move(enrollments_);
+  }
+
+ private:
+  void add_error(std::size_t row_number, std::string_view message) {
+    if (++error_count_ <= kMaxListedErrorCount) {
+      errors_ += fmt::format("\nrow {}: {}", row_number, message);
+    }
+  }
+
+  Result<void> validate_name_cell(const CsvRow& row, std::string_view name) {
+    if (!find_columns(row, label_).empty()) {
+      return make_roster_error(fmt::format(
+          "it looks like a header but differs from row {}; keep one of them", header_.row.number));
+    }
+    if (row.cells.size() > header_.row.cells.size()) {
+      return make_roster_error(fmt::format(
+          "it has {} cells but the header has {}; name every column, and quote cells with {:?}",
+          row.cells.size(), header_.row.cells.size(), header_.delimiter));
+    }
+    if (name.empty()) return make_roster_error("the name is empty; fill it in or delete the row");
+    if (auto result = validate_device_name(name); !result) return result;
+    const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
+    if (lowercase_name == "total" || lowercase_name == "subtotal" || lowercase_name == "sum") {
+      return make_roster_error(fmt::format(
+          "'{}' looks like a summary; delete the row, and enroll such a device by argument", name));
+    }
+    if (name_rows_.size() == kMaxDeviceCount) {
+      return make_roster_error(fmt::format("a fleet has at most {} devices", kMaxDeviceCount));
+    }
+    if (const auto [entry, is_new] = name_rows_.emplace(lowercase_name, row.number); !is_new) {
+      return make_roster_error(fmt::format("name '{}' duplicates row {}", name, entry->second));
+    }
+    return {};
+  }
+
+  Result<void> add_enrollment(const CsvRow& row) {
+    Enrollment enrollment{std::string(get_cell(row, header_.name_indexes[0]))};
+    if (auto result = validate_name_cell(row, enrollment.name); !result) return result;
+    // An empty key is an error too, because generating one would make a private key travel.
+    if (!header_.key_indexes.empty()) {
+      const Result<PublicKey> key = parse_public_key(get_cell(row, header_.key_indexes[0]));
+      if (!key) return tl::unexpected(key.error());
+      if (const auto [entry, is_new] = key_rows_.emplace(*key, row.number); !is_new) {
+        return make_roster_error(fmt::format("the public key duplicates row {}", entry->second));
+      }
+      enrollment.public_key = *key;
+    }
+    enrollments_.push_back(std::move(enrollment));
+    return {};
+  }
+
+  const Header& header_;
+  std::string label_;  // Of the name column.
+  std::vector<Enrollment> enrollments_;
+  absl::flat_hash_map<std::string, std::size_t> name_rows_;
+  absl::flat_hash_map<PublicKey, std::size_t> key_rows_;
+  std::size_t last_row_number_ = 0;
+  std::size_t error_count_ = 0;
+  std::string errors_;
+};
+
+}  // namespace
+
+Result<std::vector<Enrollment>> parse_roster(std::string_view text, std::string_view name_column) {
+  if (text.find('\0') != std::string_view::npos) {
+    return make_roster_error(
+        "it has NUL bytes, like a workbook or UTF-16 text; save it as \"CSV UTF-8\"");
+  }
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  const std::optional<Header> header = find_header(text, name_column);
+  if (!header) {
+    return make_roster_error(fmt::format(
+        "no header has the column '{}'; add a header row, or select the column with --name-column",
+        name_column));
+  }
+  if (header->name_indexes.size() > 1 || header->key_indexes.size() > 1) {
+    return make_roster_error(fmt::format(
+        "the header in row {} has two name or public key columns; rename one", header->row.number));
+  }
+  RosterBuilder builder(*header);
+  if (!read_csv_rows(text, header->delimiter, [&](const CsvRow& row) { builder.add_row(row); })) {
+    builder.add_open_quote_error();
+  }
+  return builder.take_enrollments();
+}
+
+}  // namespace roamlink

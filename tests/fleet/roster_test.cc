@@ -1,0 +1,72 @@
+#include "roster/roster.h"
+
+#include <fmt/format.h>
+
+#include "support/result_matchers.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(RosterTest, ReadsSpreadsheetDialects) {
+  for (const char* text : {
+           "name\nalice\n007",
+           "name\ralice\r007\r",
+           "\xef\xbb\xbf\"Name\",Crew\r\n\"alice\",\"North, 1\"\r\n007,South\r\n",
+           "sep=;\nOwner;NAME\nDoe, Jos\xe9;alice\n\"two\nlines\";007\n",
+           "Flood roster, May\t\t\n\t\t\n\tName \tSize\t\n\t alice\xc2\xa0\t5\" "
+           "screen\t\n\n\t007\xa0\n\t\t\n",
+           "name|crew\nalice|1\nname|crew\n007|2\n",
+       }) {
+    const auto enrollments = parse_roster(text, "name");
+    ASSERT_THAT(enrollments, IsOk()) << text;
+    EXPECT_THAT(*enrollments, ElementsAre(Enrollment{"alice"}, Enrollment{"007"})) << text;
+  }
+}
+
+TEST(RosterTest, ReadsSelectedColumnAndPublicKeys) {
+  const PublicKey key{1, 2, 3};
+  const std::string text = "Name,Call sign,Public_Key\nJane Doe,n-1," + format_public_key(key);
+  EXPECT_THAT(parse_roster(text, "call-sign").value(), ElementsAre(Enrollment{"n-1", key}));
+}
+
+TEST(RosterTest, ReportsInvalidRowsByNumber) {
+  const std::string key = format_public_key({});
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"Title\r\n\r\nname,note\r\nalice,\"a\r\nb\"\r\n\r\nAlice,\r\n",
+       "row 6: name 'Alice' duplicates row 4"},
+      {"name\nJane Doe\nbob\n1.2E+11\n", "2 invalid rows"},
+      {"name\nDoe,John\n", "row 2: it has 2 cells"},
+      {"name,crew\n,North\n", "row 2: the name is empty"},
+      {"name,count\nalice,1\nTotal,1\n", "row 3: 'Total' looks like a summary"},
+      {"Name,Flood\ncrew,name\nnorth,alice\n", "row 2: it looks like a header"},
+      {"name,note\nalice,\"open\nbob,x\n", "row 2: a quotation mark"},
+      {"name,public key\nalice,\n", "row 2: invalid public key"},
+      {fmt::format("name,public key\na,{0}\nb,{0}\n", key),
+       "row 3: the public key duplicates row 2"},
+      {"name,Name\na,b\n", "two name"},
+      {"alice\nbob\n", "--name-column"},
+      {"", "--name-column"},
+      {"name\n\n", "no device"},
+      {std::string("\xff\xfen\0a\0m\0e\0", 10), "CSV UTF-8"},
+  };
+  for (const auto& [text, message] : cases) {
+    EXPECT_THAT(parse_roster(text, "name"), IsError(ErrorCode::kCorruptData, message)) << text;
+  }
+}
+
+TEST(PublicKeyTextTest, DetectsEveryChangedOrMissingCharacter) {
+  const PublicKey key{0xab, 0xcd};
+  const std::string text = format_public_key(key);
+  EXPECT_EQ(parse_public_key(text).value(), key);
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    std::string changed = text;
+    changed[index] = changed[index] == '7' ? '8' : '7';
+    EXPECT_FALSE(parse_public_key(changed)) << changed;
+    EXPECT_FALSE(parse_public_key(text.substr(0, index)));
+  }
+}
+
+}  // namespace
+}  // namespace roamlink::test
