@@ -28,6 +28,7 @@ void add_pool_command(CLI::App& app) {
                       {"status", "Show the state of every server. Fails if none answers.",
                        "roamlink pool status --fleet-dir fleet --json"},
                       run_pool_status);
+  add_membership_subcommands(pool);
 }
 
 }  // namespace roamlink

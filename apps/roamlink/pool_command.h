@@ -18,6 +18,9 @@ struct PoolOptions {
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
                               std::function<Result<void>(const PoolOptions&)> action);
 
+/// Adds `add`, `remove` and `finish`.
+void add_membership_subcommands(CLI::App& pool);
+
 /// Runs every server of the pool until a termination signal, or until none is left.
 [[nodiscard]] Result<void> run_pool_up(const PoolOptions& options);
 /// Prints the state of every server. Fails if none answers.

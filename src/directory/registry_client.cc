@@ -12,7 +12,6 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kPoolMapCacheKey = "pool-map";
-constexpr std::size_t kReplyPrefixSize = 1;
 /// After this many unanswered datagrams of an update, its home servers may all have been replaced,
 /// so the device asks the other servers for a newer map.
 constexpr unsigned kMapProbeDatagramCount = 9;
@@ -100,9 +99,8 @@ class RegistryClient::Implementation {
   void handle_datagram(MutableByteView datagram, TimePoint now) {
     if (const auto unsealed = decode_unsealed_datagram(datagram)) {
       if (!handle_unsealed_datagram(*unsealed, now)) ++drop_counters_.unauthenticated_count;
-    } else if (read_sealed_nonce(datagram, kReplyPrefixSize) &&
-               datagram.front() == to_underlying(RegistryDatagramType::kReply)) {
-      handle_sealed_datagram(datagram, now);
+    } else if (const auto request_id = decode_reply_header(datagram)) {
+      handle_sealed_datagram(*request_id, datagram, now);
     } else {
       ++drop_counters_.malformed_count;
     }
@@ -206,17 +204,17 @@ class RegistryClient::Implementation {
     return true;
   }
 
-  void handle_sealed_datagram(MutableByteView datagram, TimePoint now) {
+  void handle_sealed_datagram(std::uint64_t request_id, MutableByteView datagram, TimePoint now) {
     const std::optional<ByteView> plaintext =
         channel_.keys
-            ? open_sealed_datagram(channel_.keys->registry_key, datagram, kReplyPrefixSize)
+            ? open_sealed_datagram(channel_.keys->registry_key, datagram, kRegistryReplyHeaderSize)
             : std::nullopt;
     const auto reply = plaintext ? decode_registry_reply(*plaintext) : std::nullopt;
     if (!plaintext) {
       ++drop_counters_.unauthenticated_count;
     } else if (!reply) {
       ++drop_counters_.malformed_count;
-    } else if (!dispatch_reply(*reply, now)) {
+    } else if (!dispatch_reply(request_id, *reply, now)) {
       ++drop_counters_.replayed_count;
     } else {
       is_revoked_ |= reply->status == RegistryReplyStatus::kRevoked;
@@ -225,10 +223,9 @@ class RegistryClient::Implementation {
   }
 
   /// Returns false if the reply answers no pending request.
-  bool dispatch_reply(const RegistryReply& reply, TimePoint now) {
+  bool dispatch_reply(std::uint64_t request_id, const RegistryReply& reply, TimePoint now) {
     const auto match_attempt = [&](const RetryState* retry) {
-      const RequestAttempt* attempt =
-          retry != nullptr ? retry->find_attempt(reply.request_id) : nullptr;
+      const RequestAttempt* attempt = retry != nullptr ? retry->find_attempt(request_id) : nullptr;
       if (attempt != nullptr && is_progress(reply.status)) {
         channel_.scheduler.record_success(*attempt, now);
       }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "registry/membership.h"
+
 namespace roamlink {
 namespace {
 
@@ -43,10 +45,9 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
   map_ = std::move(map);
   const ServerInfo* own_info = map_->find_server(get_own_id());
   is_member_ = own_info != nullptr && own_info->state != ServerState::kLost;
-  is_membership_changing_ = false;
+  is_membership_changing_ = roamlink::is_membership_changing(map_->get_contents());
   peers_.clear();
   for (const ServerInfo& server : map_->get_servers()) {
-    is_membership_changing_ |= server.state != ServerState::kActive;
     if (is_member_ && server.id != get_own_id() && server.state != ServerState::kLost) {
       peers_.push_back(server.id);
     }

@@ -18,12 +18,11 @@ class ReplySender {
   ReplySender(const PoolView& pool, DatagramSink& sink, RandomSource& random)
       : pool_(pool), sink_(sink), nonces_(random) {}
 
-  /// Fills in the request id and the epoch.
+  /// Fills in the epoch.
   void send_reply(const Requester& requester, RegistryReply reply) {
-    reply.request_id = requester.request_id;
     reply.epoch = pool_.get_epoch();
     SealedDatagramWriter datagram;
-    datagram.get_writer().write(RegistryDatagramType::kReply);
+    encode_reply_header(requester.request_id, datagram.get_writer());
     datagram.begin_plaintext(nonces_.generate_nonce());
     encode_registry_reply(reply, datagram.get_writer());
     sink_.send_datagram(requester.route, TrafficClass::kRegistration,

@@ -83,6 +83,19 @@ std::optional<RegistryRequestHeader> decode_request_header(ByteView datagram) {
   return header;
 }
 
+void encode_reply_header(std::uint64_t request_id, ByteWriter& writer) {
+  writer.write(RegistryDatagramType::kReply);
+  writer.write(request_id);
+}
+
+std::optional<std::uint64_t> decode_reply_header(ByteView datagram) {
+  ByteReader reader(datagram);
+  const auto type = reader.read<RegistryDatagramType>();
+  const auto request_id = reader.read<std::uint64_t>();
+  if (!reader.is_valid() || type != RegistryDatagramType::kReply) return std::nullopt;
+  return request_id;
+}
+
 void encode_registry_request(const RegistryRequest& request, ByteWriter& writer) {
   writer.write(request.kind);
   switch (request.kind) {
@@ -127,7 +140,6 @@ std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
 }
 
 void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
-  writer.write(reply.request_id);
   writer.write(reply.status);
   writer.write_varint(reply.epoch);
   writer.write_varint(reply.version);
@@ -142,8 +154,7 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
 
 std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
   ByteReader reader(plaintext);
-  RegistryReply reply{.request_id = reader.read<std::uint64_t>(),
-                      .status = reader.read<RegistryReplyStatus>(),
+  RegistryReply reply{.status = reader.read<RegistryReplyStatus>(),
                       .epoch = reader.read_varint(),
                       .version = reader.read_varint()};
   if (reply.status > RegistryReplyStatus::kPoolMapChunk) return std::nullopt;

@@ -81,8 +81,10 @@ enum class RegistryReplyStatus : std::uint8_t {
   kPoolMapChunk,
 };
 
+/// The cleartext prefix of a sealed reply has the request id: the counter of the request's nonce.
+inline constexpr std::size_t kRegistryReplyHeaderSize = 9;
+
 struct RegistryReply {
-  std::uint64_t request_id = 0;
   RegistryReplyStatus status{};
   std::uint64_t epoch = 0;
   std::uint64_t version = 0;
@@ -104,6 +106,10 @@ void encode_pool_map_chunk(const PoolMapChunk& chunk, ByteWriter& writer);
 
 void encode_request_header(const RegistryRequestHeader& header, ByteWriter& writer);
 [[nodiscard]] std::optional<RegistryRequestHeader> decode_request_header(ByteView datagram);
+
+void encode_reply_header(std::uint64_t request_id, ByteWriter& writer);
+/// Returns the request id.
+[[nodiscard]] std::optional<std::uint64_t> decode_reply_header(ByteView datagram);
 
 void encode_registry_request(const RegistryRequest& request, ByteWriter& writer);
 [[nodiscard]] std::optional<RegistryRequest> decode_registry_request(ByteView plaintext);

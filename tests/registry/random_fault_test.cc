@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "pool_fixture.h"
+#include "registry/membership.h"
 
 namespace roamlink::test {
 namespace {
@@ -36,7 +37,10 @@ class FaultSchedule {
   void verify_recovery() {
     cut_directions_.clear();
     pool_.should_hold = nullptr;
-    for (const Node node : list_members()) repair_server(node);
+    for (const Node node : list_members()) {
+      repair_server(node);
+      pool_.get_server(node).process->adopt_pool_map(pool_.fleet.get_pool_map(), pool_.now);
+    }
     pool_.run_for(5s);
     for (TestDevice* device : devices_) {
       const auto record = pool_.run_lookup(*devices_.back(), device->get_id());
@@ -107,26 +111,26 @@ class FaultSchedule {
   }
 
   void change_membership() {
-    if (!are_all_merged()) return;
     PoolMapContents contents = pool_.fleet.get_pool_map()->get_contents();
-    const auto is_active = [](const ServerInfo& each) {
-      return each.state == ServerState::kActive;
-    };
+    const bool is_merged = are_all_merged();
+    const auto active_count =
+        std::ranges::count(contents.servers, ServerState::kActive, &ServerInfo::state);
     std::optional<Node> joining_node;
-    if (!std::ranges::all_of(contents.servers, is_active)) {
-      std::erase_if(contents.servers, [&](const ServerInfo& server) {
-        return !is_active(server) && server.state != ServerState::kJoining;
-      });
-      for (ServerInfo& server : contents.servers) server.state = ServerState::kActive;
-    } else if (contents.servers.size() > 3 && pick(2) == 0) {
-      contents.servers[pick(contents.servers.size())].state =
-          pick(2) == 0 ? ServerState::kLeaving : ServerState::kLost;
-    } else {
+    if (is_membership_changing(contents) && is_merged) {
+      contents = complete_membership_change(contents);
+    } else if (is_membership_changing(contents) && pick(8) != 0) {
+      return;
+    } else if (active_count > 3 && pick(2) == 0) {
+      const std::array names{contents.servers[pick(contents.servers.size())].name};
+      const auto state = is_merged && pick(2) == 0 ? ServerState::kLost : ServerState::kLeaving;
+      ASSERT_THAT(mark_servers_removed(names, state, contents), IsOk());
+    } else if (contents.servers.size() < 7) {
       joining_node = to_underlying(contents.next_server_id);
-      pool_.fleet.append_server(contents, make_server_specs(*joining_node + 1).back(),
-                                ServerState::kJoining);
+      const std::array specs{make_server_specs(*joining_node + 1).back()};
+      ASSERT_THAT(mark_servers_joining(pool_.fleet, specs, contents), IsOk());
     }
     const Node recipient = pick_member();
+    repair_server(recipient);
     pool_.publish_map(contents, recipient);
     if (joining_node) pool_.start_server(*joining_node);
   }

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "crypto/fleet_authority.h"
+
+// The steps of a membership change, as edits of a pool map. A change begins with one or more maps
+// that all have the same old homes, and ends with a map in which every server is active.
+
+namespace roamlink {
+
+[[nodiscard]] bool is_membership_changing(const PoolMapContents& contents);
+
+/// Adds the servers as joining. One that is already joining with the same address is skipped, so
+/// that an interrupted command can be repeated.
+[[nodiscard]] Result<void> mark_servers_joining(const FleetAuthority& authority,
+                                                std::span<const ServerSpec> specs,
+                                                PoolMapContents& contents);
+/// Gives the servers `state`, which is kLeaving or kLost. A joining server holds no record alone,
+/// so it is dropped at once. A lost server stays lost.
+[[nodiscard]] Result<void> mark_servers_removed(std::span<const std::string> names,
+                                                ServerState state, PoolMapContents& contents);
+/// Returns the map after the change. Precondition: every server of `contents` that is not lost has
+/// reported `is_handoff_complete` in its epoch.
+[[nodiscard]] PoolMapContents complete_membership_change(PoolMapContents contents);
+
+}  // namespace roamlink

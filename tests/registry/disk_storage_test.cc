@@ -1,0 +1,89 @@
+#include "platform/registry_service/disk_storage.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/time_util.h"
+#include "platform/registry_service/wait_for_input.h"
+#include "support/result_matchers.h"
+#include "support/temporary_directory.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::size_t kBatchSize = 100'000;
+
+class DiskStorageTest : public testing::Test {
+ protected:
+  /// Returns the indexes of the stored batches.
+  std::vector<std::uint64_t> reopen_storage() {
+    storage_.reset();
+    storage_ = DiskStorage::open(directory_.get_path()).value();
+    std::vector<std::uint64_t> indexes;
+    storage_->load_batches([&](std::uint64_t index, ByteView batch) {
+      EXPECT_TRUE(std::ranges::equal(batch, Bytes(kBatchSize, index)));
+      indexes.push_back(index);
+    });
+    return indexes;
+  }
+
+  void commit_batch(std::uint64_t index, std::uint64_t first_retained_index = 0) {
+    storage_->start_commit({index, Bytes(kBatchSize, index), first_retained_index}, {});
+    wait_for_input(std::array{storage_->get_descriptor()}, read_clock() + 60s);
+    EXPECT_THAT(storage_->poll_commit({}).value(), IsOk());
+  }
+
+  void overwrite_database(std::streamoff offset, std::string_view bytes) {
+    storage_.reset();
+    std::fstream(get_database_path()).seekp(offset) << bytes;
+  }
+
+  std::filesystem::path get_database_path() { return directory_.get_path() / "registry.db"; }
+
+ private:
+  TemporaryDirectory directory_;
+  std::unique_ptr<DiskStorage> storage_;
+};
+
+TEST_F(DiskStorageTest, KeepsRetainedBatchesAcrossRestart) {
+  EXPECT_THAT(reopen_storage(), ElementsAre());
+  commit_batch(1);
+  commit_batch(2);
+  commit_batch(3, /*first_retained_index=*/2);
+  EXPECT_THAT(reopen_storage(), ElementsAre(2, 3));
+}
+
+TEST_F(DiskStorageTest, KeepsIntactBatchesOfDamagedDatabase) {
+  reopen_storage();
+  for (const std::uint64_t index : {1, 2, 3}) commit_batch(index);
+  overwrite_database(kBatchSize * 3 / 2 + 32768, "damage");
+  EXPECT_THAT(reopen_storage(), ElementsAre(1, 3));
+  EXPECT_TRUE(exists(get_database_path() += ".corrupt"));
+  commit_batch(4);
+  EXPECT_THAT(reopen_storage(), ElementsAre(1, 3, 4));
+}
+
+TEST_F(DiskStorageTest, StartsAndCommitsAfterDamageAnywhereInHeaderOrTree) {
+  reopen_storage();
+  for (const std::streamoff offset : {0, 16, 18, 28, 32, 44, 56, 100, 16300, 16384, 16392, 32700}) {
+    SCOPED_TRACE(offset);
+    commit_batch(1);
+    overwrite_database(offset, "\x7f\x7f\x7f\x7f");
+    reopen_storage();
+    commit_batch(2);
+    EXPECT_THAT(reopen_storage(), testing::Contains(2));
+  }
+}
+
+TEST_F(DiskStorageTest, RefusesDatabaseOfLaterRelease) {
+  reopen_storage();
+  overwrite_database(60, std::string_view("\0\0\0\2", 4));  // SQLite's user_version.
+  EXPECT_THAT(DiskStorage::open(get_database_path().parent_path()),
+              IsError(ErrorCode::kUnsupportedVersion, "format version 2"));
+}
+
+}  // namespace
+}  // namespace roamlink::test

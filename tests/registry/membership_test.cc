@@ -1,0 +1,120 @@
+#include "registry/membership.h"
+
+#include "pool_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+class MembershipTest : public ThreeServerTest {
+ protected:
+  PoolMapContents get_contents() { return pool.fleet.get_pool_map()->get_contents(); }
+
+  /// Begins to replace all three servers by the servers 3, 4 and 5.
+  void begin_replacement() {
+    PoolMapContents contents = get_contents();
+    const std::vector<ServerSpec> specs = make_server_specs(6);
+    ASSERT_THAT(mark_servers_joining(pool.fleet, std::span(specs).last(3), contents), IsOk());
+    const std::vector<std::string> names{"server0", "server1", "server2"};
+    ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+    pool.publish_map(contents, first);
+    for (const Node server : {3, 4, 5}) pool.start_server(server);
+  }
+
+  bool is_handoff_complete(Node server) {
+    const RegistryStatus status = pool.get_status(server);
+    return status.is_handoff_complete && status.epoch == get_contents().epoch;
+  }
+
+  bool wait_for_handoff(const std::vector<Node>& servers) {
+    return pool.run_until(
+        [&] {
+          return std::ranges::all_of(servers, [&](Node each) { return is_handoff_complete(each); });
+        },
+        3s);
+  }
+};
+
+TEST_F(MembershipTest, RecordsAndDevicesMoveToEntirelyNewServers) {
+  const std::uint64_t version = pool.run_update(writer);
+  begin_replacement();
+  EXPECT_NE(pool.run_update(reader), 0);
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  pool.run_for(2s);
+  EXPECT_EQ(pool.get_status(first).record_count, 0);
+
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+  EXPECT_EQ(pool.run_update(writer), version + 1);
+  for (const Node server : {0, 1, 2, 3}) pool.stop_server(server);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version + 1));
+}
+
+TEST_F(MembershipTest, UpdateDuringHandoffNeedsOldAndNewQuorum) {
+  pool.run_update(writer);
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  for (const std::array<Node, 2> cut : {std::array{3, 4}, std::array{second, third}}) {
+    pool.should_hold = [=](const Packet& packet) {
+      return packet.has_endpoint(cut[0]) || packet.has_endpoint(cut[1]);
+    };
+    EXPECT_EQ(pool.run_update(writer), 0);
+  }
+}
+
+TEST_F(MembershipTest, HandoffWaitsUntilOldServersHaveStoredNewEpoch) {
+  pool.get_server(second).disk.set_is_full(true);
+  begin_replacement();
+  EXPECT_FALSE(wait_for_handoff({3}));
+  pool.get_server(second).disk.set_is_full(false);
+  EXPECT_TRUE(wait_for_handoff({3}));
+}
+
+TEST_F(MembershipTest, DeclaringServerLostCompletesRecovery) {
+  const std::uint64_t version = pool.run_update(writer);
+  pool.stop_server(first);
+  pool.start_server(second);
+  EXPECT_EQ(pool.run_update(reader, 3s), 0);
+
+  PoolMapContents contents = get_contents();
+  const std::array names{contents.servers[first].name};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLost, contents), IsOk());
+  pool.publish_map(contents, third);
+  ASSERT_TRUE(wait_for_handoff({second, third}));
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+
+  pool.start_server(first);  // It comes back after all, and only redirects devices.
+  pool.run_for(100ms);
+  EXPECT_EQ(pool.run_update(writer), version + 1);
+  EXPECT_EQ(pool.get_status(first).counters.update_count, 0);
+}
+
+TEST_F(MembershipTest, DeviceFindsNewMapWhenAllItsHomesAreGone) {
+  PoolMapContents contents = get_contents();
+  ASSERT_THAT(mark_servers_joining(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
+  pool.publish_map(contents, first);
+  pool.start_server(3);
+  TestDevice& device = pool.add_device();  // Its old homes are the servers 0, 1 and 2.
+  const std::vector<std::string> names{"server0", "server1", "server2"};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  pool.publish_map(contents, first);
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  for (const Node server : {0, 1, 2}) pool.stop_server(server);
+
+  EXPECT_NE(pool.run_update(device, 30s), 0);
+}
+
+TEST_F(MembershipTest, RefusesUnknownDuplicateAndLastServer) {
+  PoolMapContents contents = get_contents();
+  EXPECT_THAT(mark_servers_joining(pool.fleet, make_server_specs(1), contents),
+              IsError(ErrorCode::kAlreadyExists, "server0"));
+  EXPECT_THAT(mark_servers_removed(std::vector<std::string>{"x"}, ServerState::kLost, contents),
+              IsError(ErrorCode::kNotFound, "'x'"));
+  const std::vector<std::string> names{"server0", "server1", "server2"};
+  EXPECT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents),
+              IsError(ErrorCode::kLimitExceeded, "no server would remain"));
+}
+
+}  // namespace
+}  // namespace roamlink::test
