@@ -5,6 +5,7 @@ import filecmp
 import random
 import shutil
 import sys
+import textwrap
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -239,7 +240,7 @@ def main() -> int:
         shutil.rmtree(directory, ignore_errors=True)
     elif directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
         parser.error(f"--output-directory {directory} is not an empty directory")
-    print(DESCRIPTION, end="\n\n", flush=True)
+    print(textwrap.fill(DESCRIPTION, 90), end="\n\n", flush=True)
     try:
         for name in ("audio", "inputs"):
             (directory / name).mkdir(parents=True)

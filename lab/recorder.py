@@ -2,11 +2,8 @@
 
 import itertools
 import threading
-import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from collections.abc import Sequence
 from typing import Any, Self
 
 from lab.fleet import Fleet, Phone
@@ -15,9 +12,7 @@ from lab.sandbox import Statistics
 from lab.stream_report import DEADLINE_MS, FRAME_INTERVAL_MS, StreamReport
 from lab.timeline import Lane, Span
 
-COUNTER_INTERVAL_S = 0.1
-STATUS_INTERVAL_S = 0.25
-"""Each sample starts a `roamlink status` process, which takes about 20 ms of CPU time."""
+SAMPLE_INTERVAL_S = 0.1
 
 
 class Recorder:
@@ -27,23 +22,22 @@ class Recorder:
         self._fleet = fleet
         self._phones = phones
         self._statistics: list[Statistics] = []
-        self._path_samples: dict[str, list[tuple[float, str]]] = defaultdict(list)
         self._stop_event = threading.Event()
-        self._executor = ThreadPoolExecutor(len(phones) + 1)
+        self._sampler = threading.Thread(target=self._sample_counters)
 
     def __enter__(self) -> Self:
-        samplers: list[tuple[Callable[[], None], float]] = [
-            (self._sample_counters, COUNTER_INTERVAL_S),
-            *((partial(self._sample_paths, phone), STATUS_INTERVAL_S) for phone in self._phones),
-        ]
-        self._futures = [self._executor.submit(self._run_sampler, *entry) for entry in samplers]
+        self._watchers = {
+            phone.name: phone.start_command("status", "--watch", "--interval", SAMPLE_INTERVAL_S)
+            for phone in self._phones
+        }
+        self._sampler.start()
         return self
 
     def __exit__(self, *exception: object) -> None:
         self._stop_event.set()
-        self._executor.shutdown()
-        for future in self._futures:
-            future.result()
+        self._sampler.join()
+        for watcher in self._watchers.values():
+            watcher.terminate()
 
     def build_link_lane(self, link: Link, spans: Sequence[Span] = ()) -> Lane:
         """Return the rate that `link` sent plus received."""
@@ -60,38 +54,33 @@ class Recorder:
 
     def build_path_lanes(self) -> list[Lane]:
         """Return each connection's active path, as its `roamlink status` named it."""
-        lanes = []
-        for name, samples in sorted(self._path_samples.items()):
-            spans = []
-            for label, run in itertools.groupby(
-                itertools.pairwise(samples), lambda pair: pair[0][1]
-            ):
-                pairs = list(run)
-                spans.append(Span(pairs[0][0][0], pairs[-1][1][0], label or "no path", not label))
-            lanes.append(Lane(name, spans))
-        return lanes
-
-    def _run_sampler(self, take_sample: Callable[[], None], interval_s: float) -> None:
-        while not self._stop_event.is_set():
-            take_sample()
-            self._stop_event.wait(interval_s)
+        samples: dict[str, list[tuple[float, str]]] = defaultdict(list)
+        for name, watcher in self._watchers.items():
+            for status in watcher.events:
+                for peer in status["peers"]:
+                    paths = [path for path in peer["paths"] if path["role"] == "active"]
+                    label = self._describe_path(paths[0]) if paths else str(peer["state"])
+                    samples[f"{name} -> {peer['name']}"].append((status["lab_time"], label))
+        return [Lane(name, _merge_samples(samples[name])) for name in sorted(samples)]
 
     def _sample_counters(self) -> None:
-        self._statistics.append(self._fleet.lab.get_statistics())
-
-    def _sample_paths(self, phone: Phone) -> None:
-        for peer in phone.run_command("status")["peers"]:
-            labels = [
-                self._describe_path(path) for path in peer["paths"] if path["role"] == "active"
-            ]
-            sample = (time.monotonic(), " + ".join(labels))
-            self._path_samples[f"{phone.name} -> {peer['name']}"].append(sample)
+        while not self._stop_event.wait(SAMPLE_INTERVAL_S):
+            self._statistics.append(self._fleet.lab.get_statistics())
 
     def _describe_path(self, path: dict[str, Any]) -> str:
         for server in self._fleet.servers:
             if path["remote"].startswith((f"{server.wired.ipv4}:", f"[{server.wired.ipv6}]:")):
                 return f"{path['link']} through {server.name}"
         return f"{path['link']} direct ({path['kind']})"
+
+
+def _merge_samples(samples: list[tuple[float, str]]) -> list[Span]:
+    """Return one span for each run of (time, label) samples with the same label."""
+    spans: list[Span] = []
+    for (start, label), (end, _) in itertools.pairwise(samples):
+        continues_span = spans and spans[-1].label == label
+        spans.append(Span(spans.pop().start if continues_span else start, end, label))
+    return spans
 
 
 def build_stream_lane(name: str, report: StreamReport) -> Lane:
