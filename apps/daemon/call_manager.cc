@@ -12,15 +12,6 @@ concept ConversationEvent = requires(Conversation& conversation, const SpecificE
   conversation.handle_event(event);
 };
 
-bool uses_audio_device(const DaemonOptions& options) {
-  return !options.answer_media.microphone.empty() || !options.answer_media.speaker.empty();
-}
-
-bool uses_audio(const DaemonOptions& options) {
-  return uses_audio_device(options) || !options.answer_media.input_path.empty() ||
-         !options.record_directory.empty();
-}
-
 }  // namespace
 
 Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options) {

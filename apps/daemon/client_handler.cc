@@ -107,13 +107,27 @@ Result<void> ClientHandler::start_lookup(const Json& request) {
 }
 
 void ClientHandler::handle_lookup_result(const LookupCompletedEvent& event) {
-  if (event.lookup == lookup_) {
-    send_event(event.record ? make_reply(describe_peer_record(event.peer, *event.record))
-                            : make_error_event(event.record.error()));
+  if (event.lookup != lookup_) {
+    return;
   }
+  if (event.record) {
+    send_reply(describe_peer_record(event.peer, *event.record));
+    return;
+  }
+  const Error& error = event.record.error();
+  const std::string_view remedy = error.code == ErrorCode::kNotFound
+                                      ? "check the name, and run 'roamlink up' on that device once"
+                                      : "try again, or run 'roamlink doctor'";
+  send_event(make_error_event(
+      {error.code, fmt::format("cannot look up '{}': {}; {}", event.peer, error.message, remedy)}));
 }
 
 Result<void> ClientHandler::send_file(const Json& request) {
+  if (request.at("peer") == context_.endpoint.get_name()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("peer '{}' is this device; name another device of the fleet",
+                                  context_.endpoint.get_name()));
+  }
   return context_.endpoint
       .send_file(request.at("peer").get<std::string>(), request.at("path").get<std::string>(),
                  {.name = request.at("name")})

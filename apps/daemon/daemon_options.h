@@ -24,4 +24,13 @@ struct DaemonOptions {
   std::string record_directory;
 };
 
+[[nodiscard]] inline bool uses_audio_device(const DaemonOptions& options) {
+  return !options.answer_media.microphone.empty() || !options.answer_media.speaker.empty();
+}
+
+[[nodiscard]] inline bool uses_audio(const DaemonOptions& options) {
+  return uses_audio_device(options) || !options.answer_media.input_path.empty() ||
+         !options.record_directory.empty();
+}
+
 }  // namespace roamlink

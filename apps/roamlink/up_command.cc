@@ -22,6 +22,9 @@ Result<void> run_up(UpOptions options) {
   if (!session) {
     return tl::unexpected(session.error());
   }
+  if (!options.device.is_json && !uses_audio(daemon) && daemon.answer_media.udp_bridge.empty()) {
+    print_line("Answered calls are silent; --live connects the microphone and the speaker");
+  }
   while (true) {
     const Result<Json> event = (*session)->receive_event();
     if (!event) {

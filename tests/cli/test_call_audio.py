@@ -1,4 +1,4 @@
-"""Calls with audio files and devices. A busy machine may drop frames, so half of a tone suffices."""
+"""Calls with audio files and devices. A busy machine may drop frames, so half a tone suffices."""
 
 from pathlib import Path
 
@@ -42,7 +42,9 @@ def test_failed_call_keeps_an_existing_output(alice, tmp_path):
 
 def test_crew_call_mixes_all_peers(alice, bob, carol, tmp_path):
     for device, frequency_hz in [(bob, 400), (carol, 1000)]:
-        device.start_up("--input", write_tone(tmp_path / f"{device.name}.wav", frequency_hz, 1), "--loop")
+        device.start_up(
+            "--input", write_tone(tmp_path / f"{device.name}.wav", frequency_hz, 1), "--loop"
+        )
     output = tmp_path / "mix.flac"
     alice.run_command("call", "bob", "carol", "--output", output, "--duration=3")
     assert measure_tone_duration_s(output, 400) > 1.5
@@ -57,7 +59,8 @@ def test_members_that_call_each_other_hear_each_other_once(alice, bob, carol, tm
     calls = [
         device.start_call(
             *(frequencies_hz.keys() - {device.name}),
-            f"--input={write_tone(tmp_path / f'{device.name}.wav', frequencies_hz[device.name], 4)}",
+            "--input",
+            write_tone(tmp_path / f"{device.name}.wav", frequencies_hz[device.name], 4),
             f"--output={tmp_path / f'{device.name}-mix.wav'}",
         )
         for device in devices

@@ -138,7 +138,9 @@ def test_call_fails_when_its_endpoint_stops(alice, bob):
     assert call.events[-1]["event"] == "call_closed"
 
 
-@pytest.mark.parametrize(("peer", "reason"), [("nobody", "unknown_peer"), ("bob", "peer_unreachable")])
+@pytest.mark.parametrize(
+    ("peer", "reason"), [("nobody", "unknown_peer"), ("bob", "peer_unreachable")]
+)
 def test_call_to_absent_peer_fails(alice, bob, peer, reason):
     bob.start_up().kill()
     call = alice.run_command("call", peer, "--silent", expected_status=1)

@@ -147,11 +147,16 @@ def test_failure_of_all_files_gives_one_message(alice, bob, tmp_path, peer, reas
 def test_repeating_a_partly_failed_send_duplicates_nothing(alice, bob, tmp_path):
     paths = [write_random_file(tmp_path / f"{size}.bin", size) for size in (10, 2000)]
     up = bob.start_receiver("--max-file-size=1kB")
-    assert "1 of 2 files" in alice.run_command("send", "bob", *paths, expected_status=1).read_stderr()
+    assert (
+        "1 of 2 files" in alice.run_command("send", "bob", *paths, expected_status=1).read_stderr()
+    )
     up.terminate()
     bob.start_receiver()
     alice.run_command("send", "bob", *paths)
-    assert sorted(path.name for path in bob.receive_directory.glob("*.bin")) == ["10.bin", "2000.bin"]
+    assert sorted(path.name for path in bob.receive_directory.glob("*.bin")) == [
+        "10.bin",
+        "2000.bin",
+    ]
 
 
 def test_progress_bar_appears_only_on_a_terminal(alice, bob, large_file):

@@ -95,6 +95,7 @@ def test_unusable_files_are_reported(state_option, tmp_path):
     (tmp_path / "text.wav").write_text("not audio")
     for arguments, status, expected_text in [
         (["send", "bob", "missing.bin"], 1, "No such file"),
+        (["send", "alice", "text.wav"], 2, "this device"),
         (["send", "bob", "fifo"], 1, "not a regular file"),
         (["call", "bob", "--input", "missing.wav"], 1, "No such file"),
         (["call", "bob", "--input", "text.wav"], 1, "text.wav"),

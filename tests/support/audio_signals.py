@@ -20,7 +20,7 @@ def read_samples(path):
 
 
 def measure_tone_duration_s(path, frequency_hz):
-    """Return for how long `path` has `frequency_hz`, a multiple of 50, at half of a tone's level."""
+    """Return for how long `path` has `frequency_hz`, a multiple of 50, at half a tone's level."""
     block_size = SAMPLE_RATE // 50
     samples = read_samples(path)
     blocks = samples[: len(samples) // block_size * block_size].reshape(-1, block_size)
