@@ -1,0 +1,1 @@
+roamlink_add_module(sim_network roamlink_sim_world roamlink_wire)

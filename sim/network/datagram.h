@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "base/ids.h"
+#include "roamlink/environment.h"
+#include "sim/world/reachability.h"
+
+namespace roamlink::sim {
+
+inline constexpr std::array<std::string_view, 6> kTrafficClassNames = {
+    "voice", "feedback", "check", "handshake", "registration", "file"};
+
+enum class DropCause : std::uint8_t {
+  kLinkDown,
+  kLoss,
+  kQueueFull,
+  kMtuExceeded,
+  kNoRoute,
+  kNatFilter,
+  kPhoneOff,
+  kServerDown,
+  kServerOverloaded,
+  kPartition,
+  kNotForwarded,  ///< The relay dropped it, or holds it for a proof.
+};
+inline constexpr std::array<std::string_view, 11> kDropCauseNames = {
+    "link_down",   "loss",          "queue_full",        "mtu_exceeded", "no_route",     "nat_filter",
+    "phone_off",   "server_down",   "server_overloaded", "partition",    "not_forwarded"};
+
+/// What an outside observer knows about the sender of a datagram. It survives a relay.
+struct DatagramOrigin {
+  RunTime send_time{};
+  Index phone = kNoIndex;  ///< kNoIndex for a server's own datagram.
+  Index server = kNoIndex;  ///< The server that sent or relayed it.
+  PathEnd path_end;
+  PathKind path_kind = PathKind::kDirect;
+  AddressFamily family{};
+  TrafficClass traffic_class{};
+  bool has_media = false;
+  bool is_addressed_to_device = false;  ///< To all bindings of a device, not to one.
+  /// From the cleartext header, if the datagram carries a packet under connection keys.
+  std::optional<ConnectionId> connection_id;
+  /// Equal for the packets of one connection that need the same lease.
+  std::uint64_t lease_key = 0;
+};
+
+struct Datagram {
+  SocketAddress source;  ///< Rewritten by a NAT.
+  SocketAddress destination;
+  DatagramOrigin origin;
+  /// Set once the destination is resolved to a phone.
+  Index target_phone = kNoIndex;
+  PathEnd target_end;
+  absl::InlinedVector<std::uint8_t, 128> payload;
+
+  [[nodiscard]] std::size_t get_ip_size() const {
+    return payload.size() + get_ip_overhead(destination.get_family());
+  }
+};
+
+using DatagramPointer = std::unique_ptr<Datagram>;
+
+/// Wraps what a phone's Endpoint sent, and fills the origin from the cleartext headers.
+[[nodiscard]] DatagramPointer make_phone_datagram(const World& world, Index phone,
+                                                  const Route& route, TrafficClass traffic_class,
+                                                  ByteView payload, RunTime now);
+
+}  // namespace roamlink::sim

@@ -1,0 +1,164 @@
+#include "sim/network/region_network.h"
+
+namespace roamlink::sim {
+namespace {
+
+constexpr Duration kDuplicateDelay = 1ms;
+
+const LinkEpoch& get_epoch(const World& world, Index phone, LinkId link, RunTime time) {
+  return world.phones[phone].links[to_underlying(link)].get_epoch(time);
+}
+
+}  // namespace
+
+RegionNetwork::RegionNetwork(const World& world, Index region, NetworkListener& listener)
+    : world_(world),
+      listener_(listener),
+      sampler_(derive_seed(world.seed, SeedPurpose::kNetwork, region)),
+      link_model_(world, sampler_),
+      nat_table_(world) {}
+
+void RegionNetwork::send_from_phone(DatagramPointer datagram, RunTime now) {
+  const DatagramOrigin& origin = datagram->origin;
+  const LinkEpoch& epoch = get_epoch(world_, origin.phone, origin.path_end.link, now);
+  if (!epoch.get_address(origin.family)) {
+    listener_.handle_drop(*datagram, DropCause::kNoRoute, DropSide::kSource, now);
+    return;
+  }
+  if (epoch.lan != kNoIndex && send_on_lan(datagram, epoch, now)) return;
+  if (datagram->destination.get_scope() == AddressScope::kMulticast) return;
+  send_to_core(std::move(datagram), epoch, now);
+}
+
+bool RegionNetwork::send_on_lan(DatagramPointer& datagram, const LinkEpoch& epoch, RunTime now) {
+  const Lan& lan = world_.lans[epoch.lan];
+  if (lan.is_isolated) return false;
+  const bool is_multicast = datagram->destination.get_scope() == AddressScope::kMulticast;
+  for (const Index phone : lan.phones) {
+    if (phone == datagram->origin.phone) continue;
+    const std::vector<Link>& links = world_.phones[phone].links;
+    for (std::size_t link = 0; link < links.size(); ++link) {
+      const LinkEpoch& target_epoch = links[link].get_epoch(now);
+      const std::optional<LinkAddress>& address = target_epoch.get_address(datagram->origin.family);
+      if (target_epoch.lan != epoch.lan || !address) continue;
+      if (!is_multicast && address->local != datagram->destination) continue;
+      datagram->target_phone = phone;
+      datagram->target_end = {static_cast<LinkId>(link), epoch.lan};
+      if (!is_multicast) {
+        send_to_lan_member(std::move(datagram), epoch, target_epoch, now);
+        return true;
+      }
+      send_to_lan_member(std::make_unique<Datagram>(*datagram), epoch, target_epoch, now);
+    }
+  }
+  return is_multicast;
+}
+
+// An access point forwards over two radio links. A mesh hop is one.
+void RegionNetwork::send_to_lan_member(DatagramPointer datagram, const LinkEpoch& sender_epoch,
+                                       const LinkEpoch& target_epoch, RunTime now) {
+  DatagramOrigin& origin = datagram->origin;
+  origin.path_kind = PathKind::kLocal;
+  origin.path_end.network = sender_epoch.lan;
+  const LinkProfile& profile = world_.get_profile(sender_epoch);
+  auto arrival_time = link_model_.transmit({origin.phone, origin.path_end.link, Direction::kUplink,
+                                            sender_epoch, world_.lans[sender_epoch.lan].delay, true},
+                                           *datagram, now);
+  if (arrival_time && profile.kind != LinkKind::kMesh) {
+    const Duration first_hop_delay = *arrival_time - now;
+    arrival_time = link_model_
+                       .transmit({datagram->target_phone, datagram->target_end.link,
+                                  Direction::kDownlink, target_epoch, Duration::zero(), true},
+                                 *datagram, now)
+                       .map([&](RunTime time) { return time + first_hop_delay; });
+  }
+  if (!arrival_time) {
+    listener_.handle_drop(*datagram, arrival_time.error(), DropSide::kDestination, now);
+    return;
+  }
+  deliver(std::move(datagram), profile, *arrival_time);
+}
+
+void RegionNetwork::send_to_core(DatagramPointer datagram, const LinkEpoch& epoch, RunTime now) {
+  const DatagramOrigin& origin = datagram->origin;
+  const std::optional<AddressOwner> owner = find_address_owner(world_, datagram->destination);
+  const DropSide side = owner ? DropSide::kSource : DropSide::kDestination;
+  if (!world_.get_profile(epoch).has_uplink) {
+    listener_.handle_drop(*datagram, DropCause::kNoRoute, side, now);
+    return;
+  }
+  // A datagram for a private address of another network still takes its share of the uplink.
+  const auto core_time = link_model_.transmit(
+      {origin.phone, origin.path_end.link, Direction::kUplink, epoch, world_.get_uplink_delay(epoch)},
+      *datagram, now);
+  const LinkAddress& address = *epoch.get_address(origin.family);
+  if (!core_time || !owner || address.gateway == kNoIndex) {
+    listener_.handle_drop(*datagram, core_time ? DropCause::kNoRoute : core_time.error(), side, now);
+    return;
+  }
+  const bool is_hairpin = owner->kind == OwnerKind::kGateway && owner->index == address.gateway;
+  if (is_hairpin && !world_.gateways[address.gateway].has_hairpinning) {
+    listener_.handle_drop(*datagram, DropCause::kNatFilter, DropSide::kDestination, now);
+    return;
+  }
+  datagram->source = nat_table_.translate_outbound(address, datagram->destination, now, sampler_);
+  if (sampler_.draw_bool(world_.get_profile(epoch).duplicate_share)) {
+    listener_.schedule_core_arrival(std::make_unique<Datagram>(*datagram), *owner,
+                                    *core_time + kDuplicateDelay);
+  }
+  listener_.schedule_core_arrival(std::move(datagram), *owner, *core_time);
+}
+
+void RegionNetwork::receive_from_core(DatagramPointer datagram, Index gateway, RunTime now) {
+  const std::optional<std::uint8_t> slot =
+      nat_table_.translate_inbound(gateway, datagram->destination.get_port(), datagram->source, now);
+  const LinkEpoch* epoch = slot ? resolve_host(*datagram, gateway, *slot, now) : nullptr;
+  if (epoch == nullptr) {
+    listener_.handle_drop(*datagram, slot ? DropCause::kNoRoute : DropCause::kNatFilter,
+                          DropSide::kDestination, now);
+    return;
+  }
+  const auto arrival_time =
+      link_model_.transmit({datagram->target_phone, datagram->target_end.link, Direction::kDownlink,
+                            *epoch, epoch->core_delay - kMinCoreDelay},
+                           *datagram, now);
+  if (!arrival_time) {
+    listener_.handle_drop(*datagram, arrival_time.error(), DropSide::kDestination, now);
+    return;
+  }
+  deliver(std::move(datagram), world_.get_profile(*epoch), *arrival_time);
+}
+
+void RegionNetwork::deliver(DatagramPointer datagram, const LinkProfile& profile, RunTime time) {
+  if (sampler_.draw_bool(profile.duplicate_share)) {
+    listener_.schedule_delivery(std::make_unique<Datagram>(*datagram), time + kDuplicateDelay);
+  }
+  listener_.schedule_delivery(std::move(datagram), time);
+}
+
+const LinkEpoch* RegionNetwork::resolve_host(Datagram& datagram, Index gateway, std::uint8_t slot,
+                                             RunTime now) const {
+  for (const Index phone : world_.gateways[gateway].phones) {
+    const std::vector<Link>& links = world_.phones[phone].links;
+    for (std::size_t link = 0; link < links.size(); ++link) {
+      const LinkEpoch& epoch = links[link].get_epoch(now);
+      const std::optional<LinkAddress>& address =
+          epoch.get_address(datagram.destination.get_family());
+      if (!address || address->gateway != gateway || address->slot != slot) continue;
+      datagram.target_phone = phone;
+      datagram.target_end = {static_cast<LinkId>(link), gateway};
+      return &epoch;
+    }
+  }
+  return nullptr;
+}
+
+bool RegionNetwork::can_deliver(const Datagram& datagram, RunTime now) const {
+  const LinkEpoch& epoch = get_epoch(world_, datagram.target_phone, datagram.target_end.link, now);
+  const Index network = datagram.origin.path_kind == PathKind::kLocal
+                            ? epoch.lan
+                            : epoch.get_gateway(datagram.destination.get_family());
+  return epoch.passes_downlink && epoch.is_reported_up && network == datagram.target_end.network;
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sim/network/link_model.h"
+#include "sim/network/nat_table.h"
+#include "sim/world/address_plan.h"
+
+namespace roamlink::sim {
+
+/// Whether a dropped datagram had reached the network that its destination address belongs to.
+enum class DropSide : std::uint8_t { kSource, kDestination };
+
+/// Receives the outcome of each datagram. All times are in the future or now.
+class NetworkListener {
+ public:
+  virtual ~NetworkListener() = default;
+  /// The datagram reaches the core at `time`, on its way to `owner`'s address.
+  virtual void schedule_core_arrival(DatagramPointer datagram, AddressOwner owner,
+                                     RunTime time) = 0;
+  /// The datagram reaches `datagram->target_phone` at `time`, if `can_deliver` is true by then.
+  virtual void schedule_delivery(DatagramPointer datagram, RunTime time) = 0;
+  virtual void handle_drop(const Datagram& datagram, DropCause cause, DropSide side,
+                           RunTime now) = 0;
+};
+
+/// The links, LANs and gateways of one region. Reads no clock and has no timers, so it serves in
+/// virtual and in real time. Not thread-safe.
+class RegionNetwork {
+ public:
+  RegionNetwork(const World& world, Index region, NetworkListener& listener);
+
+  /// Precondition: `datagram` comes from `make_phone_datagram`, for a phone of this region.
+  void send_from_phone(DatagramPointer datagram, RunTime now);
+  /// Takes a datagram for `gateway`, `kMinCoreDelay` after it reached the core.
+  void receive_from_core(DatagramPointer datagram, Index gateway, RunTime now);
+  /// Returns whether the target link still passes datagrams, on the same network.
+  [[nodiscard]] bool can_deliver(const Datagram& datagram, RunTime now) const;
+
+  [[nodiscard]] const LinkModel& get_link_model() const { return link_model_; }
+
+ private:
+  /// Returns whether the destination is on the LAN.
+  bool send_on_lan(DatagramPointer& datagram, const LinkEpoch& epoch, RunTime now);
+  void send_to_lan_member(DatagramPointer datagram, const LinkEpoch& sender_epoch,
+                          const LinkEpoch& target_epoch, RunTime now);
+  void send_to_core(DatagramPointer datagram, const LinkEpoch& epoch, RunTime now);
+  void deliver(DatagramPointer datagram, const LinkProfile& profile, RunTime time);
+  /// Sets the target of `datagram` and returns its epoch, or returns null.
+  const LinkEpoch* resolve_host(Datagram& datagram, Index gateway, std::uint8_t slot,
+                                RunTime now) const;
+
+  const World& world_;
+  NetworkListener& listener_;
+  Sampler sampler_;
+  LinkModel link_model_;
+  NatTable nat_table_;
+};
+
+}  // namespace roamlink::sim

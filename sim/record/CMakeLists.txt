@@ -1,0 +1,1 @@
+roamlink_add_module(sim_record roamlink_sim_network)

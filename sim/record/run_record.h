@@ -1,0 +1,132 @@
+#pragma once
+
+#include <vector>
+
+#include "roamlink/events.h"
+#include "sim/network/link_model.h"
+#include "sim/record/violation_log.h"
+
+// What was observed from outside during a run: what applications sent and got, and what was on the
+// wire. Only the thread of a phone's region writes the parts that belong to that phone.
+
+namespace roamlink::sim {
+
+/// The links that the delivered copy of a frame crossed.
+struct FramePath {
+  LinkId sender_link{};
+  LinkId receiver_link{};
+  PathKind kind{};
+  AddressFamily sender_family : 1 {};
+  AddressFamily receiver_family : 1 {};
+};
+
+struct DeliveredFrame {
+  std::uint32_t index = 0;  ///< Into `CallEndRecord::submit_times` of the sender.
+  std::chrono::duration<std::int32_t, std::micro> delay{};
+  FramePath path;
+};
+
+struct CallClosure {
+  RunTime time{};
+  CloseReason reason{};
+  RunTime connect_time = kEndOfTime;  ///< When the closed call had connected, if it had.
+};
+
+/// One end of a call. Its index is that of the stream that it sends.
+struct CallEndRecord {
+  RunTime first_open_time = kEndOfTime;
+  std::vector<RunTime> connect_times;
+  std::vector<CallClosure> closures;
+  std::vector<RunTime> submit_times;
+  /// The frames of the opposite stream, in ascending order of index.
+  std::vector<DeliveredFrame> deliveries;
+};
+
+struct ByteCountSample {
+  RunTime time{};
+  std::uint64_t byte_count = 0;
+};
+
+struct TransferRecord {
+  // At the sender.
+  std::vector<ByteCountSample> acknowledged;
+  RunTime completion_time = kEndOfTime;
+  std::uint32_t failure_count = 0;
+  // At the receiver.
+  std::vector<ByteCountSample> durable;  ///< The correct prefix on its disk.
+  RunTime receive_time = kEndOfTime;
+};
+
+struct LookupRecord {
+  RunTime start_time = kEndOfTime;
+  RunTime end_time = kEndOfTime;
+  std::optional<Result<PeerRecord>> result;
+};
+
+struct Registration {
+  RunTime time{};
+  std::uint64_t version = 0;
+};
+
+/// The first arrival of a connection's packets over one path.
+struct PathSighting {
+  RunTime time{};
+  Index sender = 0;
+  ConnectionId connection_id{};
+  PathKind kind{};
+  PathEnd sender_end;
+  PathEnd receiver_end;
+};
+
+/// The IP bytes, without files, that a phone sent on one connection in one bucket of time.
+struct TrafficSample {
+  std::optional<ConnectionId> connection_id;  ///< Absent for bindings, beacons and the registry.
+  std::uint32_t bucket = 0;
+  std::uint32_t check_bytes = 0;
+  std::uint32_t total_bytes = 0;
+};
+
+struct PhoneRecord {
+  std::vector<Registration> registrations;
+  std::vector<PathSighting> sightings;
+  std::vector<TrafficSample> traffic;  ///< From the steady state to the end of the fault window.
+};
+
+struct RegionRecord {
+  ViolationLog violations;
+  TrafficSeries sent_traffic;  ///< By phones.
+  std::uint64_t sent_datagram_count = 0;
+  std::uint64_t relayed_media_count = 0;
+  std::uint64_t arrived_media_count = 0;
+  std::array<std::array<std::uint64_t, kTrafficClassNames.size()>, kDropCauseNames.size()>
+      drop_counts{};
+  LinkModel::SharedTraffic shared_traffic;
+};
+
+struct ServerRecord {
+  /// CPU time in each bucket of time.
+  std::vector<Duration> relay_cpu;
+  std::vector<Duration> registry_cpu;
+};
+
+struct RunRecord {
+  /// `regions` has one more element for each server.
+  explicit RunRecord(const World& world)
+      : call_ends(world.get_stream_count()),
+        transfers(world.transfers.size()),
+        lookups(world.lookups.size()),
+        phones(world.phones.size()),
+        regions(world.region_count + world.servers.size()),
+        servers(world.servers.size()) {}
+
+  std::vector<CallEndRecord> call_ends;
+  std::vector<TransferRecord> transfers;
+  std::vector<LookupRecord> lookups;
+  std::vector<PhoneRecord> phones;
+  std::vector<RegionRecord> regions;
+  std::vector<ServerRecord> servers;
+  /// The heap memory of all Endpoints at the end of the run; 0 if it was not measured.
+  std::uint64_t endpoint_heap_bytes = 0;
+};
+
+}  // namespace roamlink::sim

@@ -1,0 +1,48 @@
+#include "sim/record/trace_log.h"
+
+#include <fmt/format.h>
+
+#include "sim/world/address_plan.h"
+
+namespace roamlink::sim {
+
+void TraceLog::add_event(Index phone, Index peer, RunTime now, std::string_view text) {
+  entries_.push_back({now, phone, peer, {}, fmt::format("{} {}", world_.phones[phone].name, text)});
+}
+
+void TraceLog::describe_datagram(const Datagram& datagram, std::optional<DropCause> drop_cause,
+                                 RunTime now) {
+  const DatagramOrigin& origin = datagram.origin;
+  if (!is_traced(origin.phone, origin.send_time) &&
+      !is_traced(datagram.target_phone, origin.send_time)) {
+    return;
+  }
+  std::string route =
+      origin.phone == kNoIndex ? "" : describe_link(origin.phone, origin.path_end.link) + " -> ";
+  if (origin.server != kNoIndex) route += world_.servers[origin.server].name + " -> ";
+  const std::optional<AddressOwner> owner = find_address_owner(world_, datagram.destination);
+  if (datagram.target_phone != kNoIndex) {
+    route += describe_link(datagram.target_phone, datagram.target_end.link) + " ";
+  } else if (owner && owner->kind == OwnerKind::kServer) {
+    route += world_.servers[owner->index].name + " ";
+  }
+  const double delay_ms = to_milliseconds(now - origin.send_time);
+  const std::string fate =
+      drop_cause ? fmt::format("DROPPED {} +{:.1f} ms", kDropCauseNames[to_underlying(*drop_cause)],
+                               delay_ms)
+                 : fmt::format("arrived +{:.1f} ms at {:.4f}", delay_ms, to_seconds(now));
+  entries_.push_back(
+      {origin.send_time, origin.phone, datagram.target_phone, origin.connection_id,
+       fmt::format("  {}{} {}{}{} {} B type 0x{:02x}: {}", route, datagram.destination.to_string(),
+                   kTrafficClassNames[to_underlying(origin.traffic_class)],
+                   origin.has_media ? "+media" : "",
+                   origin.is_addressed_to_device ? " (to device)" : "", datagram.get_ip_size(),
+                   datagram.payload.empty() ? 0 : datagram.payload.front(), fate)});
+}
+
+std::string TraceLog::describe_link(Index phone, LinkId link) const {
+  return fmt::format("{}/{}", world_.phones[phone].name,
+                     world_.phones[phone].links[to_underlying(link)].name);
+}
+
+}  // namespace roamlink::sim

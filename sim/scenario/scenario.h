@@ -1,0 +1,239 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/time_util.h"
+#include "roamlink/call_types.h"
+#include "roamlink/link.h"
+#include "roamlink/tuning.h"
+
+// A parsed scenario file. docs/scenarios.md describes each field under the name of its key.
+
+namespace roamlink::sim {
+
+/// The true time since the start of the run. No protocol code ever sees it.
+using RunTime = Duration;
+/// Later than any event. Adding a duration of a scenario to it does not overflow.
+inline constexpr RunTime kEndOfTime = RunTime::max() / 4;
+
+/// The least delay between any node and the core. The engine's lookahead is twice this.
+inline constexpr Duration kMinCoreDelay = 1ms;
+
+/// A closed interval from which values are drawn uniformly.
+template <typename Value>
+struct Range {
+  Value low{};
+  Value high{};
+};
+using TimeRange = Range<Duration>;
+
+/// The mapping and filtering behaviour of a gateway (RFC 4787).
+enum class NatType : std::uint8_t {
+  kNone,               ///< A public address with no filter.
+  kFullCone,           ///< Endpoint-independent mapping and filtering.
+  kAddressRestricted,  ///< Endpoint-independent mapping, address-dependent filtering.
+  kPortRestricted,     ///< Endpoint-independent mapping, address- and port-dependent filtering.
+  kSymmetric,          ///< Address- and port-dependent mapping and filtering.
+};
+inline constexpr std::array<std::string_view, 5> kNatTypeNames = {
+    "none", "full_cone", "address_restricted", "port_restricted", "symmetric"};
+
+struct LinkProfile {
+  std::string name;
+  LinkKind kind = LinkKind::kWired;
+  double share = 1;
+  bool has_uplink = true;
+  bool is_metered = false;
+
+  TimeRange delay{5ms, 5ms};
+  Duration uplink_extra_delay{};
+  Duration jitter{};
+  double loss = 0;
+  Duration max_loss_burst{};
+  double reorder_share = 0;
+  Duration reorder_delay = 10ms;
+  double duplicate_share = 0;
+  Duration stall_interval{};
+  Duration max_stall{};
+  TimeRange wake_delay;
+  Duration idle_timeout = 2s;
+
+  double rate_mbit_s = 1000;
+  double shared_rate_mbit_s = 0;
+  double shared_voice_load = 0;
+  Duration queue_limit = 300ms;
+  std::size_t path_mtu = 1500;
+
+  std::array<double, kNatTypeNames.size()> nat_shares{1, 0, 0, 0, 0};
+  Duration nat_timeout = 30s;
+  double hairpin_share = 0;
+  double ipv4_share = 1;
+  double ipv6_share = 0;
+
+  double crew_lan_share = 0;
+  TimeRange lan_delay{5ms, 5ms};
+  double isolation_share = 0;
+};
+
+struct Population {
+  std::string name;
+  std::size_t count = 1;
+  Range<std::size_t> crew_size{1, 1};
+  std::size_t region_size = 500;
+  std::vector<std::size_t> link_profiles;
+  TimeRange start;
+};
+
+enum class Pairing : std::uint8_t { kCrew, kUniform, kZipf, kInOrder };
+
+/// The fields that calls, transfers and lookups share.
+struct SessionGroup {
+  std::string name;
+  std::size_t count = 1;
+  std::size_t from_population = 0;
+  std::size_t to_population = 0;
+  Pairing pairing = Pairing::kUniform;
+  double zipf_exponent = 1;
+  TimeRange start{2s, 2s};
+};
+
+struct CallGroup : SessionGroup {
+  std::optional<TimeRange> duration;
+  std::optional<double> talk_share;
+  bool is_new_call = false;
+};
+
+struct TransferGroup : SessionGroup {
+  Range<double> size_mb{1, 1};
+};
+
+enum class Grouping : std::uint8_t { kPhone, kCrew, kRegion };
+
+/// Selects the phones that a fault affects.
+struct PhoneSelector {
+  std::size_t population = 0;
+  std::optional<std::size_t> count;
+  double share = 1;
+  Grouping grouping = Grouping::kPhone;
+  std::vector<std::size_t> indexes;  ///< If not empty, replaces the three fields above.
+};
+
+/// Selects the servers that a fault affects.
+struct ServerSelector {
+  std::size_t count = 1;
+  std::vector<std::size_t> indexes;  ///< If not empty, replaces `count`.
+};
+
+enum class FailureDirection : std::uint8_t { kBoth, kUplink, kDownlink };
+enum class DiskState : std::uint8_t { kKept, kOld, kEmpty };
+
+struct LinkFailure {
+  PhoneSelector phones;
+  std::vector<std::size_t> links;  ///< Profile indexes. Empty selects every link.
+  FailureDirection direction = FailureDirection::kBoth;
+  std::optional<TimeRange> signal_delay;
+  bool has_new_address = false;
+  std::optional<std::size_t> reattach_profile;
+  TimeRange reattach_delay;
+  bool reassigns_addresses = false;
+};
+
+struct NatRebind {
+  PhoneSelector phones;
+  std::vector<std::size_t> links;
+  bool reassigns_addresses = false;
+};
+
+/// Gives links the delay, loss, rate and MTU of another profile.
+struct LinkChange {
+  PhoneSelector phones;
+  std::vector<std::size_t> links;
+  std::size_t profile = 0;
+};
+
+enum class PhoneFaultKind : std::uint8_t { kSuspend, kPowerOff, kReaderStall, kClockStep };
+
+struct PhoneFault {
+  PhoneSelector phones;
+  PhoneFaultKind kind{};
+};
+
+enum class ServerFaultKind : std::uint8_t { kCrash, kPause, kSlowDisk, kPartition };
+
+struct ServerFault {
+  ServerSelector servers;
+  ServerFaultKind kind{};
+  DiskState disk = DiskState::kKept;
+  Duration fsync_time{};
+  bool is_one_way = false;
+  bool blocks_phones = false;
+};
+
+struct Fault {
+  std::string name;
+  TimeRange start;
+  std::optional<TimeRange> duration;  ///< Absent for a permanent fault.
+  std::size_t repeat_count = 1;
+  Duration period{};
+  std::variant<LinkFailure, NatRebind, LinkChange, PhoneFault, ServerFault> effect;
+};
+
+/// The CPU costs are those of docs/performance.md, measured on real sockets.
+struct PoolSettings {
+  std::size_t server_count = 3;
+  std::size_t zone_count = 3;
+  std::size_t core_count = 4;
+  Duration core_delay = kMinCoreDelay;
+  Duration fsync_time = 2ms;
+  bool has_ipv6 = true;
+  bool is_shedding_enabled = true;
+  Duration relay_datagram_cost = 8300ns;
+  Duration registry_datagram_cost = 5200ns;
+  Duration public_key_cost = 250us;
+  Duration commit_cost = 106us;
+};
+
+struct VoiceSettings {
+  std::size_t frame_size = 80;
+  Duration deadline = kDefaultFrameDeadline;
+  double talk_share = 0.1;
+  Duration talkspurt_median = 3s;
+  double talkspurt_sigma = 0.7;
+  bool marks_talkspurt_end = true;
+  RunTime start{};
+  Duration radio_check{};
+};
+
+struct MeasurementSettings {
+  RunTime steady_start{};
+  RunTime fault_time{};
+  Duration window = 10s;
+  bool checks_resume = true;
+  std::optional<RunTime> liveness_start;
+};
+
+struct Scenario {
+  std::string name;
+  std::string description;
+  Duration duration{};
+  MeasurementSettings measurement;
+  PoolSettings pool;
+  VoiceSettings voice;
+  Duration max_clock_offset = 1'000'000s;
+  double max_clock_drift_ppm = 100;
+  Tuning tuning;
+  std::vector<LinkProfile> link_profiles;
+  std::vector<Population> populations;
+  std::vector<CallGroup> call_groups;
+  std::vector<TransferGroup> transfer_groups;
+  std::vector<SessionGroup> lookup_groups;
+  std::vector<Fault> faults;
+};
+
+}  // namespace roamlink::sim

@@ -1,0 +1,1 @@
+roamlink_add_module(sim_workload roamlink_sim_record roamlink_endpoint roamlink_virtual_storage)

@@ -1,0 +1,115 @@
+#include "sim/workload/application.h"
+
+#include "base/overloaded.h"
+
+namespace roamlink::sim {
+
+Application::Application(const World& world, Index phone, RunRecord& record, TraceLog& trace,
+                         VirtualFileSystem& file_system)
+    : context_{world, phone, record, trace}, calls_(context_), transfers_(context_, file_system) {}
+
+EndpointSettings Application::get_endpoint_settings(const World& world) {
+  EndpointSettings settings{.tuning = world.scenario.tuning};
+  settings.transfer.receive_directory = kReceiveDirectory;
+  return settings;
+}
+
+void Application::start(EndpointCore& endpoint, RunTime now) {
+  context_.endpoint = &endpoint;
+  calls_.start(now);
+  transfers_.start();
+  for (const Index index : context_.get_phone().lookups) {
+    const Session& lookup = context_.world.lookups[index];
+    if (lookup.source == context_.phone && lookup.start >= now) {
+      context_.actions.push({lookup.start, ActionKind::kStartLookup, index});
+    }
+  }
+}
+
+void Application::stop(RunTime now) {
+  context_.endpoint = nullptr;
+  context_.actions = {};
+  lookups_.clear();
+  transfers_.observe_disk(now, /*is_forced=*/true);
+}
+
+void Application::deliver_datagram(Datagram& datagram, const Instant& now) {
+  if (datagram.origin.has_media && datagram.origin.traffic_class != TrafficClass::kFile) {
+    calls_.set_last_arrival(datagram);
+  }
+  context_.endpoint->handle_datagram({datagram.target_end.link, datagram.source}, datagram.payload,
+                                     now.local);
+}
+
+void Application::advance(const Instant& now) {
+  while (get_next_action_time() <= now.time) {
+    const Action action = context_.actions.top();
+    context_.actions.pop();
+    run_action(action, now);
+  }
+  for (bool has_new_input = true; has_new_input;) {
+    context_.endpoint->advance(now.local);
+    transfers_.observe_disk(now.time, /*is_forced=*/false);
+    has_new_input = false;
+    while (const std::optional<Event> event = context_.endpoint->poll_event()) {
+      handle_event(*event, now);
+      has_new_input = true;
+    }
+  }
+}
+
+RunTime Application::get_next_action_time() const {
+  return context_.actions.empty() ? kEndOfTime : context_.actions.top().time;
+}
+
+void Application::run_action(const Action& action, const Instant& now) {
+  if (action.kind == ActionKind::kSendFile) {
+    transfers_.send_file(action.index, now);
+  } else if (action.kind == ActionKind::kStartLookup) {
+    start_lookup(action.index, now);
+  } else {
+    calls_.run_action(action, now);
+  }
+}
+
+void Application::handle_event(const Event& event, const Instant& now) {
+  std::visit(
+      Overloaded{
+          [&](const RegisteredEvent& registered) {
+            context_.add_trace(kNoIndex, now.time, "registered version {}", registered.version);
+            context_.record.phones[context_.phone].registrations.push_back(
+                {now.time, registered.version});
+          },
+          [&](const LookupCompletedEvent& completed) {
+            const auto entry = lookups_.find(completed.lookup);
+            if (entry == lookups_.end()) return;
+            LookupRecord& record = context_.record.lookups[entry->second];
+            record.end_time = now.time;
+            record.result = completed.record;
+            lookups_.erase(entry);
+          },
+          [&](const CallHeldEvent& held) { calls_.trace_call_event(held.call, now.time, "call held"); },
+          [&](const CallResumedEvent& resumed) {
+            calls_.trace_call_event(resumed.call, now.time, "call resumed");
+          },
+          [&](const DeadlineUnreachableEvent& unreachable) {
+            calls_.trace_call_event(unreachable.call, now.time, "deadline unreachable");
+          },
+          [&](const TransferEvent& transfer_event) { transfers_.handle_event(transfer_event, now); },
+          [&](const auto& call_event) {
+            if constexpr (requires { calls_.handle_event(call_event, now); }) {
+              calls_.handle_event(call_event, now);
+            }
+          }},
+      event);
+}
+
+void Application::start_lookup(Index lookup, const Instant& now) {
+  const Phone& peer = context_.world.phones[context_.world.lookups[lookup].target];
+  context_.record.lookups[lookup].start_time = now.time;
+  if (const Result<LookupId> id = context_.endpoint->start_lookup(peer.name, now.local)) {
+    lookups_[*id] = lookup;
+  }
+}
+
+}  // namespace roamlink::sim

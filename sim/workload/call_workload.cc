@@ -1,0 +1,217 @@
+#include "sim/workload/call_workload.h"
+
+#include <absl/strings/numbers.h>
+
+#include "sim/workload/frame_payload.h"
+
+namespace roamlink::sim {
+namespace {
+
+constexpr Duration kRedialDelay = 1s;
+/// The caller of a new call keeps talking until this long after the call has connected.
+constexpr Duration kMinTalkAfterConnect = 200ms;
+
+bool is_caller(Index stream) { return stream % 2 == 0; }
+
+}  // namespace
+
+CallWorkload::CallWorkload(ApplicationContext& context) : context_(context) {
+  const World& world = context.world;
+  ends_.reserve(context.get_phone().calls.size());
+  for (const Index call : context.get_phone().calls) {
+    const Index stream = 2 * call + (world.calls[call].source == context.phone ? 0 : 1);
+    ends_.push_back({.stream = stream,
+                     .peer = world.get_receiver(stream),
+                     .schedule = TalkSchedule(world, stream)});
+  }
+}
+
+void CallWorkload::start(RunTime now) {
+  end_indexes_.clear();
+  for (CallEnd& end : ends_) {
+    const Call& call = context_.world.calls[end.stream / 2];
+    end.call.reset();
+    if (call.end <= now) continue;
+    if (is_caller(end.stream)) {
+      schedule_action(end, ActionKind::kOpenCall, call.start);
+      schedule_action(end, ActionKind::kEndCall, call.end);
+    }
+    schedule_action(end, ActionKind::kSubmitFrame, end.schedule.get_frame_time());
+  }
+}
+
+void CallWorkload::run_action(const Action& action, const Instant& now) {
+  CallEnd& end = ends_[action.index];
+  if (action.kind == ActionKind::kOpenCall) open_call(end, now);
+  if (action.kind == ActionKind::kEndCall) close_call(end, now);
+  if (action.kind == ActionKind::kSubmitFrame) submit_frame(end, now);
+  if (action.kind == ActionKind::kResumeReading) receive_frames(end, now);
+}
+
+void CallWorkload::set_last_arrival(const Datagram& datagram) {
+  const DatagramOrigin& origin = datagram.origin;
+  last_arrival_sender_ = origin.phone;
+  last_arrival_path_ = {origin.path_end.link, datagram.target_end.link, origin.path_kind,
+                        origin.family, datagram.destination.get_family()};
+}
+
+void CallWorkload::handle_event(const IncomingCallEvent& event, const Instant& now) {
+  Index call = 0;
+  const bool has_label = absl::SimpleAtoi(event.options.label, &call);
+  const auto end = std::ranges::lower_bound(ends_, 2 * call + 1, {}, &CallEnd::stream);
+  if (!has_label || end == ends_.end() || end->stream != 2 * call + 1 ||
+      context_.world.phones[end->peer].name != event.peer) {
+    context_.add_violation(
+        Check::kWrongReceiver, now.time, kNoIndex,
+        fmt::format("unexpected call \"{}\" from {}", event.options.label, event.peer));
+    return;
+  }
+  close_call(*end, now);
+  attach_call(*end, event.call, now.time);
+  mark_connected(*end, now.time);
+}
+
+void CallWorkload::handle_event(const CallConnectedEvent& event, const Instant& now) {
+  if (CallEnd* end = find_end(event.call)) mark_connected(*end, now.time);
+}
+
+void CallWorkload::handle_event(const FrameReadyEvent& event, const Instant& now) {
+  if (CallEnd* end = find_end(event.call)) receive_frames(*end, now);
+}
+
+void CallWorkload::handle_event(const CallClosedEvent& event, const Instant& now) {
+  CallEnd* end = find_end(event.call);
+  if (end == nullptr) return;
+  context_.add_trace(end->peer, now.time, "call closed: {}", to_string(event.reason));
+  context_.record.call_ends[end->stream].closures.push_back(
+      {now.time, event.reason, end->connect_time});
+  end_indexes_.erase(event.call);
+  end->call.reset();
+  if (is_caller(end->stream)) schedule_action(*end, ActionKind::kOpenCall, now.time + kRedialDelay);
+}
+
+void CallWorkload::trace_call_event(CallId call, RunTime now, std::string_view text) {
+  if (const CallEnd* end = find_end(call)) context_.add_trace(end->peer, now, "{}", text);
+}
+
+CallWorkload::CallEnd* CallWorkload::find_end(CallId call) {
+  const auto entry = end_indexes_.find(call);
+  return entry == end_indexes_.end() ? nullptr : &ends_[entry->second];
+}
+
+void CallWorkload::attach_call(CallEnd& end, CallId call, RunTime now) {
+  end.call = call;
+  end.connect_time = kEndOfTime;
+  end_indexes_[call] = static_cast<Index>(&end - ends_.data());
+  RunTime& first_open_time = context_.record.call_ends[end.stream].first_open_time;
+  first_open_time = std::min(first_open_time, now);
+}
+
+void CallWorkload::mark_connected(CallEnd& end, RunTime now) {
+  if (end.connect_time != kEndOfTime) return;
+  end.connect_time = now;
+  context_.record.call_ends[end.stream].connect_times.push_back(now);
+  context_.add_trace(end.peer, now, "call connected");
+}
+
+void CallWorkload::open_call(CallEnd& end, const Instant& now) {
+  if (end.call || now.time >= context_.world.calls[end.stream / 2].end) return;
+  const CallOptions options{context_.world.scenario.voice.deadline, std::to_string(end.stream / 2)};
+  const Result<CallId> call =
+      context_.endpoint->open_call(context_.world.phones[end.peer].name, options, now.local);
+  context_.add_trace(end.peer, now.time, "open_call {}", call ? "" : call.error().message);
+  if (call) {
+    attach_call(end, *call, now.time);
+  } else {
+    schedule_action(end, ActionKind::kOpenCall, now.time + kRedialDelay);
+  }
+}
+
+void CallWorkload::close_call(CallEnd& end, const Instant& now) {
+  if (!end.call) return;
+  context_.endpoint->close_call(*end.call, now.local);
+  end_indexes_.erase(*end.call);
+  end.call.reset();
+}
+
+void CallWorkload::submit_frame(CallEnd& end, const Instant& now) {
+  const Call& call = context_.world.calls[end.stream / 2];
+  if (now.time >= call.end) return;
+  // Frames that were due while the phone was suspended or off are never captured.
+  while (end.schedule.get_frame_time() + kFrameInterval <= now.time) end.schedule.advance_frame();
+
+  if (end.schedule.get_frame_time() <= now.time) {
+    CallEndRecord& record = context_.record.call_ends[end.stream];
+    if (call.is_new_call && is_caller(end.stream) && record.connect_times.empty()) {
+      end.schedule.extend_talkspurt(now.time + kMinTalkAfterConnect);
+    }
+    if (end.call) {
+      const VoiceSettings& voice = context_.world.scenario.voice;
+      const FrameStamp stamp{end.stream, static_cast<std::uint32_t>(record.submit_times.size()),
+                             now.time};
+      std::array<std::uint8_t, kMaxFrameSize> buffer;  // NOLINT: only the filled part is read.
+      const MutableByteView payload(buffer.data(), voice.frame_size);
+      write_frame_payload(stamp, payload);
+      const FrameOptions options{.ends_talkspurt = voice.marks_talkspurt_end &&
+                                                   end.schedule.is_last_of_talkspurt()};
+      record.submit_times.push_back(now.time);
+      context_.add_trace(end.peer, now.time, "SUBMIT frame {}{}", stamp.index,
+                         options.ends_talkspurt ? " (ends talkspurt)" : "");
+      // A refused frame counts as submitted and lost.
+      std::ignore = context_.endpoint->send_frame(*end.call, payload, options, now.local);
+    }
+    end.schedule.advance_frame();
+  }
+  schedule_action(end, ActionKind::kSubmitFrame, end.schedule.get_frame_time());
+}
+
+void CallWorkload::receive_frames(CallEnd& end, const Instant& now) {
+  if (!end.call) return;
+  for (const PhoneOutage& outage : context_.get_phone().outages) {
+    if (outage.kind == PhoneFaultKind::kReaderStall && outage.interval.contains(now.time)) {
+      schedule_action(end, ActionKind::kResumeReading, outage.interval.end);
+      return;
+    }
+  }
+  while (const auto frame = context_.endpoint->receive_frame(*end.call, now.local)) {
+    check_frame(end, *frame, now.time);
+  }
+}
+
+void CallWorkload::check_frame(const CallEnd& end, const ReceivedFrame& frame, RunTime now) {
+  const std::optional<FrameStamp> stamp =
+      read_frame_payload(frame.payload, context_.world.scenario.voice.frame_size);
+  if (!stamp) {
+    context_.add_violation(Check::kCorruptFrame, now, end.peer,
+                           fmt::format("frame with sequence {}", frame.sequence));
+    return;
+  }
+  if (stamp->stream != (end.stream ^ 1U)) {
+    context_.add_violation(Check::kWrongReceiver, now, end.peer,
+                           fmt::format("a frame of stream {} was delivered on stream {}",
+                                       stamp->stream, end.stream ^ 1U));
+    return;
+  }
+  std::vector<DeliveredFrame>& deliveries = context_.record.call_ends[end.stream].deliveries;
+  if (!deliveries.empty() && stamp->index <= deliveries.back().index) {
+    context_.add_violation(
+        Check::kDuplicateOrReorderedFrame, now, end.peer,
+        fmt::format("frame {} after frame {}", stamp->index, deliveries.back().index));
+    return;
+  }
+  const Duration delay = now - stamp->submit_time;
+  context_.add_trace(end.peer, now, "DELIVER frame {} after {:.1f} ms (estimated {:.1f} ms)",
+                     stamp->index, to_milliseconds(delay), to_milliseconds(frame.age));
+  // A frame that a timer released keeps the path of its predecessor.
+  const bool is_path_known = last_arrival_sender_ == end.peer || deliveries.empty();
+  deliveries.push_back(
+      {stamp->index,
+       std::chrono::duration_cast<decltype(DeliveredFrame::delay)>(std::min<Duration>(delay, 30min)),
+       is_path_known ? last_arrival_path_ : deliveries.back().path});
+}
+
+void CallWorkload::schedule_action(const CallEnd& end, ActionKind kind, RunTime time) {
+  if (time < kEndOfTime) context_.actions.push({time, kind, static_cast<Index>(&end - ends_.data())});
+}
+
+}  // namespace roamlink::sim

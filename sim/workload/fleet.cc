@@ -1,0 +1,39 @@
+#include "sim/workload/fleet.h"
+
+#include <fmt/format.h>
+
+#include "sim/world/address_plan.h"
+#include "sim/world/sampler.h"
+
+namespace roamlink::sim {
+
+Fleet create_fleet(const World& world) {
+  const PoolSettings& pool = world.scenario.pool;
+  std::vector<ServerSpec> specs;
+  for (Index index = 0; index < world.servers.size(); ++index) {
+    ServerSpec spec{.name = world.servers[index].name,
+                    .zone = fmt::format("zone{}", index % pool.zone_count),
+                    .host = world.servers[index].name + ".invalid"};
+    for (const AddressFamily family : kAddressFamilies) {
+      if (family == AddressFamily::kIpv6 && !pool.has_ipv6) continue;
+      spec.addresses.push_back(
+          make_public_address({OwnerKind::kServer, index}, family, kServerBasePort));
+    }
+    specs.push_back(spec);
+  }
+  SeededRandom random(derive_seed(world.seed, SeedPurpose::kFleet));
+  FleetAuthority authority = FleetAuthority::create(specs, random).value();
+
+  Fleet fleet;
+  for (const ServerInfo& server : authority.get_pool_map()->get_servers()) {
+    fleet.servers.push_back(
+        std::make_shared<const ServerIdentity>(authority.get_server_identity(server.id)));
+  }
+  for (const Phone& phone : world.phones) {
+    fleet.devices.push_back(
+        std::make_shared<const DeviceIdentity>(authority.issue_device(phone.name, random)));
+  }
+  return fleet;
+}
+
+}  // namespace roamlink::sim

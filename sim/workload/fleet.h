@@ -1,0 +1,17 @@
+#pragma once
+
+#include "crypto/fleet_authority.h"
+#include "sim/world/world.h"
+
+namespace roamlink::sim {
+
+/// The identities of a World's phones and servers, indexed like them.
+struct Fleet {
+  std::vector<std::shared_ptr<const DeviceIdentity>> devices;
+  std::vector<std::shared_ptr<const ServerIdentity>> servers;
+};
+
+/// Derives all keys from the World's seed. The servers have the addresses of the address plan.
+[[nodiscard]] Fleet create_fleet(const World& world);
+
+}  // namespace roamlink::sim

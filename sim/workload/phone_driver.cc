@@ -1,0 +1,132 @@
+#include "sim/workload/phone_driver.h"
+
+namespace roamlink::sim {
+namespace {
+
+/// How soon a timeout runs that was already due when `advance` returned.
+constexpr Duration kOverdueTimeoutDelay = 50us;
+/// This many such timeouts in a row would keep a real phone's CPU busy for 50 ms.
+constexpr std::uint32_t kBusyLoopTimeoutCount = 1000;
+
+}  // namespace
+
+PhoneDriver::PhoneDriver(const World& world, Index phone,
+                         std::shared_ptr<const DeviceIdentity> identity, RunRecord& record,
+                         TraceLog& trace, SendFunction send)
+    : world_(world),
+      index_(phone),
+      phone_(world.phones[phone]),
+      record_(record),
+      trace_(trace),
+      send_(std::move(send)),
+      identity_(std::move(identity)),
+      random_(derive_seed(world.seed, SeedPurpose::kPhone, phone)),
+      application_(world, phone, record, trace, storage_.get_file_system()) {}
+
+void PhoneDriver::apply_world(RunTime now) {
+  set_time(now);
+  const bool is_off = phone_.has_outage(PhoneFaultKind::kPowerOff, now);
+  if (is_off && endpoint_) power_off();
+  is_running_ = phone_.is_running(now);
+  next_timeout_ = kEndOfTime;
+  if (!is_running_) return;
+  if (!endpoint_) power_on();
+  report_links();
+  advance();
+}
+
+void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
+  set_time(now);
+  application_.deliver_datagram(datagram, now_);
+  advance();
+}
+
+void PhoneDriver::handle_timeout(RunTime now) {
+  if (now < next_timeout_) return;
+  set_time(now);
+  advance();
+}
+
+void PhoneDriver::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
+  send_(make_phone_datagram(world_, index_, route, traffic_class, payload, now_.time));
+}
+
+std::optional<Bytes> PhoneDriver::load_value(std::string_view key) {
+  const auto entry = cache_.find(key);
+  return entry == cache_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void PhoneDriver::store_value(std::string_view key, ByteView value) {
+  cache_[std::string(key)].assign(value.begin(), value.end());
+}
+
+void PhoneDriver::power_on() {
+  endpoint_.emplace(identity_, EndpointEnvironment{*this, random_, *this, storage_},
+                    Application::get_endpoint_settings(world_), now_.local);
+  reported_links_.assign(phone_.links.size(), std::nullopt);
+  application_.start(*endpoint_, now_.time);
+}
+
+void PhoneDriver::power_off() {
+  endpoint_.reset();
+  storage_.discard_tasks();
+  storage_.get_file_system().lose_power(random_());
+  application_.stop(now_.time);
+}
+
+void PhoneDriver::report_links() {
+  for (std::size_t link = 0; link < phone_.links.size(); ++link) {
+    std::optional<LinkConfig> config = world_.get_link_config(phone_.links[link], now_.time);
+    if (config == reported_links_[link]) continue;
+    if (config) {
+      // Every configuration of a World is valid, so an error is a defect.
+      endpoint_->add_link(static_cast<LinkId>(link), *config, now_.local).map_error([](const Error& error) {
+        throw std::logic_error(error.message);
+      });
+    } else {
+      endpoint_->remove_link(static_cast<LinkId>(link), now_.local);
+    }
+    reported_links_[link] = std::move(config);
+  }
+}
+
+void PhoneDriver::advance() {
+  application_.advance(now_);
+  RunTime endpoint_timeout = phone_.clock.find_time(endpoint_->get_next_timeout(), now_.time);
+  if (endpoint_timeout > now_.time) {
+    overdue_timeout_count_ = 0;
+  } else {
+    endpoint_timeout += kOverdueTimeoutDelay;
+    if (++overdue_timeout_count_ == kBusyLoopTimeoutCount) {
+      record_.regions[phone_.region].violations.add(
+          {Check::kBusyLoop, now_.time, index_, kNoIndex,
+           "get_next_timeout() stays in the past after advance()"});
+    }
+  }
+  next_timeout_ = std::min(endpoint_timeout, application_.get_next_action_time());
+  if (trace_.is_traced(index_, now_.time)) trace_paths();
+}
+
+void PhoneDriver::trace_paths() {
+  const std::vector<Index>& traced_phones = trace_.get_options().phones;
+  const Index peer = traced_phones.front() == index_ ? traced_phones.back() : traced_phones.front();
+  const std::optional<PeerStatus> status =
+      endpoint_->get_peer_status(world_.phones[peer].name, now_.local);
+  if (!status) return;
+  std::string state(to_string(status->state));
+  std::string text = state;
+  for (const PathStatus& path : status->paths) {
+    if (path.role == PathRole::kOther && !path.has_lease) continue;
+    const std::string description = fmt::format(
+        "{} {} -> {} {} {}{}", to_string(path.role), path.link_name,
+        to_string(path.remote.link_kind), to_string(path.remote.kind),
+        path.remote.address.to_string(), path.has_lease ? "" : " NO LEASE");
+    state += description;
+    text += fmt::format("\n{:16}{} rtt {:.0f} ms", "", description, to_milliseconds(path.rtt));
+  }
+  if (std::exchange(traced_paths_, state) != state) {
+    trace_.add_event(index_, peer, now_.time, "PATHS " + text);
+  }
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "crypto/identity.h"
+#include "sim/workload/application.h"
+#include "virtual_storage/virtual_transfer_storage.h"
+
+namespace roamlink::sim {
+
+/// The operating system of one phone: runs an EndpointCore and its Application, reports link
+/// changes, and suspends or powers off as the World says. Reads no clock.
+class PhoneDriver final : private DatagramSink, private StateCache {
+ public:
+  /// Receives what the Endpoint sends. It must not call back into the driver.
+  using SendFunction = std::function<void(DatagramPointer datagram)>;
+
+  PhoneDriver(const World& world, Index phone, std::shared_ptr<const DeviceIdentity> identity,
+              RunRecord& record, TraceLog& trace, SendFunction send);
+
+  /// Brings the power state and the reported links up to date. Call it at each of
+  /// `Phone::list_change_times`.
+  void apply_world(RunTime now);
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  /// Precondition: `is_running()`.
+  void deliver_datagram(Datagram& datagram, RunTime now);
+  /// Runs due timers and actions. Does nothing before `get_next_timeout()`.
+  void handle_timeout(RunTime now);
+  [[nodiscard]] RunTime get_next_timeout() const { return next_timeout_; }
+  void release_endpoint() { endpoint_.reset(); }
+
+ private:
+  void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
+  [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
+  void store_value(std::string_view key, ByteView value) override;
+
+  void set_time(RunTime now) { now_ = {now, phone_.clock.read(now)}; }
+  void power_on();
+  void power_off();
+  void report_links();
+  void advance();
+  void trace_paths();
+
+  const World& world_;
+  Index index_;
+  const Phone& phone_;
+  RunRecord& record_;
+  TraceLog& trace_;
+  SendFunction send_;
+  Instant now_;
+  RunTime next_timeout_ = kEndOfTime;
+  bool is_running_ = false;
+  std::uint32_t overdue_timeout_count_ = 0;
+
+  std::shared_ptr<const DeviceIdentity> identity_;
+  SeededRandom random_;
+  std::map<std::string, Bytes, std::less<>> cache_;
+  VirtualTransferStorage storage_;
+  std::optional<EndpointCore> endpoint_;
+  Application application_;
+  std::vector<std::optional<LinkConfig>> reported_links_;
+  std::string traced_paths_;
+};
+
+}  // namespace roamlink::sim

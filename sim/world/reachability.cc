@@ -1,0 +1,122 @@
+#include "sim/world/reachability.h"
+
+namespace roamlink::sim {
+namespace {
+
+bool is_relay_available(const World& world, RunTime time) {
+  return std::ranges::any_of(world.servers, [&](const Server& server) {
+    const ServerOutage* partition = server.find_outage(ServerFaultKind::kPartition, time);
+    return server.find_outage(ServerFaultKind::kCrash, time) == nullptr &&
+           server.find_outage(ServerFaultKind::kPause, time) == nullptr &&
+           (partition == nullptr || !partition->fault.blocks_phones);
+  });
+}
+
+/// A symmetric NAT can only reach a gateway that accepts datagrams from an unknown port.
+bool can_traverse_nats(const World& world, Index first, Index second) {
+  if (first == second) return world.gateways[first].has_hairpinning;
+  const auto [weaker, stricter] =
+      std::minmax(world.gateways[first].nat_type, world.gateways[second].nat_type);
+  return stricter != NatType::kSymmetric || weaker < NatType::kPortRestricted;
+}
+
+struct LinkPair {
+  LinkId sender_link;
+  LinkId receiver_link;
+  const LinkEpoch& sender;
+  const LinkEpoch& receiver;
+};
+
+void append_core_paths(const World& world, const LinkPair& pair, bool has_relay, PathList& paths) {
+  const PoolSettings& pool = world.scenario.pool;
+  for (const AddressFamily sender_family : kAddressFamilies) {
+    for (const AddressFamily receiver_family : kAddressFamilies) {
+      const Index sender_gateway = pair.sender.get_gateway(sender_family);
+      const Index receiver_gateway = pair.receiver.get_gateway(receiver_family);
+      if (sender_gateway == kNoIndex || receiver_gateway == kNoIndex) continue;
+      const bool is_direct = sender_family == receiver_family &&
+                             can_traverse_nats(world, sender_gateway, receiver_gateway);
+      const bool uses_ipv6 =
+          sender_family == AddressFamily::kIpv6 || receiver_family == AddressFamily::kIpv6;
+      if (!is_direct && (!has_relay || (uses_ipv6 && !pool.has_ipv6))) continue;
+      const Duration detour = is_direct ? Duration::zero() : 2 * pool.core_delay;
+      paths.push_back(
+          {.kind = is_direct ? PathKind::kDirect : PathKind::kRelayed,
+           .sender = {pair.sender_link, sender_gateway},
+           .receiver = {pair.receiver_link, receiver_gateway},
+           .delay = world.get_uplink_delay(pair.sender) + detour + pair.receiver.core_delay,
+           .return_delay =
+               world.get_uplink_delay(pair.receiver) + detour + pair.sender.core_delay});
+    }
+  }
+}
+
+}  // namespace
+
+PathList list_paths(const World& world, Index sender, Index receiver, RunTime time) {
+  PathList paths;
+  const std::vector<Link>& sender_links = world.phones[sender].links;
+  const std::vector<Link>& receiver_links = world.phones[receiver].links;
+  const bool has_relay = is_relay_available(world, time);
+  for (std::size_t sender_link = 0; sender_link < sender_links.size(); ++sender_link) {
+    for (std::size_t receiver_link = 0; receiver_link < receiver_links.size(); ++receiver_link) {
+      const LinkPair pair{static_cast<LinkId>(sender_link), static_cast<LinkId>(receiver_link),
+                          sender_links[sender_link].get_epoch(time),
+                          receiver_links[receiver_link].get_epoch(time)};
+      if (!pair.sender.is_working() || !pair.receiver.is_working()) continue;
+      const Index lan = pair.sender.lan;
+      if (lan != kNoIndex && lan == pair.receiver.lan && !world.lans[lan].is_isolated) {
+        const Duration delay = world.lans[lan].delay;
+        paths.push_back(
+            {PathKind::kLocal, {pair.sender_link, lan}, {pair.receiver_link, lan}, delay, delay});
+      }
+      append_core_paths(world, pair, has_relay, paths);
+    }
+  }
+  return paths;
+}
+
+std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Index receiver) {
+  std::vector<RunTime> times = {RunTime::zero(), kEndOfTime};
+  for (const Index phone : {sender, receiver}) {
+    std::ranges::copy(world.phones[phone].list_change_times(), std::back_inserter(times));
+  }
+  for (const Server& server : world.servers) {
+    for (const ServerOutage& outage : server.outages) {
+      times.insert(times.end(), {outage.interval.start, outage.interval.end});
+    }
+  }
+  std::ranges::sort(times);
+  times.erase(std::unique(times.begin(), times.end()), times.end());
+
+  const Duration max_delay =
+      kMaxFeasibleDelay + world.scenario.voice.deadline - kDefaultFrameDeadline;
+  std::vector<PathPeriod> periods;
+  for (std::size_t index = 0; index + 1 < times.size(); ++index) {
+    const RunTime time = times[index];
+    PathPeriod& period = periods.emplace_back();
+    period.interval = {time, times[index + 1]};
+    if (!world.phones[sender].is_running(time) || !world.phones[receiver].is_running(time)) {
+      continue;
+    }
+    for (const TruePath& path : list_paths(world, sender, receiver, time)) {
+      period.is_reachable = true;
+      if (path.delay <= max_delay) period.paths.push_back(path);
+    }
+  }
+  return periods;
+}
+
+bool has_local_path(const World& world, Index sender, Index receiver, RunTime time) {
+  return std::ranges::count(list_paths(world, sender, receiver, time), PathKind::kLocal,
+                            &TruePath::kind) > 0;
+}
+
+bool has_core_access(const World& world, Index phone, RunTime time) {
+  return std::ranges::any_of(world.phones[phone].links, [&](const Link& link) {
+    const LinkEpoch& epoch = link.get_epoch(time);
+    return epoch.is_working() && world.get_profile(epoch).has_uplink;
+  });
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,80 @@
+#include "sim/world/world.h"
+
+#include <set>
+
+#include "sim/world/sampler.h"
+
+namespace roamlink::sim {
+
+TimePoint LocalClock::read(RunTime time) const {
+  Duration reading = offset + time + scale_duration(time, drift);
+  for (const Step& step : steps) {
+    if (step.time <= time) reading += step.size;
+  }
+  return TimePoint(reading);
+}
+
+RunTime LocalClock::find_time(TimePoint reading, RunTime now) const {
+  if (reading == kNever) return kEndOfTime;
+  const TimePoint current_reading = read(now);
+  if (reading <= current_reading) return now;
+  const Duration remaining = std::min(reading - current_reading, kEndOfTime);
+  constexpr Duration kRoundingMargin = 3ns;
+  const RunTime time = now + scale_duration(remaining, 1 / (1 + drift)) + kRoundingMargin;
+  for (const Step& step : steps) {
+    if (step.time > now && step.time < time) return find_time(reading, step.time);
+  }
+  return std::min(time, kEndOfTime);
+}
+
+bool Phone::has_outage(PhoneFaultKind kind, RunTime time) const {
+  return has_outage(kind, Interval{time, time + 1ns});
+}
+
+bool Phone::has_outage(PhoneFaultKind kind, const Interval& interval) const {
+  return std::ranges::any_of(outages, [&](const PhoneOutage& outage) {
+    return outage.kind == kind && outage.interval.overlaps(interval);
+  });
+}
+
+bool Phone::is_running(RunTime time) const {
+  return !has_outage(PhoneFaultKind::kPowerOff, time) &&
+         !has_outage(PhoneFaultKind::kSuspend, time);
+}
+
+std::vector<RunTime> Phone::list_change_times() const {
+  std::set<RunTime> times;
+  for (const Link& link : links) {
+    for (const LinkEpoch& epoch : link.epochs) times.insert(epoch.start);
+  }
+  for (const PhoneOutage& outage : outages) {
+    times.insert({outage.interval.start, outage.interval.end});
+  }
+  return {times.begin(), times.end()};
+}
+
+const ServerOutage* Server::find_outage(ServerFaultKind kind, RunTime time) const {
+  for (const ServerOutage& outage : outages) {
+    if (outage.fault.kind == kind && outage.interval.contains(time)) return &outage;
+  }
+  return nullptr;
+}
+
+std::optional<LinkConfig> World::get_link_config(const Link& link, RunTime time) const {
+  const LinkEpoch& epoch = link.get_epoch(time);
+  if (!epoch.is_reported_up) return std::nullopt;
+  const LinkProfile& profile = get_profile(link.epochs.front());
+  LinkConfig config{.name = link.name, .kind = profile.kind, .is_metered = profile.is_metered};
+  for (const std::optional<LinkAddress>& address : epoch.addresses) {
+    if (address) config.addresses.push_back(address->local);
+  }
+  return config;
+}
+
+std::optional<Index> World::find_phone(std::string_view name) const {
+  const auto phone = std::ranges::find(phones, name, &Phone::name);
+  if (phone == phones.end()) return std::nullopt;
+  return static_cast<Index>(phone - phones.begin());
+}
+
+}  // namespace roamlink::sim
