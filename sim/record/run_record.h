@@ -68,7 +68,7 @@ struct Registration {
   std::uint64_t version = 0;
 };
 
-/// The first arrival of a connection's packets over one path.
+/// The first arrival of a connection's packets, or of its media, over one path.
 struct PathSighting {
   RunTime time{};
   Index sender = 0;
@@ -76,6 +76,7 @@ struct PathSighting {
   PathKind kind{};
   PathEnd sender_end;
   PathEnd receiver_end;
+  bool has_media = false;
 };
 
 /// The IP bytes, without files, that a phone sent on one connection in one bucket of time.

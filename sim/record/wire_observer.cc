@@ -67,12 +67,13 @@ void WireObserver::observe_arrival(const Datagram& datagram, RunTime now) {
   if (!origin.connection_id || origin.is_addressed_to_device) return;
   const auto entry = evidence_.find(origin.lease_key);
   LeaseEvidence* evidence = entry == evidence_.end() ? nullptr : &entry->second;
+  bool is_first_media = false;
   if (origin.has_media) {
     ++region_record_.arrived_media_count;
     if (origin.path_kind == PathKind::kRelayed) ++region_record_.relayed_media_count;
     check_lease(datagram, evidence, now);
     if (evidence == nullptr) return;
-    evidence->has_carried_media = true;
+    is_first_media = !std::exchange(evidence->has_carried_media, true);
     if (evidence->receiver != datagram.target_phone) check_stray_media(datagram, *evidence, now);
   }
 
@@ -87,10 +88,10 @@ void WireObserver::observe_arrival(const Datagram& datagram, RunTime now) {
   const bool is_renewal = origin.path_kind == PathKind::kRelayed ||
                           (evidence->sender_network == origin.path_end.network &&
                            now - evidence->last_arrival_time < kDirectLeaseDuration);
-  if (is_first || !is_renewal) {
+  if (is_first || is_first_media || !is_renewal) {
     record_.phones[datagram.target_phone].sightings.push_back(
         {now, origin.phone, *origin.connection_id, origin.path_kind, origin.path_end,
-         datagram.target_end});
+         datagram.target_end, origin.has_media});
   }
   evidence->sender_network = origin.path_end.network;
   evidence->last_arrival_time = now;

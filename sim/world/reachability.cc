@@ -1,15 +1,22 @@
 #include "sim/world/reachability.h"
 
+#include <utility>
+
+#include "crypto/pool_map.h"
+
 namespace roamlink::sim {
 namespace {
 
+/// Returns whether every phone has a home server that works.
 bool is_relay_available(const World& world, RunTime time) {
-  return std::ranges::any_of(world.servers, [&](const Server& server) {
-    const ServerOutage* partition = server.find_outage(ServerFaultKind::kPartition, time);
-    return server.find_outage(ServerFaultKind::kCrash, time) == nullptr &&
-           server.find_outage(ServerFaultKind::kPause, time) == nullptr &&
-           (partition == nullptr || !partition->fault.blocks_phones);
+  const auto failed_count = std::ranges::count_if(world.servers, [&](const Server& server) {
+    return std::ranges::any_of(server.outages, [&](const ServerOutage& outage) {
+      const ServerFault& fault = outage.fault;
+      return outage.interval.contains(time) && fault.kind != ServerFaultKind::kSlowDisk &&
+             (fault.kind != ServerFaultKind::kPartition || fault.blocks_phones);
+    });
   });
+  return std::cmp_less(failed_count, std::min(kHomeServerCount, world.servers.size()));
 }
 
 /// A symmetric NAT can only reach a gateway that accepts datagrams from an unknown port.
@@ -92,17 +99,23 @@ std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Inde
   const Duration max_delay =
       kMaxFeasibleDelay + world.scenario.voice.deadline - kDefaultFrameDeadline;
   std::vector<PathPeriod> periods;
+  PathList current_paths;
   for (std::size_t index = 0; index + 1 < times.size(); ++index) {
     const RunTime time = times[index];
+    const PathList previous_paths = std::exchange(current_paths, {});
     PathPeriod& period = periods.emplace_back();
     period.interval = {time, times[index + 1]};
     if (!world.phones[sender].is_running(time) || !world.phones[receiver].is_running(time)) {
       continue;
     }
+    const bool has_relay = is_relay_available(world, time);
     for (const TruePath& path : list_paths(world, sender, receiver, time)) {
-      period.is_reachable = true;
+      // Without a server, the phones cannot learn a new address or punch a new hole.
+      if (!has_relay && path.kind != PathKind::kLocal && !has_path(previous_paths, path)) continue;
+      current_paths.push_back(path);
       if (path.delay <= max_delay) period.paths.push_back(path);
     }
+    period.is_reachable = !current_paths.empty();
   }
   return periods;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <vector>
 
 #include "sim/world/world.h"
@@ -40,7 +38,11 @@ struct TruePath {
   }
 };
 
-using PathList = absl::InlinedVector<TruePath, 8>;
+using PathList = std::vector<TruePath>;
+
+[[nodiscard]] inline bool has_path(const PathList& paths, const TruePath& path) {
+  return std::ranges::any_of(paths, [&](const TruePath& other) { return path.has_same_ends(other); });
+}
 
 /// An interval in which the paths between two phones do not change.
 struct PathPeriod {

@@ -1,0 +1,1 @@
+roamlink_add_module(sim_analysis roamlink_sim_record)

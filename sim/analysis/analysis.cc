@@ -1,0 +1,41 @@
+#include "sim/analysis/analysis.h"
+
+#include "sim/analysis/analysis_steps.h"
+
+namespace roamlink::sim {
+
+Summary analyze_run(const World& world, const RunRecord& record) {
+  Summary summary;
+  for (const char* name :
+       {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "lost_frame_count",
+        "resume_ms", "gap_recovery_ms", "reattach_ms", "check_link_share", "registration_ms",
+        "redundancy_ms", "call_setup_ms"}) {
+    summary.distributions[name];
+  }
+  for (const RegionRecord& region : record.regions) summary.violations.merge(region.violations);
+
+  const ConnectionDirectory connections(record);
+  const AnalysisContext context{world, record, connections, summary};
+  FrameTotals totals;
+  for (Index stream = 0; stream < world.get_stream_count(); ++stream) {
+    const StreamHistory history(world, record, stream);
+    measure_stream(context, history);
+    measure_redundancy(context, history);
+    add_frame_totals(context, history, totals);
+    check_stream(context, history);
+  }
+  summary.set_ratio("on_time_ratio", totals.on_time_count, totals.feasible_count);
+  summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count, totals.steady_feasible_count);
+  measure_phone_traffic(context, totals);
+  measure_shared_links(context);
+  measure_files(context);
+  measure_registrations(context);
+  measure_resources(context);
+  check_transfers(context);
+  check_lookups(context);
+
+  for (auto& [name, distribution] : summary.distributions) distribution.sort();
+  return summary;
+}
+
+}  // namespace roamlink::sim

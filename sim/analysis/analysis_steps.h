@@ -1,0 +1,54 @@
+#pragma once
+
+#include "sim/analysis/connection_directory.h"
+#include "sim/analysis/stream_history.h"
+
+// The steps of `analyze_run`.
+
+namespace roamlink::sim {
+
+struct AnalysisContext {
+  const World& world;
+  const RunRecord& record;
+  const ConnectionDirectory& connections;
+  Summary& summary;
+
+  [[nodiscard]] Interval get_fault_window() const {
+    const MeasurementSettings& measurement = world.scenario.measurement;
+    return {measurement.fault_time,
+            std::min(measurement.fault_time + measurement.window, world.scenario.duration)};
+  }
+  [[nodiscard]] Interval get_steady_window() const {
+    return {world.scenario.measurement.steady_start, world.scenario.measurement.fault_time};
+  }
+};
+
+/// Sums over all streams, in the fault window unless the name says otherwise.
+struct FrameTotals {
+  double feasible_count = 0;
+  double on_time_count = 0;
+  double steady_feasible_count = 0;
+  double steady_on_time_count = 0;
+  double srtp_bytes = 0;
+  double steady_srtp_bytes = 0;
+};
+
+/// Classifies the stream and adds its gap, resume, reattach and setup samples.
+void measure_stream(const AnalysisContext& context, const StreamHistory& history);
+void measure_redundancy(const AnalysisContext& context, const StreamHistory& history);
+void add_frame_totals(const AnalysisContext& context, const StreamHistory& history,
+                      FrameTotals& totals);
+void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& totals);
+void measure_shared_links(const AnalysisContext& context);
+void measure_files(const AnalysisContext& context);
+void measure_registrations(const AnalysisContext& context);
+void measure_resources(const AnalysisContext& context);
+
+/// P2, P5 and the liveness of calls.
+void check_stream(const AnalysisContext& context, const StreamHistory& history);
+/// P3 and the liveness of transfers.
+void check_transfers(const AnalysisContext& context);
+/// P4 and the liveness of lookups.
+void check_lookups(const AnalysisContext& context);
+
+}  // namespace roamlink::sim

@@ -1,0 +1,183 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "sim/analysis/analysis_steps.h"
+
+namespace roamlink::sim {
+namespace {
+
+constexpr Duration kMaxResumeTime = 300ms;
+/// The time that a call gets to find a path before P2 counts on that path.
+constexpr Duration kSettleTime = 5s;
+constexpr Duration kHoldTime = 30s;
+/// A path that returns for less than this may go unnoticed by checks every 500 ms with loss.
+constexpr Duration kMinPathReturn = 2s;
+/// The deadline is exact while the two directions of a path differ by at most this much.
+constexpr Duration kMaxExactAsymmetry = 30ms;
+/// The time in which a receiver must learn the new offset after either clock has stepped.
+constexpr Duration kClockRecoveryTime = 10s;
+constexpr std::size_t kMinLivenessFrameCount = 50;
+
+class CallChecker {
+ public:
+  CallChecker(const AnalysisContext& context, const StreamHistory& history)
+      : context_(context),
+        scenario_(context.world.scenario),
+        history_(history),
+        call_(context.world.calls[history.get_stream() / 2]),
+        end_(context.record.call_ends[history.get_stream()]) {}
+
+  void check_deadlines() {
+    Duration asymmetry = kMaxExactAsymmetry;
+    for (const PathPeriod& period : history_.get_periods()) {
+      for (const TruePath& path : period.paths) {
+        asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
+      }
+    }
+    const Duration limit = scenario_.voice.deadline + (asymmetry - kMaxExactAsymmetry) / 2;
+    for (const DeliveredFrame& frame : history_.get_deliveries()) {
+      if (frame.delay <= limit) continue;
+      const RunTime time = history_.get_delivery_time(frame);
+      if (has_clock_step({time - kClockRecoveryTime, time})) continue;
+      report(Check::kLateFrame, time,
+             fmt::format("frame {} was delivered after {:.1f} ms", frame.index, to_milliseconds(frame.delay)));
+    }
+  }
+
+  void check_resume() {
+    for (const Gap& gap : history_.list_gaps({})) {
+      if (gap.get_length() <= kMaxResumeTime) continue;
+      const RunTime start = history_.get_submit_times()[gap.first_frame];
+      const RunTime due_time = history_.get_submit_times()[gap.first_frame + kMaxResumeTime / kFrameInterval];
+      const Interval interval{start - kSettleTime, due_time + scenario_.voice.deadline};
+      const std::vector<Interval> episodes = history_.list_episodes(interval.start);
+      const bool has_lasting_path =
+          !episodes.empty() && episodes[0].start == interval.start && episodes[0].end >= interval.end;
+      if (!has_lasting_path || !is_connected(interval) || has_outage(PhoneFaultKind::kReaderStall, interval) ||
+          has_clock_step({start - kClockRecoveryTime, interval.end}) ||
+          history_.list_failures({start - scenario_.measurement.window, interval.end}).empty()) {
+        continue;
+      }
+      report(Check::kSlowResume, start,
+             fmt::format("a gap of {:.0f} ms although a path remained", to_milliseconds(gap.get_length())));
+    }
+  }
+
+  /// A new connection id on the wire shows a new handshake.
+  void check_handshakes() {
+    std::set<ConnectionId> connection_ids;
+    for (const PathSighting& sighting :
+         context_.connections.get_sightings(history_.get_sender(), history_.get_receiver())) {
+      if (!sighting.has_media || !connection_ids.insert(sighting.connection_id).second) continue;
+      if (connection_ids.size() > 1 && has_delivery_on_same_call(sighting.time)) {
+        report(Check::kNewHandshake, sighting.time, "a connected call moved to a new connection id");
+      }
+    }
+  }
+
+  void check_closures() {
+    for (const CallClosure& closure : end_.closures) {
+      if (closure.connect_time == kEndOfTime || closure.time >= call_.end) continue;
+      ++context_.summary.counts[fmt::format("call_ends_closed_{}", to_string(closure.reason))];
+      const Interval lifetime{closure.connect_time - kMinPathReturn, closure.time + 1ns};
+      if (has_outage(PhoneFaultKind::kPowerOff, {std::max(lifetime.start, call_.start), lifetime.end})) continue;
+      const Duration outage = find_longest_outage(lifetime);
+      if (outage > kHoldTime) continue;
+      report(Check::kEarlyClose, closure.time,
+             fmt::format("closed with {} although the longest outage lasted {:.3f} s",
+                         to_string(closure.reason), to_seconds(outage)));
+    }
+  }
+
+  void check_liveness(RunTime start) {
+    const Interval interval{start, scenario_.duration};
+    const std::vector<Interval> episodes = history_.list_episodes(start);
+    if (call_.start > start || call_.end < interval.end || episodes.empty() ||
+        episodes[0].start != start || episodes[0].end < interval.end) {
+      return;
+    }
+    if (!is_connected({interval.end - 1ns, interval.end})) {
+      report(Check::kCallStuck, start, "the call is not connected at the end");
+      return;
+    }
+    const std::size_t frame_count = history_.find_frame(interval.end) - history_.find_frame(start);
+    std::size_t lost_count = 0;
+    for (const Gap& gap : history_.list_gaps(interval)) lost_count += gap.frame_count;
+    if (frame_count >= kMinLivenessFrameCount && 2 * lost_count > frame_count) {
+      report(Check::kCallStuck, start, fmt::format("{} of {} frames were lost", lost_count, frame_count));
+    }
+  }
+
+ private:
+  void report(Check check, RunTime time, std::string detail) {
+    context_.summary.violations.add({check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
+  }
+
+  [[nodiscard]] bool has_outage(PhoneFaultKind kind, const Interval& interval) const {
+    return context_.world.phones[call_.source].has_outage(kind, interval) ||
+           context_.world.phones[call_.target].has_outage(kind, interval);
+  }
+
+  [[nodiscard]] bool has_clock_step(const Interval& interval) const {
+    return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
+      return std::ranges::any_of(context_.world.phones[phone].clock.steps,
+                                 [&](const LocalClock::Step& step) { return interval.contains(step.time); });
+    });
+  }
+
+  /// Returns when the call that is up at the sender at `time` connected, if one is.
+  [[nodiscard]] std::optional<RunTime> find_connect_time(RunTime time) const {
+    const auto next = std::ranges::upper_bound(end_.connect_times, time);
+    if (next == end_.connect_times.begin()) return std::nullopt;
+    const Interval lifetime{*std::prev(next), time + 1ns};
+    const bool is_closed = std::ranges::any_of(
+        end_.closures, [&](const CallClosure& closure) { return lifetime.contains(closure.time); });
+    if (is_closed || has_outage(PhoneFaultKind::kPowerOff, lifetime)) return std::nullopt;
+    return lifetime.start;
+  }
+
+  [[nodiscard]] bool is_connected(const Interval& interval) const {
+    return find_connect_time(interval.end).value_or(kEndOfTime) <= interval.start;
+  }
+
+  [[nodiscard]] bool has_delivery_on_same_call(RunTime time) const {
+    const std::optional<RunTime> connect_time = find_connect_time(time);
+    if (!connect_time || time >= call_.end) return false;
+    const DeliveredFrame* frame = history_.find_delivery(history_.find_frame(*connect_time));
+    return frame != nullptr && history_.get_delivery_time(*frame) < time - kMinPathReturn;
+  }
+
+  /// Returns the longest time without any path that overlaps `interval`.
+  [[nodiscard]] Duration find_longest_outage(const Interval& interval) const {
+    Duration longest{};
+    std::optional<Interval> outage;
+    for (const PathPeriod& period : history_.get_periods()) {
+      if (period.is_reachable || !period.interval.overlaps(interval)) continue;
+      if (!outage || period.interval.start - outage->end >= kMinPathReturn) outage = period.interval;
+      outage->end = std::min(period.interval.end, interval.end);
+      longest = std::max(longest, outage->get_length());
+    }
+    return longest;
+  }
+
+  const AnalysisContext& context_;
+  const Scenario& scenario_;
+  const StreamHistory& history_;
+  const Call& call_;
+  const CallEndRecord& end_;
+};
+
+}  // namespace
+
+void check_stream(const AnalysisContext& context, const StreamHistory& history) {
+  const MeasurementSettings& measurement = context.world.scenario.measurement;
+  CallChecker checker(context, history);
+  checker.check_deadlines();
+  if (measurement.checks_resume) checker.check_resume();
+  checker.check_handshakes();
+  checker.check_closures();
+  if (measurement.liveness_start) checker.check_liveness(*measurement.liveness_start);
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,2 @@
+add_executable(roamlink-sim main.cc run_command.cc)
+target_link_libraries(roamlink-sim PRIVATE roamlink_sim_engine roamlink_sim_report roamlink_fleet)

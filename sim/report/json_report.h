@@ -1,0 +1,15 @@
+#pragma once
+
+#include "common/output.h"
+#include "sim/analysis/summary.h"
+#include "sim/record/run_record.h"
+
+namespace roamlink::sim {
+
+/// Returns the summary line: each metric by its name, the counts and the violations.
+[[nodiscard]] Json format_summary_json(const World& world, const RunRecord& record,
+                                       const Summary& summary);
+
+[[nodiscard]] Json format_violation_json(const World& world, const Violation& violation);
+
+}  // namespace roamlink::sim
