@@ -25,7 +25,8 @@ Summary analyze_run(const World& world, const RunRecord& record) {
     check_stream(context, history);
   }
   summary.set_ratio("on_time_ratio", totals.on_time_count, totals.feasible_count);
-  summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count, totals.steady_feasible_count);
+  summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count,
+                    totals.steady_feasible_count);
   measure_phone_traffic(context, totals);
   measure_shared_links(context);
   measure_files(context);

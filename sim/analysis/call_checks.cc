@@ -41,7 +41,8 @@ class CallChecker {
       const RunTime time = history_.get_delivery_time(frame);
       if (has_clock_step({time - kClockRecoveryTime, time})) continue;
       report(Check::kLateFrame, time,
-             fmt::format("frame {} was delivered after {:.1f} ms", frame.index, to_milliseconds(frame.delay)));
+             fmt::format("frame {} was delivered after {:.1f} ms", frame.index,
+                         to_milliseconds(frame.delay)));
     }
   }
 
@@ -49,18 +50,21 @@ class CallChecker {
     for (const Gap& gap : history_.list_gaps({})) {
       if (gap.get_length() <= kMaxResumeTime) continue;
       const RunTime start = history_.get_submit_times()[gap.first_frame];
-      const RunTime due_time = history_.get_submit_times()[gap.first_frame + kMaxResumeTime / kFrameInterval];
+      const RunTime due_time =
+          history_.get_submit_times()[gap.first_frame + kMaxResumeTime / kFrameInterval];
       const Interval interval{start - kSettleTime, due_time + scenario_.voice.deadline};
       const std::vector<Interval> episodes = history_.list_episodes(interval.start);
-      const bool has_lasting_path =
-          !episodes.empty() && episodes[0].start == interval.start && episodes[0].end >= interval.end;
-      if (!has_lasting_path || !is_connected(interval) || has_outage(PhoneFaultKind::kReaderStall, interval) ||
+      const bool has_lasting_path = !episodes.empty() && episodes[0].start == interval.start &&
+                                    episodes[0].end >= interval.end;
+      if (!has_lasting_path || !is_connected(interval) ||
+          has_outage(PhoneFaultKind::kReaderStall, interval) ||
           has_clock_step({start - kClockRecoveryTime, interval.end}) ||
           history_.list_failures({start - scenario_.measurement.window, interval.end}).empty()) {
         continue;
       }
       report(Check::kSlowResume, start,
-             fmt::format("a gap of {:.0f} ms although a path remained", to_milliseconds(gap.get_length())));
+             fmt::format("a gap of {:.0f} ms although a path remained",
+                         to_milliseconds(gap.get_length())));
     }
   }
 
@@ -71,7 +75,8 @@ class CallChecker {
          context_.connections.get_sightings(history_.get_sender(), history_.get_receiver())) {
       if (!sighting.has_media || !connection_ids.insert(sighting.connection_id).second) continue;
       if (connection_ids.size() > 1 && has_delivery_on_same_call(sighting.time)) {
-        report(Check::kNewHandshake, sighting.time, "a connected call moved to a new connection id");
+        report(Check::kNewHandshake, sighting.time,
+               "a connected call moved to a new connection id");
       }
     }
   }
@@ -81,7 +86,9 @@ class CallChecker {
       if (closure.connect_time == kEndOfTime || closure.time >= call_.end) continue;
       ++context_.summary.counts[fmt::format("call_ends_closed_{}", to_string(closure.reason))];
       const Interval lifetime{closure.connect_time - kMinPathReturn, closure.time + 1ns};
-      if (has_outage(PhoneFaultKind::kPowerOff, {std::max(lifetime.start, call_.start), lifetime.end})) continue;
+      if (has_outage(PhoneFaultKind::kPowerOff,
+                     {std::max(lifetime.start, call_.start), lifetime.end}))
+        continue;
       const Duration outage = find_longest_outage(lifetime);
       if (outage > kHoldTime) continue;
       report(Check::kEarlyClose, closure.time,
@@ -105,13 +112,15 @@ class CallChecker {
     std::size_t lost_count = 0;
     for (const Gap& gap : history_.list_gaps(interval)) lost_count += gap.frame_count;
     if (frame_count >= kMinLivenessFrameCount && 2 * lost_count > frame_count) {
-      report(Check::kCallStuck, start, fmt::format("{} of {} frames were lost", lost_count, frame_count));
+      report(Check::kCallStuck, start,
+             fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }
   }
 
  private:
   void report(Check check, RunTime time, std::string detail) {
-    context_.summary.violations.add({check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
+    context_.summary.violations.add(
+        {check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
   }
 
   [[nodiscard]] bool has_outage(PhoneFaultKind kind, const Interval& interval) const {
@@ -121,8 +130,9 @@ class CallChecker {
 
   [[nodiscard]] bool has_clock_step(const Interval& interval) const {
     return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
-      return std::ranges::any_of(context_.world.phones[phone].clock.steps,
-                                 [&](const LocalClock::Step& step) { return interval.contains(step.time); });
+      return std::ranges::any_of(
+          context_.world.phones[phone].clock.steps,
+          [&](const LocalClock::Step& step) { return interval.contains(step.time); });
     });
   }
 
@@ -154,7 +164,8 @@ class CallChecker {
     std::optional<Interval> outage;
     for (const PathPeriod& period : history_.get_periods()) {
       if (period.is_reachable || !period.interval.overlaps(interval)) continue;
-      if (!outage || period.interval.start - outage->end >= kMinPathReturn) outage = period.interval;
+      if (!outage || period.interval.start - outage->end >= kMinPathReturn)
+        outage = period.interval;
       outage->end = std::min(period.interval.end, interval.end);
       longest = std::max(longest, outage->get_length());
     }

@@ -12,7 +12,8 @@ constexpr std::size_t kMediaWeight = 1000;
 
 ConnectionDirectory::ConnectionDirectory(const RunRecord& record) {
   for (Index receiver = 0; receiver < record.phones.size(); ++receiver) {
-    std::vector<PathSighting>& sightings = sightings_.emplace_back(record.phones[receiver].sightings);
+    std::vector<PathSighting>& sightings =
+        sightings_.emplace_back(record.phones[receiver].sightings);
     std::ranges::stable_sort(sightings, {}, &PathSighting::sender);
     std::map<std::pair<Index, ConnectionId>, std::size_t> weights;
     for (const PathSighting& sighting : sightings) {
@@ -30,7 +31,8 @@ Index ConnectionDirectory::find_peer(Index sender, ConnectionId connection_id) c
   return entry == peers_.end() ? kNoIndex : entry->second.peer;
 }
 
-std::span<const PathSighting> ConnectionDirectory::get_sightings(Index sender, Index receiver) const {
+std::span<const PathSighting> ConnectionDirectory::get_sightings(Index sender,
+                                                                 Index receiver) const {
   const std::vector<PathSighting>& sightings = sightings_[receiver];
   return {std::ranges::lower_bound(sightings, sender, {}, &PathSighting::sender),
           std::ranges::upper_bound(sightings, sender, {}, &PathSighting::sender)};

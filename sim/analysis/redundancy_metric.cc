@@ -8,7 +8,8 @@ namespace {
 /// the sender.
 RunTime estimate_lease_time(const TruePath& path, std::span<const PathSighting> sightings) {
   for (const PathSighting& sighting : sightings) {
-    const bool is_same_kind = (sighting.kind == PathKind::kLocal) == (path.kind == PathKind::kLocal);
+    const bool is_same_kind =
+        (sighting.kind == PathKind::kLocal) == (path.kind == PathKind::kLocal);
     if (is_same_kind && sighting.receiver_end == path.receiver &&
         (sighting.kind == PathKind::kRelayed || sighting.sender_end == path.sender)) {
       return sighting.time + path.return_delay;
@@ -37,13 +38,15 @@ std::optional<RunTime> find_redundancy_time(const PathList& paths,
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history) {
   const Call& call = context.world.calls[history.get_stream() / 2];
   const Interval call_interval{call.start, std::min(call.end, context.world.scenario.duration)};
-  const auto sightings = context.connections.get_sightings(history.get_sender(), history.get_receiver());
+  const auto sightings =
+      context.connections.get_sightings(history.get_sender(), history.get_receiver());
   Distribution& distribution = context.summary.distributions["redundancy_ms"];
 
   bool was_redundant = false;
   std::optional<Interval> wait;
   const auto finish_wait = [&](bool is_lower_bound) {
-    if (wait) distribution.add(history.make_sample(wait->get_length(), wait->start, is_lower_bound));
+    if (wait)
+      distribution.add(history.make_sample(wait->get_length(), wait->start, is_lower_bound));
     wait.reset();
   };
   for (const PathPeriod& period : history.get_periods()) {
@@ -52,7 +55,8 @@ void measure_redundancy(const AnalysisContext& context, const StreamHistory& his
     const RunTime end = std::min(period.interval.end, call_interval.end);
     const std::optional<RunTime> lease_time = find_redundancy_time(period.paths, sightings);
     if (!lease_time) finish_wait(true);
-    if (lease_time && !was_redundant && context.get_fault_window().contains(start)) wait = {start, start};
+    if (lease_time && !was_redundant && context.get_fault_window().contains(start))
+      wait = {start, start};
     was_redundant = lease_time.has_value();
     if (!wait) continue;
     wait->end = std::clamp(*lease_time, start, end);

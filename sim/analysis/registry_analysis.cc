@@ -23,16 +23,17 @@ bool is_online(const World& world, Index phone, RunTime time) {
 RunTime find_offline_time(const World& world, Index phone, RunTime start) {
   if (!is_online(world, phone, start)) return start;
   for (const RunTime time : world.phones[phone].list_change_times()) {
-    if (time > start && !is_online(world, phone, time)) return std::min(time, world.scenario.duration);
+    if (time > start && !is_online(world, phone, time))
+      return std::min(time, world.scenario.duration);
   }
   return world.scenario.duration;
 }
 
 /// Returns the first acknowledgement of a version greater than `version`.
 const Registration* find_newer_registration(const PhoneRecord& record, std::uint64_t version) {
-  const auto newer = std::ranges::find_if(record.registrations, [&](const Registration& registration) {
-    return registration.version > version;
-  });
+  const auto newer = std::ranges::find_if(
+      record.registrations,
+      [&](const Registration& registration) { return registration.version > version; });
   return newer == record.registrations.end() ? nullptr : &*newer;
 }
 
@@ -46,32 +47,40 @@ bool has_had_address(const Phone& phone, const SocketAddress& address) {
   return false;
 }
 
-void check_answer(const AnalysisContext& context, const Session& lookup, const LookupRecord& record) {
+void check_answer(const AnalysisContext& context, const Session& lookup,
+                  const LookupRecord& record) {
   const auto report = [&](Check check, std::string detail) {
-    context.summary.violations.add({check, record.start_time, lookup.source, lookup.target, std::move(detail)});
+    context.summary.violations.add(
+        {check, record.start_time, lookup.source, lookup.target, std::move(detail)});
   };
   const PeerRecord answer = record.result->value_or(PeerRecord{});
   for (const CandidateStatus& candidate : answer.candidates) {
     if (candidate.kind == CandidateKind::kHost &&
         !has_had_address(context.world.phones[lookup.target], candidate.address)) {
-      report(Check::kWrongRecord, fmt::format("the phone never had {}", candidate.address.to_string()));
+      report(Check::kWrongRecord,
+             fmt::format("the phone never had {}", candidate.address.to_string()));
     }
   }
-  const Registration* newer = find_newer_registration(context.record.phones[lookup.target], answer.version);
+  const Registration* newer =
+      find_newer_registration(context.record.phones[lookup.target], answer.version);
   if (newer == nullptr) return;
   const Duration true_age = record.start_time - newer->time;
-  const bool is_wrong = answer.is_stale ? answer.age + kAgeTolerance < true_age : true_age > kMaxVisibilityDelay;
+  const bool is_wrong =
+      answer.is_stale ? answer.age + kAgeTolerance < true_age : true_age > kMaxVisibilityDelay;
   if (!is_wrong) return;
   report(answer.is_stale ? Check::kAgeUnderstated : Check::kUpdateNotVisible,
          fmt::format("the answer has version {} and age {:.0f} ms, but version {} was acknowledged "
                      "{:.0f} ms before the lookup",
-                     answer.version, to_milliseconds(answer.age), newer->version, to_milliseconds(true_age)));
+                     answer.version, to_milliseconds(answer.age), newer->version,
+                     to_milliseconds(true_age)));
 }
 
 std::string_view classify_lookup(const LookupRecord& record) {
   if (!record.result) return "lookups_unanswered";
-  if (record.result->has_value()) return (*record.result)->is_stale ? "lookups_stale" : "lookups_current";
-  return record.result->error().code == ErrorCode::kNotFound ? "lookups_not_found" : "lookups_refused";
+  if (record.result->has_value())
+    return (*record.result)->is_stale ? "lookups_stale" : "lookups_current";
+  return record.result->error().code == ErrorCode::kNotFound ? "lookups_not_found"
+                                                             : "lookups_refused";
 }
 
 }  // namespace
@@ -83,14 +92,15 @@ void measure_registrations(const AnalysisContext& context) {
     const Phone& phone = world.phones[index];
     const std::vector<Registration>& registrations = context.record.phones[index].registrations;
     for (const RunTime time : phone.list_change_times()) {
-      if (!context.get_fault_window().contains(time) || !has_reported_change(world, phone, time)) continue;
+      if (!context.get_fault_window().contains(time) || !has_reported_change(world, phone, time))
+        continue;
       const RunTime offline_time = find_offline_time(world, index, time);
       if (offline_time == time) continue;
       const auto next = std::ranges::upper_bound(registrations, time, {}, &Registration::time);
       const bool is_acknowledged = next != registrations.end() && next->time <= offline_time;
       context.summary.distributions["registration_ms"].add(
-          {to_milliseconds((is_acknowledged ? next->time : offline_time) - time), index, kNoIndex, time,
-           !is_acknowledged});
+          {to_milliseconds((is_acknowledged ? next->time : offline_time) - time), index, kNoIndex,
+           time, !is_acknowledged});
     }
     if (liveness_start && registrations.empty() &&
         find_offline_time(world, index, *liveness_start) == world.scenario.duration) {
@@ -113,12 +123,13 @@ void check_lookups(const AnalysisContext& context) {
     if (is_answered) {
       check_answer(context, lookup, record);
       context.summary.distributions["lookup_ms"].add(
-          {to_milliseconds(record.end_time - record.start_time), lookup.source, kNoIndex, record.start_time});
+          {to_milliseconds(record.end_time - record.start_time), lookup.source, kNoIndex,
+           record.start_time});
     }
     if (record.start_time >= liveness_start && (!is_answered || outcome == "lookups_stale") &&
         find_offline_time(world, lookup.source, liveness_start) == world.scenario.duration) {
-      context.summary.violations.add(
-          {Check::kRegistryStuck, record.start_time, lookup.source, lookup.target, std::string(outcome)});
+      context.summary.violations.add({Check::kRegistryStuck, record.start_time, lookup.source,
+                                      lookup.target, std::string(outcome)});
     }
   }
 }

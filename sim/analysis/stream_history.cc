@@ -12,7 +12,8 @@ struct LinkUse {
   bool is_local;
 };
 
-bool is_failure(const LinkEpoch& before, const LinkEpoch& after, const std::optional<LinkUse>& use) {
+bool is_failure(const LinkEpoch& before, const LinkEpoch& after,
+                const std::optional<LinkUse>& use) {
   if (!before.is_working()) return false;
   if (!after.is_working()) return true;
   if (!use) return before.addresses != after.addresses;
@@ -20,13 +21,14 @@ bool is_failure(const LinkEpoch& before, const LinkEpoch& after, const std::opti
                        : before.get_gateway(use->family) != after.get_gateway(use->family);
 }
 
-void append_failures(const Phone& phone, const Interval& interval, const std::optional<LinkUse>& use,
-                     std::vector<RunTime>& times) {
+void append_failures(const Phone& phone, const Interval& interval,
+                     const std::optional<LinkUse>& use, std::vector<RunTime>& times) {
   for (std::size_t link = 0; link < phone.links.size(); ++link) {
     if (use && link != to_underlying(use->link)) continue;
     const std::vector<LinkEpoch>& epochs = phone.links[link].epochs;
     for (std::size_t index = 1; index < epochs.size(); ++index) {
-      if (interval.contains(epochs[index].start) && is_failure(epochs[index - 1], epochs[index], use)) {
+      if (interval.contains(epochs[index].start) &&
+          is_failure(epochs[index - 1], epochs[index], use)) {
         times.push_back(epochs[index].start);
       }
     }
@@ -59,7 +61,8 @@ const PathPeriod& StreamHistory::get_period(RunTime time) const {
 }
 
 std::size_t StreamHistory::find_frame(RunTime time) const {
-  return static_cast<std::size_t>(std::ranges::lower_bound(submit_times_, time) - submit_times_.begin());
+  return static_cast<std::size_t>(std::ranges::lower_bound(submit_times_, time) -
+                                  submit_times_.begin());
 }
 
 const DeliveredFrame* StreamHistory::find_delivery(std::size_t frame) const {
@@ -95,7 +98,8 @@ std::vector<Interval> StreamHistory::list_episodes(RunTime start) const {
   PathList lasting_paths;
   for (const PathPeriod& period : periods_) {
     if (period.interval.end <= start) continue;
-    std::erase_if(lasting_paths, [&](const TruePath& path) { return !has_path(period.paths, path); });
+    std::erase_if(lasting_paths,
+                  [&](const TruePath& path) { return !has_path(period.paths, path); });
     if (!lasting_paths.empty()) {
       episodes.back().end = period.interval.end;
     } else if (!period.paths.empty()) {

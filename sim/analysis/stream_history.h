@@ -12,7 +12,9 @@ struct Gap {
   std::size_t first_frame = 0;
   std::size_t frame_count = 0;
 
-  [[nodiscard]] Duration get_length() const { return static_cast<int>(frame_count) * kFrameInterval; }
+  [[nodiscard]] Duration get_length() const {
+    return static_cast<int>(frame_count) * kFrameInterval;
+  }
 };
 
 /// The frames of one stream, and the true paths between its phones.
@@ -49,7 +51,8 @@ class StreamHistory {
   /// changed its address. With `path`, only those that broke a path over these links.
   [[nodiscard]] std::vector<RunTime> list_failures(const Interval& interval,
                                                    const FramePath* path = nullptr) const;
-  [[nodiscard]] Sample make_sample(Duration value, RunTime time, bool is_lower_bound = false) const {
+  [[nodiscard]] Sample make_sample(Duration value, RunTime time,
+                                   bool is_lower_bound = false) const {
     return {to_milliseconds(value), sender_, receiver_, time, is_lower_bound};
   }
 

@@ -68,9 +68,9 @@ class StreamMeter {
 
   [[nodiscard]] const DeliveredFrame* find_last_delivery(RunTime time) const {
     const std::vector<DeliveredFrame>& deliveries = history_.get_deliveries();
-    const auto next = std::ranges::upper_bound(deliveries, time, {}, [&](const DeliveredFrame& frame) {
-      return history_.get_delivery_time(frame);
-    });
+    const auto next = std::ranges::upper_bound(
+        deliveries, time, {},
+        [&](const DeliveredFrame& frame) { return history_.get_delivery_time(frame); });
     return next == deliveries.begin() ? nullptr : &*std::prev(next);
   }
 
@@ -129,17 +129,23 @@ class StreamMeter {
     const RunTime end_time =
         delivery != nullptr ? history_.get_delivery_time(*delivery)
                             : submit_times_[std::max(next_frame, first_frame + 1) - 1] + deadline_;
-    add_sample("resume_ms", history_.make_sample(end_time - first_time, first_time, delivery == nullptr));
+    add_sample("resume_ms",
+               history_.make_sample(end_time - first_time, first_time, delivery == nullptr));
 
     // The silences within a gap that spans talkspurts do not count.
-    const std::size_t gap_start = gap.frame_count == 0 ? first_frame : std::max(first_frame, gap.first_frame);
+    const std::size_t gap_start =
+        gap.frame_count == 0 ? first_frame : std::max(first_frame, gap.first_frame);
     const Duration talk_time = static_cast<int>(next_frame - gap_start) * kFrameInterval;
-    const Duration last_delay = delivery != nullptr ? Duration(delivery->delay) : deadline_ - kFrameInterval;
-    add_sample("gap_recovery_ms", history_.make_sample(talk_time + last_delay, submit_times_[gap_start], delivery == nullptr));
+    const Duration last_delay =
+        delivery != nullptr ? Duration(delivery->delay) : deadline_ - kFrameInterval;
+    add_sample("gap_recovery_ms",
+               history_.make_sample(talk_time + last_delay, submit_times_[gap_start],
+                                    delivery == nullptr));
   }
 
   /// Returns the longest time that talk went on in `episode` before its first delivery.
-  [[nodiscard]] std::optional<Wait> measure_wait(const Interval& episode, RunTime earliest_submit) const {
+  [[nodiscard]] std::optional<Wait> measure_wait(const Interval& episode,
+                                                 RunTime earliest_submit) const {
     const DeliveredFrame* delivery = history_.find_delivery(history_.find_frame(earliest_submit));
     while (delivery != nullptr && history_.get_delivery_time(*delivery) < episode.start) {
       delivery = history_.find_delivery(delivery->index + 1);
@@ -152,7 +158,8 @@ class StreamMeter {
       const RunTime start = was_talking ? episode.start : submit_times_[frame];
       frame = std::min(history_.find_talkspurt_end(frame), end_frame);
       const bool is_delivered = delivery != nullptr && delivery->index < frame;
-      const RunTime end = is_delivered ? history_.get_delivery_time(*delivery) : submit_times_[frame - 1];
+      const RunTime end =
+          is_delivered ? history_.get_delivery_time(*delivery) : submit_times_[frame - 1];
       const Wait wait{std::max(end - start, Duration::zero()), start, !is_delivered, was_talking};
       const bool is_informative = is_delivered || wait.length > deadline_;
       if (is_informative && (!longest || wait.length > longest->length)) longest = wait;
@@ -184,8 +191,8 @@ class StreamMeter {
       return;
     }
     const DeliveredFrame* delivery = history_.find_delivery(0);
-    const RunTime end_time =
-        delivery != nullptr ? history_.get_delivery_time(*delivery) : context_.world.scenario.duration;
+    const RunTime end_time = delivery != nullptr ? history_.get_delivery_time(*delivery)
+                                                 : context_.world.scenario.duration;
     std::vector<Interval> episodes = history_.list_episodes(open_time);
     std::erase_if(episodes, [&](const Interval& episode) { return episode.start >= end_time; });
     if (episodes.empty()) {
@@ -193,7 +200,7 @@ class StreamMeter {
       return;
     }
     const bool is_delayed = episodes.front().start > open_time;
-    count_stream(is_delayed             ? "new_call_no_path_at_open"
+    count_stream(is_delayed            ? "new_call_no_path_at_open"
                  : episodes.size() > 1 ? "new_call_path_lost_during_setup"
                                        : "new_call");
     Wait longest;
@@ -224,16 +231,19 @@ void add_frame_totals(const AnalysisContext& context, const StreamHistory& histo
   const Interval fault_window = context.get_fault_window();
   const std::span<const RunTime> submit_times = history.get_submit_times();
   const std::size_t end_frame = history.find_frame(fault_window.end);
-  for (std::size_t frame = history.find_frame(context.get_steady_window().start); frame < end_frame; ++frame) {
+  for (std::size_t frame = history.find_frame(context.get_steady_window().start); frame < end_frame;
+       ++frame) {
     // A lost frame is priced in the address family of the next delivered one.
     const DeliveredFrame* delivery = history.find_delivery(frame);
-    const AddressFamily family = delivery != nullptr ? delivery->path.sender_family : AddressFamily::kIpv4;
+    const AddressFamily family =
+        delivery != nullptr ? delivery->path.sender_family : AddressFamily::kIpv4;
     const bool is_steady = submit_times[frame] < fault_window.start;
     (is_steady ? totals.steady_srtp_bytes : totals.srtp_bytes) +=
         static_cast<double>(get_srtp_size(context.world.scenario.voice.frame_size, family));
     if (history.get_period(submit_times[frame]).paths.empty()) continue;
     ++(is_steady ? totals.steady_feasible_count : totals.feasible_count);
-    if (history.is_on_time(frame)) ++(is_steady ? totals.steady_on_time_count : totals.on_time_count);
+    if (history.is_on_time(frame))
+      ++(is_steady ? totals.steady_on_time_count : totals.on_time_count);
   }
 }
 

@@ -12,18 +12,21 @@ constexpr std::size_t kBucketsPerSecond = 1s / kBucketLength;
 
 std::size_t get_bucket(RunTime time) { return static_cast<std::size_t>(time / kBucketLength); }
 
-/// For each peer of one phone, the buckets of time in which a call with it talks in either direction.
+/// For each peer of one phone, the buckets of time in which a call with it talks in either
+/// direction.
 class TalkMap {
  public:
   TalkMap(const AnalysisContext& context, Index phone)
       : first_bucket_(get_bucket(context.get_steady_window().start)),
         talking_counts_(get_bucket(context.get_fault_window().end) + 1 - first_bucket_) {
     const Phone& phone_data = context.world.phones[phone];
-    for (const Index transfer : phone_data.transfers) add_peer(context.world.transfers[transfer], phone);
+    for (const Index transfer : phone_data.transfers)
+      add_peer(context.world.transfers[transfer], phone);
     for (const Index call : phone_data.calls) {
       std::vector<bool>& is_talking = add_peer(context.world.calls[call], phone);
       for (const Index stream : {2 * call, 2 * call + 1}) {
-        for (const RunTime time : context.record.call_ends[stream].submit_times) mark_frame(is_talking, time);
+        for (const RunTime time : context.record.call_ends[stream].submit_times)
+          mark_frame(is_talking, time);
       }
     }
   }
@@ -44,7 +47,8 @@ class TalkMap {
   }
 
   void mark_frame(std::vector<bool>& is_talking, RunTime time) {
-    const std::size_t end = std::min(get_bucket(time + kTalkTail) + 1, first_bucket_ + is_talking.size());
+    const std::size_t end =
+        std::min(get_bucket(time + kTalkTail) + 1, first_bucket_ + is_talking.size());
     for (std::size_t bucket = std::max(get_bucket(time), first_bucket_); bucket < end; ++bucket) {
       if (!is_talking[bucket - first_bucket_]) ++talking_counts_[bucket - first_bucket_];
       is_talking[bucket - first_bucket_] = true;
@@ -60,11 +64,13 @@ class TalkMap {
 std::size_t count_connections(const AnalysisContext& context, const Interval& interval) {
   std::set<std::pair<Index, Index>> pairs;
   for (const Call& call : context.world.calls) {
-    if (call.start <= interval.start && call.end >= interval.end) pairs.insert(std::minmax(call.source, call.target));
+    if (call.start <= interval.start && call.end >= interval.end)
+      pairs.insert(std::minmax(call.source, call.target));
   }
   for (std::size_t index = 0; index < context.world.transfers.size(); ++index) {
     const Transfer& transfer = context.world.transfers[index];
-    if (transfer.start <= interval.start && context.record.transfers[index].completion_time >= interval.end) {
+    if (transfer.start <= interval.start &&
+        context.record.transfers[index].completion_time >= interval.end) {
       pairs.insert(std::minmax(transfer.source, transfer.target));
     }
   }
@@ -73,11 +79,13 @@ std::size_t count_connections(const AnalysisContext& context, const Interval& in
 
 /// Returns the largest sum of `get_value` over one second that starts at or after `first_bucket`.
 template <typename Series, typename Function>
-double find_worst_second(const Series& series, std::size_t first_bucket, const Function& get_value) {
+double find_worst_second(const Series& series, std::size_t first_bucket,
+                         const Function& get_value) {
   double worst = 0;
   for (std::size_t start = first_bucket; start < series.size(); ++start) {
     double sum = 0;
-    for (std::size_t bucket = start; bucket < std::min(series.size(), start + kBucketsPerSecond); ++bucket) {
+    for (std::size_t bucket = start; bucket < std::min(series.size(), start + kBucketsPerSecond);
+         ++bucket) {
       sum += get_value(series[bucket]);
     }
     worst = std::max(worst, sum);
@@ -126,7 +134,8 @@ void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& to
   summary.set_ratio("air_byte_ratio_steady", steady_talk_bytes, totals.steady_srtp_bytes);
   summary.set_ratio("air_byte_ratio_with_silent_calls", all_bytes, totals.srtp_bytes);
   const auto end_count = static_cast<double>(2 * count_connections(context, steady_window));
-  summary.set_ratio("check_bits_per_s", 8 * check_bytes, end_count * to_seconds(steady_window.get_length()));
+  summary.set_ratio("check_bits_per_s", 8 * check_bytes,
+                    end_count * to_seconds(steady_window.get_length()));
 }
 
 void measure_shared_links(const AnalysisContext& context) {
@@ -137,12 +146,14 @@ void measure_shared_links(const AnalysisContext& context) {
     const LinkModel::SharedTraffic& traffic = context.record.regions[link.region].shared_traffic;
     const auto entry = traffic.find(index);
     if (entry == traffic.end()) continue;
-    const auto add_sample = [&](const std::string& name, std::initializer_list<TrafficClass> classes) {
+    const auto add_sample = [&](const std::string& name,
+                                std::initializer_list<TrafficClass> classes) {
       double worst_bits = 0;
       for (const TrafficSeries& series : entry->second) {
-        worst_bits = std::max(worst_bits, find_worst_second(series, first_bucket, [&](const ClassBytes& bytes) {
-          return get_bits(bytes, classes);
-        }));
+        worst_bits = std::max(worst_bits,
+                              find_worst_second(series, first_bucket, [&](const ClassBytes& bytes) {
+                                return get_bits(bytes, classes);
+                              }));
       }
       context.summary.distributions[name].add({worst_bits / link.bits_per_second});
     };
@@ -155,8 +166,10 @@ void measure_resources(const AnalysisContext& context) {
   Summary& summary = context.summary;
   const std::size_t first_bucket = get_bucket(context.get_steady_window().start);
   for (const ServerRecord& server : context.record.servers) {
-    summary.distributions["relay_cores"].add({find_worst_second(server.relay_cpu, first_bucket, to_seconds)});
-    summary.distributions["registry_cores"].add({find_worst_second(server.registry_cpu, first_bucket, to_seconds)});
+    summary.distributions["relay_cores"].add(
+        {find_worst_second(server.relay_cpu, first_bucket, to_seconds)});
+    summary.distributions["registry_cores"].add(
+        {find_worst_second(server.registry_cpu, first_bucket, to_seconds)});
   }
   double relayed_count = 0;
   double arrived_count = 0;
@@ -173,8 +186,10 @@ void measure_resources(const AnalysisContext& context) {
   summary.counts["connections_at_end"] = connection_count;
   if (context.record.endpoint_heap_bytes > 0) {
     const auto heap_bytes = static_cast<double>(context.record.endpoint_heap_bytes);
-    summary.set_ratio("memory_bytes_per_connection", heap_bytes, static_cast<double>(2 * connection_count));
-    summary.set_ratio("memory_bytes_per_phone", heap_bytes, static_cast<double>(context.world.phones.size()));
+    summary.set_ratio("memory_bytes_per_connection", heap_bytes,
+                      static_cast<double>(2 * connection_count));
+    summary.set_ratio("memory_bytes_per_phone", heap_bytes,
+                      static_cast<double>(context.world.phones.size()));
   }
 }
 

@@ -29,7 +29,8 @@ class CapacityMeter {
         const LinkEpoch& epoch = link.get_epoch(time);
         const LinkProfile& profile = world.get_profile(epoch);
         if (!epoch.is_working() || !profile.has_uplink) continue;
-        (epoch.shared_link == kNoIndex ? unshared_bits : own_bits_by_shared_link[epoch.shared_link]) +=
+        (epoch.shared_link == kNoIndex ? unshared_bits
+                                       : own_bits_by_shared_link[epoch.shared_link]) +=
             profile.rate_mbit_s * 1e6 * to_seconds(kBucketLength);
       }
       bits += std::max(0.0, unshared_bits - get_sent_bits(phone, bucket));
@@ -51,7 +52,8 @@ class CapacityMeter {
     return entry->second[bucket];
   }
 
-  [[nodiscard]] double get_shared_spare_bits(Index index, Direction direction, std::size_t bucket) const {
+  [[nodiscard]] double get_shared_spare_bits(Index index, Direction direction,
+                                             std::size_t bucket) const {
     const SharedLink& link = context_.world.shared_links[index];
     double bits = link.bits_per_second * to_seconds(kBucketLength);
     const LinkModel::SharedTraffic& traffic = context_.record.regions[link.region].shared_traffic;
@@ -83,7 +85,8 @@ void check_acknowledged_bytes(const AnalysisContext& context, Index index) {
     if (report(sample.time, get_byte_count(record.durable, sample.time), sample.byte_count)) return;
   }
   for (const ByteCountSample& sample : record.durable) {
-    if (report(sample.time, sample.byte_count, get_byte_count(record.acknowledged, sample.time))) return;
+    if (report(sample.time, sample.byte_count, get_byte_count(record.acknowledged, sample.time)))
+      return;
   }
 }
 
@@ -91,9 +94,11 @@ void check_transfer_liveness(const AnalysisContext& context, Index index, RunTim
   const Transfer& transfer = context.world.transfers[index];
   const TransferRecord& record = context.record.transfers[index];
   const RunTime end = context.world.scenario.duration;
-  const bool is_reachable = std::ranges::all_of(
-      list_path_periods(context.world, transfer.source, transfer.target),
-      [&](const PathPeriod& period) { return period.is_reachable || !period.interval.overlaps({start, end}); });
+  const bool is_reachable =
+      std::ranges::all_of(list_path_periods(context.world, transfer.source, transfer.target),
+                          [&](const PathPeriod& period) {
+                            return period.is_reachable || !period.interval.overlaps({start, end});
+                          });
   const bool is_finished = record.completion_time < end && record.receive_time < end;
   const std::uint64_t byte_count = get_byte_count(record.acknowledged, end);
   if (transfer.start > start || !is_reachable || is_finished ||
@@ -114,12 +119,14 @@ void measure_files(const AnalysisContext& context) {
   std::vector<Index> transfers;
   for (Index index = 0; index < world.transfers.size(); ++index) {
     const Transfer& transfer = world.transfers[index];
-    if (!has_local_path(world, transfer.source, transfer.target, transfer.start)) transfers.push_back(index);
+    if (!has_local_path(world, transfer.source, transfer.target, transfer.start))
+      transfers.push_back(index);
   }
   CapacityMeter meter(context);
   double goodput_bits = 0;
   double capacity_bits = 0;
-  for (RunTime time = context.get_steady_window().start; time < context.get_fault_window().end; time += kBucketLength) {
+  for (RunTime time = context.get_steady_window().start; time < context.get_fault_window().end;
+       time += kBucketLength) {
     std::set<Index> senders;
     std::set<Index> receivers;
     for (const Index index : transfers) {
@@ -127,8 +134,9 @@ void measure_files(const AnalysisContext& context) {
       if (!Interval{world.transfers[index].start, record.completion_time}.contains(time)) continue;
       senders.insert(world.transfers[index].source);
       receivers.insert(world.transfers[index].target);
-      goodput_bits += 8 * (static_cast<double>(get_byte_count(record.acknowledged, time + kBucketLength)) -
-                           static_cast<double>(get_byte_count(record.acknowledged, time)));
+      goodput_bits +=
+          8 * (static_cast<double>(get_byte_count(record.acknowledged, time + kBucketLength)) -
+               static_cast<double>(get_byte_count(record.acknowledged, time)));
     }
     const auto bucket = static_cast<std::size_t>(time / kBucketLength);
     capacity_bits += std::min(meter.get_spare_bits(senders, Direction::kUplink, bucket),

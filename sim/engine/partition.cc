@@ -37,15 +37,16 @@ std::size_t Partition::run_until(RunTime end) {
   return event_count;
 }
 
-void Partition::schedule_event(EventKind kind, Index index, RunTime time, DatagramPointer datagram) {
+void Partition::schedule_event(EventKind kind, Index index, RunTime time,
+                               DatagramPointer datagram) {
   if (time >= world_.scenario.duration) return;
   push_event({time, next_order_++, kind, index, std::move(datagram)});
 }
 
 void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time) {
   const bool is_server = owner.kind == OwnerKind::kServer;
-  Partition& target =
-      *partitions_[is_server ? world_.region_count + owner.index : world_.gateways[owner.index].region];
+  Partition& target = *partitions_[is_server ? world_.region_count + owner.index
+                                             : world_.gateways[owner.index].region];
   const RunTime time = core_time + (is_server ? world_.scenario.pool.core_delay : kMinCoreDelay);
   const std::scoped_lock lock(target.inbox_mutex_);
   target.inbox_.push_back(

@@ -44,7 +44,8 @@ class Partition {
   /// Destroys the Endpoints, so that the caller can measure their memory.
   virtual void release_endpoints() {}
 
-  void schedule_event(EventKind kind, Index index, RunTime time, DatagramPointer datagram = nullptr);
+  void schedule_event(EventKind kind, Index index, RunTime time,
+                      DatagramPointer datagram = nullptr);
   /// Passes a datagram that reaches the core at `core_time` to the partition of `owner`.
   void send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time);
   void record_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now);

@@ -11,8 +11,9 @@ RegionPartition::RegionPartition(const World& world, Index region, const Fleet& 
   for (Index phone = 0; phone < world.phones.size(); ++phone) {
     if (world.phones[phone].region != region) continue;
     first_phone_ = std::min(first_phone_, phone);
-    drivers_.emplace_back(world, phone, fleet.devices[phone], record, get_trace(),
-                          [this](DatagramPointer datagram) { send_from_phone(std::move(datagram)); });
+    drivers_.emplace_back(
+        world, phone, fleet.devices[phone], record, get_trace(),
+        [this](DatagramPointer datagram) { send_from_phone(std::move(datagram)); });
     for (const RunTime time : world.phones[phone].list_change_times()) {
       schedule_event(EventKind::kWorldChange, phone, time);
     }

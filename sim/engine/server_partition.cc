@@ -53,7 +53,8 @@ ServerPartition::ServerPartition(const World& world, Index server,
       relay_idle_times_(pool_.core_count - 1) {
   schedule_event(EventKind::kWorldChange, 0, RunTime::zero());
   for (const ServerOutage& outage : server_.outages) {
-    for (const RunTime time : {get_backup_time(outage), outage.interval.start, outage.interval.end}) {
+    for (const RunTime time :
+         {get_backup_time(outage), outage.interval.start, outage.interval.end}) {
       schedule_event(EventKind::kWorldChange, 0, time);
     }
   }
@@ -77,7 +78,8 @@ void ServerPartition::apply_world() {
   for (const ServerOutage& outage : server_.outages) {
     if (outage.fault.kind != ServerFaultKind::kCrash) continue;
     const DiskState disk_state = outage.fault.disk;
-    if (disk_state == DiskState::kOld && now_ == get_backup_time(outage)) disk_backups_[now_] = disk_;
+    if (disk_state == DiskState::kOld && now_ == get_backup_time(outage))
+      disk_backups_[now_] = disk_;
     if (now_ != outage.interval.start) continue;
     registry_.reset();
     relay_.reset();
@@ -97,7 +99,8 @@ void ServerPartition::start_process() {
   registry_idle_time_ = now_;
   relay_.emplace(*identity_, random_);
   registry_.emplace(identity_, disk_, client_sink_, replication_sink_, random_,
-                    RegistryOptions{.is_shedding_enabled = pool_.is_shedding_enabled}, read_clock());
+                    RegistryOptions{.is_shedding_enabled = pool_.is_shedding_enabled},
+                    read_clock());
   registry_->advance(read_clock());
 }
 
@@ -142,7 +145,8 @@ void ServerPartition::relay_datagram(const Datagram& datagram) {
 
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock());
   const bool is_forward_request = datagram.origin.path_kind == PathKind::kRelayed;
-  if (drain_relay(is_forward_request ? &datagram : nullptr, idle_time) || !is_forward_request) return;
+  if (drain_relay(is_forward_request ? &datagram : nullptr, idle_time) || !is_forward_request)
+    return;
 
   record_drop(datagram, DropCause::kNotForwarded, DropSide::kSource, now_);
   if (held_origins_.size() % kMaxHeldOriginCount == kMaxHeldOriginCount - 1) {

@@ -33,7 +33,8 @@ std::uint64_t run_windows(const World& world, const PartitionList& partitions,
     std::uint64_t event_count = 0;
     while (window_start < duration) {
       const RunTime window_end = std::min(window_start + kLookahead, duration);
-      for (std::size_t index = next_partition++; index < partitions.size(); index = next_partition++) {
+      for (std::size_t index = next_partition++; index < partitions.size();
+           index = next_partition++) {
         event_count += partitions[index]->run_until(window_end);
       }
       if (thread_count > 1) {
@@ -85,7 +86,8 @@ SimulationResult run_simulation(const World& world, const SimulationOptions& opt
   std::ranges::stable_sort(result.trace, {}, [](const TraceEntry& entry) {
     return std::pair(entry.time, entry.text.starts_with(' '));
   });
-  if (options.measures_memory) result.record.endpoint_heap_bytes = measure_endpoint_heap(partitions);
+  if (options.measures_memory)
+    result.record.endpoint_heap_bytes = measure_endpoint_heap(partitions);
   return result;
 }
 

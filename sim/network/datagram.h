@@ -27,13 +27,13 @@ enum class DropCause : std::uint8_t {
   kNotForwarded,  ///< The relay dropped it, or holds it for a proof.
 };
 inline constexpr std::array<std::string_view, 11> kDropCauseNames = {
-    "link_down",   "loss",          "queue_full",        "mtu_exceeded", "no_route",     "nat_filter",
-    "phone_off",   "server_down",   "server_overloaded", "partition",    "not_forwarded"};
+    "link_down", "loss",        "queue_full",        "mtu_exceeded", "no_route",     "nat_filter",
+    "phone_off", "server_down", "server_overloaded", "partition",    "not_forwarded"};
 
 /// What an outside observer knows about the sender of a datagram. It survives a relay.
 struct DatagramOrigin {
   RunTime send_time{};
-  Index phone = kNoIndex;  ///< kNoIndex for a server's own datagram.
+  Index phone = kNoIndex;   ///< kNoIndex for a server's own datagram.
   Index server = kNoIndex;  ///< The server that sent or relayed it.
   PathEnd path_end;
   PathKind path_kind = PathKind::kDirect;

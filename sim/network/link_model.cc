@@ -42,9 +42,8 @@ tl::expected<RunTime, DropCause> LinkModel::transmit(const Crossing& crossing,
   }
   RunTime& last_arrival_time =
       state.last_arrival_times[to_underlying(crossing.direction)][crossing.is_local ? 1 : 0];
-  last_arrival_time =
-      std::max(last_arrival_time,
-               departure_time + crossing.base_delay + sampler_.draw(TimeRange{{}, profile.jitter}));
+  last_arrival_time = std::max(last_arrival_time, departure_time + crossing.base_delay +
+                                                      sampler_.draw(TimeRange{{}, profile.jitter}));
   const bool is_reordered = sampler_.draw_bool(profile.reorder_share);
   return last_arrival_time + (is_reordered ? profile.reorder_delay : Duration::zero());
 }

@@ -61,9 +61,10 @@ void RegionNetwork::send_to_lan_member(DatagramPointer datagram, const LinkEpoch
   origin.path_kind = PathKind::kLocal;
   origin.path_end.network = sender_epoch.lan;
   const LinkProfile& profile = world_.get_profile(sender_epoch);
-  auto arrival_time = link_model_.transmit({origin.phone, origin.path_end.link, Direction::kUplink,
-                                            sender_epoch, world_.lans[sender_epoch.lan].delay, true},
-                                           *datagram, now);
+  auto arrival_time =
+      link_model_.transmit({origin.phone, origin.path_end.link, Direction::kUplink, sender_epoch,
+                            world_.lans[sender_epoch.lan].delay, true},
+                           *datagram, now);
   if (arrival_time && profile.kind != LinkKind::kMesh) {
     const Duration first_hop_delay = *arrival_time - now;
     arrival_time = link_model_
@@ -88,12 +89,14 @@ void RegionNetwork::send_to_core(DatagramPointer datagram, const LinkEpoch& epoc
     return;
   }
   // A datagram for a private address of another network still takes its share of the uplink.
-  const auto core_time = link_model_.transmit(
-      {origin.phone, origin.path_end.link, Direction::kUplink, epoch, world_.get_uplink_delay(epoch)},
-      *datagram, now);
+  const auto core_time =
+      link_model_.transmit({origin.phone, origin.path_end.link, Direction::kUplink, epoch,
+                            world_.get_uplink_delay(epoch)},
+                           *datagram, now);
   const LinkAddress& address = *epoch.get_address(origin.family);
   if (!core_time || !owner || address.gateway == kNoIndex) {
-    listener_.handle_drop(*datagram, core_time ? DropCause::kNoRoute : core_time.error(), side, now);
+    listener_.handle_drop(*datagram, core_time ? DropCause::kNoRoute : core_time.error(), side,
+                          now);
     return;
   }
   const bool is_hairpin = owner->kind == OwnerKind::kGateway && owner->index == address.gateway;
@@ -110,8 +113,8 @@ void RegionNetwork::send_to_core(DatagramPointer datagram, const LinkEpoch& epoc
 }
 
 void RegionNetwork::receive_from_core(DatagramPointer datagram, Index gateway, RunTime now) {
-  const std::optional<std::uint8_t> slot =
-      nat_table_.translate_inbound(gateway, datagram->destination.get_port(), datagram->source, now);
+  const std::optional<std::uint8_t> slot = nat_table_.translate_inbound(
+      gateway, datagram->destination.get_port(), datagram->source, now);
   const LinkEpoch* epoch = slot ? resolve_host(*datagram, gateway, *slot, now) : nullptr;
   if (epoch == nullptr) {
     listener_.handle_drop(*datagram, slot ? DropCause::kNoRoute : DropCause::kNatFilter,

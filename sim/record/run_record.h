@@ -16,8 +16,8 @@ struct FramePath {
   LinkId sender_link{};
   LinkId receiver_link{};
   PathKind kind{};
-  AddressFamily sender_family : 1 {};
-  AddressFamily receiver_family : 1 {};
+  AddressFamily sender_family{};
+  AddressFamily receiver_family{};
 };
 
 struct DeliveredFrame {

@@ -46,7 +46,8 @@ void WireObserver::observe_send(const Datagram& datagram) {
   if (origin.has_media && origin.is_addressed_to_device) {
     add_violation(Check::kMediaWithoutLease, datagram, origin.send_time, "addressed to a device");
   }
-  if (origin.traffic_class == TrafficClass::kFile || !sampled_interval_.contains(origin.send_time)) {
+  if (origin.traffic_class == TrafficClass::kFile ||
+      !sampled_interval_.contains(origin.send_time)) {
     return;
   }
   std::vector<TrafficSample>& samples = record_.phones[origin.phone].traffic;
@@ -130,10 +131,11 @@ void WireObserver::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
       send_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
     return;
   }
-  add_violation(Check::kStrayMedia, datagram, now,
-                fmt::format("{} has had the address since {:.3f} s, and media to it began at {:.3f} s",
-                            world_.phones[datagram.target_phone].name, to_seconds(takeover_time),
-                            to_seconds(evidence.first_stray_send_time)));
+  add_violation(
+      Check::kStrayMedia, datagram, now,
+      fmt::format("{} has had the address since {:.3f} s, and media to it began at {:.3f} s",
+                  world_.phones[datagram.target_phone].name, to_seconds(takeover_time),
+                  to_seconds(evidence.first_stray_send_time)));
 }
 
 void WireObserver::add_violation(Check check, const Datagram& datagram, RunTime now,

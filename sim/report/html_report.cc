@@ -23,16 +23,22 @@ td:first-child,th:first-child{text-align:left}pre{overflow-x:auto;font-size:12px
 .passed{color:#00784f}.failed{color:#c1272d})";
 
 /// The share of the samples that are at least as large as each value.
-Chart make_tail_chart(const Summary& summary, std::string title, std::initializer_list<std::string_view> names, double target) {
-  Chart chart{.title = std::move(title), .x_label = "ms (dashed: the target for p99)", .is_logarithmic = true, .marker_x = target};
+Chart make_tail_chart(const Summary& summary, std::string title,
+                      std::initializer_list<std::string_view> names, double target) {
+  Chart chart{.title = std::move(title),
+              .x_label = "ms (dashed: the target for p99)",
+              .is_logarithmic = true,
+              .marker_x = target};
   for (const std::string_view name : names) {
     const auto entry = summary.distributions.find(name);
     if (entry == summary.distributions.end() || entry->second.get_count() == 0) continue;
     const std::vector<Sample>& samples = entry->second.get_samples();
-    ChartSeries& series = chart.series.emplace_back(ChartSeries{fmt::format("{} ({})", name, samples.size())});
+    ChartSeries& series =
+        chart.series.emplace_back(ChartSeries{fmt::format("{} ({})", name, samples.size())});
     const double resolution = samples.back().value / kMaxPointCount;
     const auto get_share = [&](std::size_t index) {
-      return 100.0 * static_cast<double>(samples.size() - index) / static_cast<double>(samples.size());
+      return 100.0 * static_cast<double>(samples.size() - index) /
+             static_cast<double>(samples.size());
     };
     series.points.push_back({0, 100});
     for (std::size_t index = 0; index < samples.size(); ++index) {
@@ -49,19 +55,23 @@ Chart make_tail_chart(const Summary& summary, std::string title, std::initialize
 class RateSeries {
  public:
   explicit RateSeries(Duration duration)
-      : bin_length_(kBucketLength * (1 + static_cast<int>(duration / kBucketLength / kMaxPointCount))),
+      : bin_length_(kBucketLength *
+                    (1 + static_cast<int>(duration / kBucketLength / kMaxPointCount))),
         bins_(static_cast<std::size_t>(duration / bin_length_)) {}
 
   void add(RunTime time, double amount) {
     const auto bin = static_cast<std::size_t>(time / bin_length_);
     if (bin < bins_.size()) bins_[bin] += amount;
   }
-  void add_bucket(std::size_t bucket, double amount) { add(static_cast<int>(bucket) * kBucketLength, amount); }
+  void add_bucket(std::size_t bucket, double amount) {
+    add(static_cast<int>(bucket) * kBucketLength, amount);
+  }
 
   [[nodiscard]] ChartSeries get_series(std::string_view name) const {
     ChartSeries series{std::string(name)};
     for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
-      series.points.push_back({static_cast<double>(bin) * to_seconds(bin_length_), bins_[bin] / to_seconds(bin_length_)});
+      series.points.push_back({static_cast<double>(bin) * to_seconds(bin_length_),
+                               bins_[bin] / to_seconds(bin_length_)});
     }
     return series;
   }
@@ -72,7 +82,9 @@ class RateSeries {
 };
 
 Chart make_time_chart(const World& world, std::string title, std::vector<ChartSeries> series) {
-  return {.title = std::move(title), .x_label = "seconds (dashed: the fault)", .series = std::move(series),
+  return {.title = std::move(title),
+          .x_label = "seconds (dashed: the fault)",
+          .series = std::move(series),
           .marker_x = to_seconds(world.scenario.measurement.fault_time)};
 }
 
@@ -83,11 +95,13 @@ Chart make_frame_chart(const World& world, const RunRecord& record) {
     const std::vector<RunTime>& submit_times = record.call_ends[stream].submit_times;
     for (const RunTime time : submit_times) submitted.add(time, 1e-3);
     for (const DeliveredFrame& frame : record.call_ends[stream ^ 1U].deliveries) {
-      if (frame.delay <= world.scenario.voice.deadline) on_time.add(submit_times[frame.index], 1e-3);
+      if (frame.delay <= world.scenario.voice.deadline)
+        on_time.add(submit_times[frame.index], 1e-3);
     }
   }
-  return make_time_chart(world, "Thousands of frames per second",
-                         {submitted.get_series("submitted"), on_time.get_series("delivered on time")});
+  return make_time_chart(
+      world, "Thousands of frames per second",
+      {submitted.get_series("submitted"), on_time.get_series("delivered on time")});
 }
 
 Chart make_traffic_chart(const World& world, const RunRecord& record) {
@@ -113,12 +127,14 @@ Chart make_storm_chart(const World& world, const RunRecord& record) {
   for (Index stream = 0; stream < world.get_stream_count(); stream += 2) {
     for (const RunTime time : record.call_ends[stream].connect_times) connections.add(time, 1);
   }
-  return make_time_chart(world, "The storm, per second",
-                         {updates.get_series("acknowledged updates"), connections.get_series("connected calls")});
+  return make_time_chart(
+      world, "The storm, per second",
+      {updates.get_series("acknowledged updates"), connections.get_series("connected calls")});
 }
 
 Chart make_cpu_chart(const World& world, const RunRecord& record) {
-  const auto sum_cores = [&](std::vector<Duration> ServerRecord::*cpu_times, std::string_view name) {
+  const auto sum_cores = [&](std::vector<Duration> ServerRecord::*cpu_times,
+                             std::string_view name) {
     RateSeries cores(world.scenario.duration);
     for (const ServerRecord& server : record.servers) {
       for (std::size_t bucket = 0; bucket < (server.*cpu_times).size(); ++bucket) {
@@ -128,15 +144,17 @@ Chart make_cpu_chart(const World& world, const RunRecord& record) {
     return cores.get_series(name);
   };
   return make_time_chart(world, "Busy cores of the whole pool",
-                         {sum_cores(&ServerRecord::relay_cpu, "relay"), sum_cores(&ServerRecord::registry_cpu, "registry")});
+                         {sum_cores(&ServerRecord::relay_cpu, "relay"),
+                          sum_cores(&ServerRecord::registry_cpu, "registry")});
 }
 
 std::string format_metric_table(const Json& summary_json) {
   std::string rows = "<tr><th>Metric<th>Count<th>p50<th>p99<th>Maximum or value";
   for (const auto& [name, value] : summary_json.items()) {
     if (value.contains("p99") && value["count"] > 0) {
-      rows += fmt::format("<tr><td>{}<td>{}<td>{:.4g}<td>{:.4g}<td>{:.5g}", name, value["count"].dump(),
-                          value["p50"].get<double>(), value["p99"].get<double>(), value["max"].get<double>());
+      rows += fmt::format("<tr><td>{}<td>{}<td>{:.4g}<td>{:.4g}<td>{:.5g}", name,
+                          value["count"].dump(), value["p50"].get<double>(),
+                          value["p99"].get<double>(), value["max"].get<double>());
     } else if (value.is_number_float()) {
       rows += fmt::format("<tr><td>{}<td><td><td><td>{:.5g}", name, value.get<double>());
     }
@@ -155,7 +173,8 @@ std::string format_verdict(const World& world, const Summary& summary) {
   for (const Violation& violation : summary.violations.get_examples()) {
     lines.push_back(format_violation_text(format_violation_json(world, violation)));
   }
-  return fmt::format(R"(<p class="failed"><b>{} violations.</b></p>{})", count, format_lines(lines));
+  return fmt::format(R"(<p class="failed"><b>{} violations.</b></p>{})", count,
+                     format_lines(lines));
 }
 
 }  // namespace
@@ -165,15 +184,17 @@ std::string format_html_report(const World& world, const RunRecord& record, cons
   std::string charts;
   for (const Chart& chart :
        {make_tail_chart(summary, "Percent of streams with at least this audio gap",
-                        {"audio_gap_talking_ms", "audio_gap_starting_ms", "audio_gap_not_hit_ms"}, 100),
+                        {"audio_gap_talking_ms", "audio_gap_starting_ms", "audio_gap_not_hit_ms"},
+                        100),
         make_tail_chart(summary, "Percent of recoveries that take at least this long",
                         {"reattach_ms", "call_setup_ms", "registration_ms"}, 450),
-        make_frame_chart(world, record), make_traffic_chart(world, record), make_storm_chart(world, record),
-        make_cpu_chart(world, record)}) {
+        make_frame_chart(world, record), make_traffic_chart(world, record),
+        make_storm_chart(world, record), make_cpu_chart(world, record)}) {
     charts += format_chart(chart);
   }
   std::string stream_rows;
-  for (const auto& [name, count] : summary.stream_counts) stream_rows += fmt::format("<tr><td>{}<td>{}", name, count);
+  for (const auto& [name, count] : summary.stream_counts)
+    stream_rows += fmt::format("<tr><td>{}<td>{}", name, count);
   return fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8">
 <meta name="viewport" content="width=device-width"><title>{0}</title><style>{1}</style>
@@ -181,10 +202,10 @@ std::string format_html_report(const World& world, const RunRecord& record, cons
 {8}<div class="charts">{9}</div><h2>Metrics</h2>{10}<h2>Streams by class</h2><table>{11}</table>
 <h2>Worst samples</h2>{12}</html>
 )",
-      escape_html(world.scenario.name), kStyle, escape_html(world.scenario.description), world.phones.size(),
-      world.calls.size(), world.transfers.size(), world.servers.size(), world.seed, format_verdict(world, summary),
-      charts, format_metric_table(summary_json), stream_rows,
-      format_lines(format_worst_samples(world, summary, kWorstSampleCount)));
+      escape_html(world.scenario.name), kStyle, escape_html(world.scenario.description),
+      world.phones.size(), world.calls.size(), world.transfers.size(), world.servers.size(),
+      world.seed, format_verdict(world, summary), charts, format_metric_table(summary_json),
+      stream_rows, format_lines(format_worst_samples(world, summary, kWorstSampleCount)));
 }
 
 }  // namespace roamlink::sim

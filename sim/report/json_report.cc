@@ -8,12 +8,14 @@ namespace {
 double round_value(double value) { return std::round(value * 1e4) / 1e4; }
 
 Json format_distribution(const Distribution& distribution) {
-  Json json = {{"count", distribution.get_count()}, {"p50", nullptr}, {"p99", nullptr}, {"max", nullptr}};
+  Json json = {
+      {"count", distribution.get_count()}, {"p50", nullptr}, {"p99", nullptr}, {"max", nullptr}};
   if (distribution.get_count() == 0) return json;
   json["p50"] = round_value(distribution.get_percentile(0.5));
   json["p99"] = round_value(distribution.get_percentile(0.99));
   json["max"] = round_value(distribution.get_percentile(1));
-  const auto lower_bound_count = std::ranges::count(distribution.get_samples(), true, &Sample::is_lower_bound);
+  const auto lower_bound_count =
+      std::ranges::count(distribution.get_samples(), true, &Sample::is_lower_bound);
   if (lower_bound_count > 0) json["lower_bound_count"] = lower_bound_count;
   return json;
 }
@@ -27,7 +29,8 @@ Json format_sent_bytes(const World& world, const RunRecord& record) {
   for (const RegionRecord& region : record.regions) {
     for (std::size_t bucket = 0; bucket < region.sent_traffic.size(); ++bucket) {
       const RunTime time = static_cast<int>(bucket) * kBucketLength;
-      ClassBytes& bytes = phase_bytes[std::ranges::upper_bound(phase_ends, time) - phase_ends.begin()];
+      ClassBytes& bytes =
+          phase_bytes[std::ranges::upper_bound(phase_ends, time) - phase_ends.begin()];
       std::ranges::transform(bytes, region.sent_traffic[bucket], bytes.begin(), std::plus<>());
     }
   }
@@ -56,8 +59,10 @@ Json format_drops(const RunRecord& record) {
 
 Json format_summary_json(const World& world, const RunRecord& record, const Summary& summary) {
   Json json = {{"event", "summary"}, {"scenario", world.scenario.name}, {"seed", world.seed}};
-  for (const auto& [name, distribution] : summary.distributions) json[name] = format_distribution(distribution);
-  for (const char* name : {"on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_utilization"}) {
+  for (const auto& [name, distribution] : summary.distributions)
+    json[name] = format_distribution(distribution);
+  for (const char* name :
+       {"on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_utilization"}) {
     json[name] = nullptr;
   }
   for (const auto& [name, value] : summary.scalars) json[name] = round_value(value);
@@ -85,9 +90,12 @@ Json format_violation_json(const World& world, const Violation& violation) {
   for (const Index phone : {violation.first_phone, violation.second_phone}) {
     if (phone != kNoIndex) phones.push_back(world.phones[phone].name);
   }
-  return {{"event", "violation"},  {"seed", world.seed},
-          {"invariant", check.invariant}, {"check", check.name},
-          {"time_s", round_value(to_seconds(violation.time))}, {"phones", phones},
+  return {{"event", "violation"},
+          {"seed", world.seed},
+          {"invariant", check.invariant},
+          {"check", check.name},
+          {"time_s", round_value(to_seconds(violation.time))},
+          {"phones", phones},
           {"detail", violation.detail}};
 }
 

@@ -18,7 +18,8 @@ constexpr double kBottom = 240;
 constexpr double kMinLogarithmicValue = 0.01;
 constexpr double kLogarithmicDecadeCount = 4;
 /// Okabe and Ito's palette, which stays distinct under color blindness.
-constexpr std::array<std::string_view, 6> kColors = {"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"};
+constexpr std::array<std::string_view, 6> kColors = {"#0072b2", "#d55e00", "#009e73",
+                                                     "#cc79a7", "#e69f00", "#56b4e9"};
 
 struct LinearAxis {
   double step = 1;
@@ -38,8 +39,9 @@ LinearAxis make_axis(double max_value) {
 }
 
 std::string format_grid_line(double y, double value) {
-  return fmt::format(R"(<path class="grid" d="M{} {:.1f}H{}"/><text x="{}" y="{:.1f}" text-anchor="end">{:g}</text>)",
-                     kLeft, y, kRight, kLeft - 6, y + 4, value);
+  return fmt::format(
+      R"(<path class="grid" d="M{} {:.1f}H{}"/><text x="{}" y="{:.1f}" text-anchor="end">{:g}</text>)",
+      kLeft, y, kRight, kLeft - 6, y + 4, value);
 }
 
 }  // namespace
@@ -47,48 +49,59 @@ std::string format_grid_line(double y, double value) {
 std::string format_chart(const Chart& chart) {
   ChartPoint limit{chart.marker_x.value_or(0), 0};
   for (const ChartSeries& series : chart.series) {
-    for (const ChartPoint& point : series.points) limit = {std::max(limit.x, point.x), std::max(limit.y, point.y)};
+    for (const ChartPoint& point : series.points)
+      limit = {std::max(limit.x, point.x), std::max(limit.y, point.y)};
   }
   const LinearAxis x_axis = make_axis(limit.x);
   const LinearAxis y_axis = make_axis(limit.y);
-  const auto get_x = [&](double value) { return kLeft + (kRight - kLeft) * x_axis.get_fraction(value); };
+  const auto get_x = [&](double value) {
+    return kLeft + (kRight - kLeft) * x_axis.get_fraction(value);
+  };
   const auto get_y = [&](double value) {
-    const double fraction = chart.is_logarithmic
-        ? std::log10(std::max(value / kMinLogarithmicValue, 1.0)) / kLogarithmicDecadeCount
-        : y_axis.get_fraction(value);
+    const double fraction =
+        chart.is_logarithmic
+            ? std::log10(std::max(value / kMinLogarithmicValue, 1.0)) / kLogarithmicDecadeCount
+            : y_axis.get_fraction(value);
     return kBottom - (kBottom - kTop) * fraction;
   };
 
   std::string svg;
-  const int y_step_count = chart.is_logarithmic ? static_cast<int>(kLogarithmicDecadeCount) : y_axis.step_count;
+  const int y_step_count =
+      chart.is_logarithmic ? static_cast<int>(kLogarithmicDecadeCount) : y_axis.step_count;
   for (int step = 0; step <= y_step_count; ++step) {
-    const double value = chart.is_logarithmic ? kMinLogarithmicValue * std::pow(10, step) : step * y_axis.step;
+    const double value =
+        chart.is_logarithmic ? kMinLogarithmicValue * std::pow(10, step) : step * y_axis.step;
     svg += format_grid_line(get_y(value), value);
   }
   for (int step = 0; step <= x_axis.step_count; ++step) {
-    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g}</text>)", get_x(step * x_axis.step),
-                       kBottom + 16, step * x_axis.step);
+    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g}</text>)",
+                       get_x(step * x_axis.step), kBottom + 16, step * x_axis.step);
   }
-  svg += fmt::format(R"(<text x="{}" y="{}" text-anchor="middle">{}</text>)", (kLeft + kRight) / 2, kBottom + 34,
-                     escape_html(chart.x_label));
+  svg += fmt::format(R"(<text x="{}" y="{}" text-anchor="middle">{}</text>)", (kLeft + kRight) / 2,
+                     kBottom + 34, escape_html(chart.x_label));
   if (chart.marker_x) {
-    svg += fmt::format(R"(<path class="marker" d="M{:.1f} {}V{}"/>)", get_x(*chart.marker_x), kTop, kBottom);
+    svg += fmt::format(R"(<path class="marker" d="M{:.1f} {}V{}"/>)", get_x(*chart.marker_x), kTop,
+                       kBottom);
   }
   std::string legend;
   for (std::size_t index = 0; index < chart.series.size(); ++index) {
     const std::string_view color = kColors[index % kColors.size()];
     svg += fmt::format(R"(<polyline stroke="{}" points=")", color);
-    for (const ChartPoint& point : chart.series[index].points) svg += fmt::format("{:.1f},{:.1f} ", get_x(point.x), get_y(point.y));
+    for (const ChartPoint& point : chart.series[index].points)
+      svg += fmt::format("{:.1f},{:.1f} ", get_x(point.x), get_y(point.y));
     svg += R"("/>)";
-    legend += fmt::format(R"(<span><i style="background:{}"></i>{}</span>)", color, escape_html(chart.series[index].name));
+    legend += fmt::format(R"(<span><i style="background:{}"></i>{}</span>)", color,
+                          escape_html(chart.series[index].name));
   }
-  return fmt::format(R"(<figure><figcaption>{}</figcaption><svg viewBox="0 0 560 280" role="img">{}</svg>)"
-                     R"(<div class="legend">{}</div></figure>)",
-                     escape_html(chart.title), svg, legend);
+  return fmt::format(
+      R"(<figure><figcaption>{}</figcaption><svg viewBox="0 0 560 280" role="img">{}</svg>)"
+      R"(<div class="legend">{}</div></figure>)",
+      escape_html(chart.title), svg, legend);
 }
 
 std::string escape_html(std::string_view text) {
-  return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
+  return absl::StrReplaceAll(std::string(text),
+                             {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
 }
 
 }  // namespace roamlink::sim

@@ -7,8 +7,10 @@
 namespace roamlink::sim {
 namespace {
 
-constexpr std::array<std::string_view, 4> kPhoneFaultNames = {"suspend", "power off", "reader stall", "clock step"};
-constexpr std::array<std::string_view, 4> kServerFaultNames = {"crash", "pause", "slow disk", "partition"};
+constexpr std::array<std::string_view, 4> kPhoneFaultNames = {"suspend", "power off",
+                                                              "reader stall", "clock step"};
+constexpr std::array<std::string_view, 4> kServerFaultNames = {"crash", "pause", "slow disk",
+                                                               "partition"};
 constexpr std::array<std::string_view, 3> kPathKindNames = {"local", "direct", "relayed"};
 
 std::string format_value(const Json& value) {
@@ -19,7 +21,8 @@ std::string format_value(const Json& value) {
 
 std::string format_fields(const Json& object) {
   std::vector<std::string> fields;
-  for (const auto& [name, value] : object.items()) fields.push_back(fmt::format("{} {}", name, format_value(value)));
+  for (const auto& [name, value] : object.items())
+    fields.push_back(fmt::format("{} {}", name, format_value(value)));
   return fmt::format("{}", fmt::join(fields, ", "));
 }
 
@@ -28,13 +31,16 @@ std::string describe_epoch(const World& world, const LinkEpoch& epoch) {
   if (!epoch.passes_uplink && !epoch.passes_downlink) return "silent";
   if (!epoch.is_working()) return epoch.passes_uplink ? "downlink silent" : "uplink silent";
   std::string text = world.get_profile(epoch).name;
-  if (world.get_profile(epoch).has_uplink) text += fmt::format(" {:.0f} ms", to_milliseconds(epoch.core_delay));
+  if (world.get_profile(epoch).has_uplink)
+    text += fmt::format(" {:.0f} ms", to_milliseconds(epoch.core_delay));
   if (const Index gateway = epoch.get_gateway(AddressFamily::kIpv4); gateway != kNoIndex) {
-    text += fmt::format(" nat {} #{}", kNatTypeNames[to_underlying(world.gateways[gateway].nat_type)], gateway);
+    text += fmt::format(" nat {} #{}",
+                        kNatTypeNames[to_underlying(world.gateways[gateway].nat_type)], gateway);
   }
   if (epoch.get_address(AddressFamily::kIpv6)) text += " +ipv6";
   if (epoch.lan != kNoIndex) {
-    text += fmt::format(" lan #{} {:.0f} ms", epoch.lan, to_milliseconds(world.lans[epoch.lan].delay));
+    text +=
+        fmt::format(" lan #{} {:.0f} ms", epoch.lan, to_milliseconds(world.lans[epoch.lan].delay));
   }
   return text;
 }
@@ -42,7 +48,8 @@ std::string describe_epoch(const World& world, const LinkEpoch& epoch) {
 void describe_phone(const World& world, Index index, std::vector<std::string>& lines) {
   const Phone& phone = world.phones[index];
   for (const Link& link : phone.links) {
-    std::string line = fmt::format("      {}/{}: {}", phone.name, link.name, describe_epoch(world, link.epochs[0]));
+    std::string line = fmt::format("      {}/{}: {}", phone.name, link.name,
+                                   describe_epoch(world, link.epochs[0]));
     for (const LinkEpoch& epoch : std::span(link.epochs).subspan(1)) {
       line += fmt::format("; {:.3f} s {}", to_seconds(epoch.start), describe_epoch(world, epoch));
     }
@@ -51,7 +58,8 @@ void describe_phone(const World& world, Index index, std::vector<std::string>& l
 }
 
 std::string describe_best_path(const World& world, const Sample& sample) {
-  const PathList paths = list_paths(world, sample.sender, sample.receiver, sample.time + kDefaultFrameDeadline);
+  const PathList paths =
+      list_paths(world, sample.sender, sample.receiver, sample.time + kDefaultFrameDeadline);
   if (paths.empty()) return "no path";
   const TruePath& path = *std::ranges::min_element(paths, {}, &TruePath::delay);
   return fmt::format("best path {} -> {} {} {:.0f} ms",
@@ -60,11 +68,14 @@ std::string describe_best_path(const World& world, const Sample& sample) {
                      kPathKindNames[to_underlying(path.kind)], to_milliseconds(path.delay));
 }
 
-void append_faults(const World& world, const TraceOptions& options, std::vector<TraceEntry>& entries) {
+void append_faults(const World& world, const TraceOptions& options,
+                   std::vector<TraceEntry>& entries) {
   const auto add = [&](RunTime time, const std::string& text) {
-    if (time > RunTime::zero() && options.interval.contains(time)) entries.push_back({.time = time, .text = "FAULT " + text});
+    if (time > RunTime::zero() && options.interval.contains(time))
+      entries.push_back({.time = time, .text = "FAULT " + text});
   };
-  const auto add_outage = [&](const std::string& name, std::string_view kind, const Interval& interval) {
+  const auto add_outage = [&](const std::string& name, std::string_view kind,
+                              const Interval& interval) {
     add(interval.start, fmt::format("{} {} starts", name, kind));
     add(interval.end, fmt::format("{} {} ends", name, kind));
   };
@@ -72,7 +83,8 @@ void append_faults(const World& world, const TraceOptions& options, std::vector<
     const Phone& phone = world.phones[index];
     for (const Link& link : phone.links) {
       for (const LinkEpoch& epoch : link.epochs) {
-        add(epoch.start, fmt::format("{}/{} {}", phone.name, link.name, describe_epoch(world, epoch)));
+        add(epoch.start,
+            fmt::format("{}/{} {}", phone.name, link.name, describe_epoch(world, epoch)));
       }
     }
     for (const PhoneOutage& outage : phone.outages) {
@@ -90,12 +102,14 @@ void append_faults(const World& world, const TraceOptions& options, std::vector<
 
 std::vector<std::string> format_summary_text(const Json& summary) {
   constexpr std::string_view kRowFormat = "{:<34}{:>10}{:>10}{:>10}{:>10}";
-  std::vector<std::string> lines = {fmt::format(kRowFormat, "metric", "count", "p50", "p99", "max")};
+  std::vector<std::string> lines = {
+      fmt::format(kRowFormat, "metric", "count", "p50", "p99", "max")};
   for (const auto& [name, value] : summary.items()) {
     if (name == "event" || (value.is_object() && value.empty())) continue;
     if (value.contains("p99")) {
-      lines.push_back(fmt::format(kRowFormat, name, format_value(value["count"]), format_value(value["p50"]),
-                                  format_value(value["p99"]), format_value(value["max"])));
+      lines.push_back(fmt::format(kRowFormat, name, format_value(value["count"]),
+                                  format_value(value["p50"]), format_value(value["p99"]),
+                                  format_value(value["max"])));
       if (value.contains("lower_bound_count")) {
         lines.back() += fmt::format("  ({} lower bounds)", value["lower_bound_count"].dump());
       }
@@ -103,7 +117,8 @@ std::vector<std::string> format_summary_text(const Json& summary) {
       lines.push_back(fmt::format("{:<34}{:>10}", name, format_value(value)));
     } else if (value.front().is_object()) {
       lines.push_back(name);
-      for (const auto& [row, fields] : value.items()) lines.push_back(fmt::format("  {}: {}", row, format_fields(fields)));
+      for (const auto& [row, fields] : value.items())
+        lines.push_back(fmt::format("  {}: {}", row, format_fields(fields)));
     } else {
       lines.push_back(fmt::format("{}: {}", name, format_fields(value)));
     }
@@ -118,7 +133,8 @@ std::string format_violation_text(const Json& violation) {
                      format_value(violation["detail"]));
 }
 
-std::vector<std::string> format_worst_samples(const World& world, const Summary& summary, std::size_t count) {
+std::vector<std::string> format_worst_samples(const World& world, const Summary& summary,
+                                              std::size_t count) {
   std::vector<std::string> lines;
   for (const auto& [name, distribution] : summary.distributions) {
     const std::vector<Sample>& samples = distribution.get_samples();
@@ -126,10 +142,12 @@ std::vector<std::string> format_worst_samples(const World& world, const Summary&
     lines.push_back(fmt::format("worst {}", name));
     for (std::size_t rank = 0; rank < std::min(count, samples.size()); ++rank) {
       const Sample& sample = samples[samples.size() - 1 - rank];
-      std::string line = fmt::format("  {}{:.0f} from {:.3f} s: {}", sample.is_lower_bound ? ">= " : "",
-                                     sample.value, to_seconds(sample.time), world.phones[sample.sender].name);
+      std::string line =
+          fmt::format("  {}{:.0f} from {:.3f} s: {}", sample.is_lower_bound ? ">= " : "",
+                      sample.value, to_seconds(sample.time), world.phones[sample.sender].name);
       if (sample.receiver != kNoIndex) {
-        line += fmt::format(",{} ({})", world.phones[sample.receiver].name, describe_best_path(world, sample));
+        line += fmt::format(",{} ({})", world.phones[sample.receiver].name,
+                            describe_best_path(world, sample));
       }
       lines.push_back(line);
       describe_phone(world, sample.sender, lines);
@@ -140,14 +158,16 @@ std::vector<std::string> format_worst_samples(const World& world, const Summary&
 }
 
 std::vector<std::string> format_trace(const World& world, const RunRecord& record,
-                                      const TraceOptions& options, std::vector<TraceEntry> entries) {
+                                      const TraceOptions& options,
+                                      std::vector<TraceEntry> entries) {
   if (options.phones.size() == 2) {
     const ConnectionDirectory connections(record);
     const auto is_third_phone = [&](Index phone) {
       return phone != kNoIndex && std::ranges::count(options.phones, phone) == 0;
     };
     std::erase_if(entries, [&](const TraceEntry& entry) {
-      const Index peer = entry.connection_id ? connections.find_peer(entry.phone, *entry.connection_id) : kNoIndex;
+      const Index peer =
+          entry.connection_id ? connections.find_peer(entry.phone, *entry.connection_id) : kNoIndex;
       return is_third_phone(entry.phone) || is_third_phone(peer == kNoIndex ? entry.peer : peer);
     });
   }
@@ -157,7 +177,8 @@ std::vector<std::string> format_trace(const World& world, const RunRecord& recor
   std::vector<std::string> lines;
   for (const Index phone : options.phones) describe_phone(world, phone, lines);
   for (const TraceEntry& entry : entries) {
-    if (entry.time < world.scenario.duration) lines.push_back(fmt::format("{:9.4f} {}", to_seconds(entry.time), entry.text));
+    if (entry.time < world.scenario.duration)
+      lines.push_back(fmt::format("{:9.4f} {}", to_seconds(entry.time), entry.text));
   }
   return lines;
 }

@@ -6,6 +6,15 @@ void read_tuning(TableReader& reader, Tuning& tuning) {
   constexpr std::array<std::string_view, 4> kRedundancyModeNames = {
       "adaptive", "single_path", "always_duplicate", "repeat_previous"};
   reader.read_choice("redundancy_mode", tuning.redundancy_mode, kRedundancyModeNames);
+  reader.read("max_gap_frames", tuning.max_gap_frames);
+  reader.read("checks_all_pairs", tuning.checks_all_pairs);
+  reader.read("waits_for_registry", tuning.waits_for_registry);
+  reader.read("skips_leases", tuning.skips_leases);
+  reader.read("uses_naive_registry_client", tuning.uses_naive_registry_client);
+  constexpr std::array<std::string_view, 2> kCongestionControlNames = {"delay_target",
+                                                                       "delivery_rate"};
+  reader.read_choice("file_congestion_control", tuning.file_congestion_control,
+                     kCongestionControlNames);
 }
 
 }  // namespace roamlink::sim

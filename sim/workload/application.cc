@@ -73,35 +73,39 @@ void Application::run_action(const Action& action, const Instant& now) {
 }
 
 void Application::handle_event(const Event& event, const Instant& now) {
-  std::visit(
-      Overloaded{
-          [&](const RegisteredEvent& registered) {
-            context_.add_trace(kNoIndex, now.time, "registered version {}", registered.version);
-            context_.record.phones[context_.phone].registrations.push_back(
-                {now.time, registered.version});
-          },
-          [&](const LookupCompletedEvent& completed) {
-            const auto entry = lookups_.find(completed.lookup);
-            if (entry == lookups_.end()) return;
-            LookupRecord& record = context_.record.lookups[entry->second];
-            record.end_time = now.time;
-            record.result = completed.record;
-            lookups_.erase(entry);
-          },
-          [&](const CallHeldEvent& held) { calls_.trace_call_event(held.call, now.time, "call held"); },
-          [&](const CallResumedEvent& resumed) {
-            calls_.trace_call_event(resumed.call, now.time, "call resumed");
-          },
-          [&](const DeadlineUnreachableEvent& unreachable) {
-            calls_.trace_call_event(unreachable.call, now.time, "deadline unreachable");
-          },
-          [&](const TransferEvent& transfer_event) { transfers_.handle_event(transfer_event, now); },
-          [&](const auto& call_event) {
-            if constexpr (requires { calls_.handle_event(call_event, now); }) {
-              calls_.handle_event(call_event, now);
-            }
-          }},
-      event);
+  std::visit(Overloaded{[&](const RegisteredEvent& registered) {
+                          context_.add_trace(kNoIndex, now.time, "registered version {}",
+                                             registered.version);
+                          context_.record.phones[context_.phone].registrations.push_back(
+                              {now.time, registered.version});
+                        },
+                        [&](const LookupCompletedEvent& completed) {
+                          const auto entry = lookups_.find(completed.lookup);
+                          if (entry == lookups_.end()) return;
+                          LookupRecord& record = context_.record.lookups[entry->second];
+                          record.end_time = now.time;
+                          record.result = completed.record;
+                          lookups_.erase(entry);
+                        },
+                        [&](const CallHeldEvent& held) {
+                          calls_.trace_call_event(held.call, now.time, "call held");
+                        },
+                        [&](const CallResumedEvent& resumed) {
+                          calls_.trace_call_event(resumed.call, now.time, "call resumed");
+                        },
+                        [&](const DeadlineUnreachableEvent& unreachable) {
+                          calls_.trace_call_event(unreachable.call, now.time,
+                                                  "deadline unreachable");
+                        },
+                        [&](const TransferEvent& transfer_event) {
+                          transfers_.handle_event(transfer_event, now);
+                        },
+                        [&](const auto& call_event) {
+                          if constexpr (requires { calls_.handle_event(call_event, now); }) {
+                            calls_.handle_event(call_event, now);
+                          }
+                        }},
+             event);
 }
 
 void Application::start_lookup(Index lookup, const Instant& now) {

@@ -45,7 +45,8 @@ struct ApplicationContext {
   [[nodiscard]] const Phone& get_phone() const { return world.phones[phone]; }
 
   void add_violation(Check check, RunTime now, Index sender, std::string detail) const {
-    record.regions[get_phone().region].violations.add({check, now, sender, phone, std::move(detail)});
+    record.regions[get_phone().region].violations.add(
+        {check, now, sender, phone, std::move(detail)});
   }
 
   template <typename... Arguments>

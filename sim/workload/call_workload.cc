@@ -204,14 +204,15 @@ void CallWorkload::check_frame(const CallEnd& end, const ReceivedFrame& frame, R
                      stamp->index, to_milliseconds(delay), to_milliseconds(frame.age));
   // A frame that a timer released keeps the path of its predecessor.
   const bool is_path_known = last_arrival_sender_ == end.peer || deliveries.empty();
-  deliveries.push_back(
-      {stamp->index,
-       std::chrono::duration_cast<decltype(DeliveredFrame::delay)>(std::min<Duration>(delay, 30min)),
-       is_path_known ? last_arrival_path_ : deliveries.back().path});
+  deliveries.push_back({stamp->index,
+                        std::chrono::duration_cast<decltype(DeliveredFrame::delay)>(
+                            std::min<Duration>(delay, 30min)),
+                        is_path_known ? last_arrival_path_ : deliveries.back().path});
 }
 
 void CallWorkload::schedule_action(const CallEnd& end, ActionKind kind, RunTime time) {
-  if (time < kEndOfTime) context_.actions.push({time, kind, static_cast<Index>(&end - ends_.data())});
+  if (time < kEndOfTime)
+    context_.actions.push({time, kind, static_cast<Index>(&end - ends_.data())});
 }
 
 }  // namespace roamlink::sim

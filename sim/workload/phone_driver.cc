@@ -80,9 +80,8 @@ void PhoneDriver::report_links() {
     if (config == reported_links_[link]) continue;
     if (config) {
       // Every configuration of a World is valid, so an error is a defect.
-      endpoint_->add_link(static_cast<LinkId>(link), *config, now_.local).map_error([](const Error& error) {
-        throw std::logic_error(error.message);
-      });
+      endpoint_->add_link(static_cast<LinkId>(link), *config, now_.local)
+          .map_error([](const Error& error) { throw std::logic_error(error.message); });
     } else {
       endpoint_->remove_link(static_cast<LinkId>(link), now_.local);
     }
@@ -117,10 +116,10 @@ void PhoneDriver::trace_paths() {
   std::string text = state;
   for (const PathStatus& path : status->paths) {
     if (path.role == PathRole::kOther && !path.has_lease) continue;
-    const std::string description = fmt::format(
-        "{} {} -> {} {} {}{}", to_string(path.role), path.link_name,
-        to_string(path.remote.link_kind), to_string(path.remote.kind),
-        path.remote.address.to_string(), path.has_lease ? "" : " NO LEASE");
+    const std::string description =
+        fmt::format("{} {} -> {} {} {}{}", to_string(path.role), path.link_name,
+                    to_string(path.remote.link_kind), to_string(path.remote.kind),
+                    path.remote.address.to_string(), path.has_lease ? "" : " NO LEASE");
     state += description;
     text += fmt::format("\n{:16}{} rtt {:.0f} ms", "", description, to_milliseconds(path.rtt));
   }

@@ -64,7 +64,8 @@ void TalkSchedule::start_after_silence(RunTime time) {
     return;
   }
   const double sigma = voice_->talkspurt_sigma;
-  const double mean_talk_seconds = to_seconds(voice_->talkspurt_median) * std::exp(sigma * sigma / 2);
+  const double mean_talk_seconds =
+      to_seconds(voice_->talkspurt_median) * std::exp(sigma * sigma / 2);
   const double silence_seconds =
       -std::log1p(-sampler_.draw_unit()) * mean_talk_seconds * (1 - talk_share_) / talk_share_;
   const Duration silence = scale_duration(1s, std::min(silence_seconds, kMaxSilenceSeconds));

@@ -26,7 +26,8 @@ TransferWorkload::TransferWorkload(ApplicationContext& context, VirtualFileSyste
   for (const Index index : context.get_phone().transfers) {
     const Transfer& transfer = context.world.transfers[index];
     if (transfer.source == context.phone) {
-      file_system_.put_file(get_source_path(index), {kFirstContentSeed + index, transfer.size_bytes});
+      file_system_.put_file(get_source_path(index),
+                            {kFirstContentSeed + index, transfer.size_bytes});
     } else {
       incoming_.push_back(index);
     }
@@ -94,11 +95,13 @@ void TransferWorkload::observe_disk(RunTime now, bool is_forced) {
   observed_sync_count_ = file_system_.get_sync_count();
   std::map<Index, std::uint64_t> durable_sizes;
   const std::string directory(kReceiveDirectory);
-  for (const std::string& name : file_system_.list_directory(directory).value_or(std::vector<std::string>{})) {
+  for (const std::string& name :
+       file_system_.list_directory(directory).value_or(std::vector<std::string>{})) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (const std::optional<Index> index = identify_file(path)) {
-      durable_sizes[*index] = std::max(
-          durable_sizes[*index], file_system_.get_durable_matching_size(path, kFirstContentSeed + *index));
+      durable_sizes[*index] =
+          std::max(durable_sizes[*index],
+                   file_system_.get_durable_matching_size(path, kFirstContentSeed + *index));
     }
   }
   for (const Index index : incoming_) {
@@ -118,7 +121,8 @@ std::optional<Index> TransferWorkload::identify_file(const std::string& path) co
   if (!absl::SimpleAtoi(path.substr(kReceiveDirectory.size() + 1), &index)) {
     const VirtualFileSystem::Node* node = file_system_.find_node(path);
     std::array<std::uint8_t, sizeof(std::uint64_t)> seed_bytes{};
-    if (node == nullptr || node->content.read(0, seed_bytes) < seed_bytes.size()) return std::nullopt;
+    if (node == nullptr || node->content.read(0, seed_bytes) < seed_bytes.size())
+      return std::nullopt;
     index = static_cast<Index>(std::bit_cast<std::uint64_t>(seed_bytes) - kFirstContentSeed);
   }
   return std::ranges::binary_search(incoming_, index) ? std::optional(index) : std::nullopt;
@@ -138,7 +142,8 @@ void TransferWorkload::record_start(const TransferStartedEvent& event, RunTime n
   record_acknowledgement(event.transfer, event.offset_bytes, now);
 }
 
-void TransferWorkload::record_acknowledgement(TransferId id, std::uint64_t byte_count, RunTime now) {
+void TransferWorkload::record_acknowledgement(TransferId id, std::uint64_t byte_count,
+                                              RunTime now) {
   if (const std::optional<Index> index = find_outgoing(id)) {
     context_.record.transfers[*index].acknowledged.push_back({now, byte_count});
   }
@@ -163,8 +168,9 @@ void TransferWorkload::check_received_file(const FileReceivedEvent& event, RunTi
   }
   // After a restart the event may repeat, for the same file.
   if (event.path != get_final_path(*index) || !received_since_start_.insert(*index).second) {
-    context_.add_violation(Check::kDuplicateFile, now, transfer.source,
-                           fmt::format("transfer {} was delivered again as {}", *index, event.path));
+    context_.add_violation(
+        Check::kDuplicateFile, now, transfer.source,
+        fmt::format("transfer {} was delivered again as {}", *index, event.path));
   }
   context_.add_trace(transfer.source, now, "file {} received", *index);
   RunTime& receive_time = context_.record.transfers[*index].receive_time;

@@ -27,7 +27,8 @@ SocketAddress make_address(AddressFamily family, const Ipv4Bytes& ipv6_prefix,
 }  // namespace
 
 SocketAddress make_public_address(AddressOwner owner, AddressFamily family, std::uint16_t port) {
-  const auto first_byte = static_cast<std::uint8_t>(kFirstPublicByte + static_cast<int>(owner.kind));
+  const auto first_byte =
+      static_cast<std::uint8_t>(kFirstPublicByte + static_cast<int>(owner.kind));
   return make_address(family, kPublicIpv6Prefix, make_ipv4_bytes(first_byte, owner.index), port);
 }
 

@@ -51,8 +51,9 @@ LinkEpoch NetworkFactory::attach_link(AccessNetwork& network, std::size_t subnet
     const auto port = static_cast<std::uint16_t>(network.first_port + slot);
     LinkAddress& address = epoch.addresses[static_cast<std::size_t>(family)].emplace();
     if (!profile.has_uplink || (is_ipv4 && network.nat_type != NatType::kNone)) {
-      address = {make_private_address(profile.kind, family, static_cast<std::uint8_t>(subnet), host, port),
-                 network.ipv4_gateway, slot};
+      address = {
+          make_private_address(profile.kind, family, static_cast<std::uint8_t>(subnet), host, port),
+          network.ipv4_gateway, slot};
       continue;
     }
     // A public address. A network that has a NAT filters IPv6 by address and port.

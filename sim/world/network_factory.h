@@ -30,8 +30,7 @@ class NetworkFactory {
   [[nodiscard]] AccessNetwork create_network(Index region, Index profile, bool has_lan,
                                              Sampler& sampler);
   /// Gives a link its addresses on `network`. `subnet` selects the private subnet.
-  [[nodiscard]] LinkEpoch attach_link(AccessNetwork& network, std::size_t subnet,
-                                      Sampler& sampler);
+  [[nodiscard]] LinkEpoch attach_link(AccessNetwork& network, std::size_t subnet, Sampler& sampler);
   /// Adds a gateway with a new public address that behaves like `original`.
   [[nodiscard]] Index clone_gateway(Index original);
 

@@ -41,7 +41,8 @@ struct TruePath {
 using PathList = std::vector<TruePath>;
 
 [[nodiscard]] inline bool has_path(const PathList& paths, const TruePath& path) {
-  return std::ranges::any_of(paths, [&](const TruePath& other) { return path.has_same_ends(other); });
+  return std::ranges::any_of(paths,
+                             [&](const TruePath& other) { return path.has_same_ends(other); });
 }
 
 /// An interval in which the paths between two phones do not change.

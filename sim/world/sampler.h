@@ -11,7 +11,8 @@
 
 namespace roamlink::sim {
 
-/// Each purpose has its own random sequences, so that a change to one leaves the others as they are.
+/// Each purpose has its own random sequences, so that a change to one leaves the others as they
+/// are.
 enum class SeedPurpose : std::uint8_t {
   kTopology,
   kFaults,

@@ -44,8 +44,8 @@ void add_crew_links(World& world, std::span<Phone> crew, Index profile_index,
 void add_population(World& world, Index population_index, NetworkFactory& factory,
                     Sampler& sampler) {
   const Population& population = world.scenario.populations[population_index];
-  const std::size_t region_count =
-      std::max<std::size_t>(1, (population.count + population.region_size / 2) / population.region_size);
+  const std::size_t region_count = std::max<std::size_t>(
+      1, (population.count + population.region_size / 2) / population.region_size);
   for (std::size_t created_count = 0; created_count < population.count;) {
     const std::size_t crew_size =
         std::min(sampler.draw(population.crew_size), population.count - created_count);
