@@ -52,8 +52,7 @@ void Coordinator::restart_operations(TimePoint now) {
     if (node.empty()) continue;
     Operation& operation = node.mapped();
     operation.placement = context_.pool.compute_placement(operation.device);
-    if (!context_.pool.is_member() ||
-        !operation.placement.has_replica(context_.pool.get_own_id())) {
+    if (!context_.pool.may_coordinate(operation.placement)) {
       replies_.send_reply(operation.requester, {.status = RegistryReplyStatus::kWrongServer});
       continue;
     }

@@ -23,7 +23,7 @@ class Coordinator {
 
   /// Precondition: `entry` is in the table, and has the version of the update.
   void start_update(const Requester& requester, const RecordEntry& entry, TimePoint now);
-  /// Preconditions: `kind` is kLookup or kReadVersion, and this server is a replica of `device`.
+  /// Preconditions: `kind` is kLookup or kReadVersion, and this server may coordinate for `device`.
   void start_read(const Requester& requester, RegistryRequestKind kind, DeviceId device,
                   TimePoint now);
   /// Repeats every operation under a new id, so that votes of two epochs never form a quorum.

@@ -56,6 +56,10 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }
 
+bool PoolView::may_coordinate(const Placement& placement) const {
+  return is_member_ && absl::c_linear_search(placement.old_homes, get_own_id());
+}
+
 Placement PoolView::compute_placement(DeviceId device) const {
   Placement placement{.old_homes = map_->get_home_servers(device)};
   if (is_membership_changing_) placement.new_homes = map_->get_next_home_servers(device);

@@ -43,6 +43,9 @@ class PoolView {
   [[nodiscard]] const std::vector<ServerId>& get_peers() const { return peers_; }
   [[nodiscard]] bool is_peer(ServerId server) const;
   [[nodiscard]] Placement compute_placement(DeviceId device) const;
+  /// Only an old home coordinates: a voter that loses its disk may fall back to the old map, and
+  /// must still find the coordinator among the servers that it merges from.
+  [[nodiscard]] bool may_coordinate(const Placement& placement) const;
 
  private:
   std::shared_ptr<const ServerIdentity> identity_;

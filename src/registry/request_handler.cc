@@ -101,7 +101,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
                                     .chunk = get_pool_map_chunk(map, request.offset)});
-  } else if (!is_replica(device)) {
+  } else if (!may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
   } else if (request.kind == RegistryRequestKind::kUpdate) {
     handle_update(requester, header, request, now);
@@ -136,10 +136,10 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
   coordinator_.start_update(requester, *entry, now);
 }
 
-bool RequestHandler::is_replica(DeviceId device) const {
-  const PoolView& pool = context_.pool;
-  return pool.is_member() && (context_.table.find_entry(device) != nullptr ||
-                              pool.compute_placement(device).has_replica(pool.get_own_id()));
+bool RequestHandler::may_coordinate(DeviceId device) const {
+  const RecordEntry* entry = context_.table.find_entry(device);
+  return context_.pool.may_coordinate(entry != nullptr ? entry->placement
+                                                       : context_.pool.compute_placement(device));
 }
 
 bool RequestHandler::should_shed(Duration queueing_delay, bool is_urgent, TimePoint now) {

@@ -61,6 +61,16 @@ TEST_F(MembershipTest, UpdateDuringHandoffNeedsOldAndNewQuorum) {
   }
 }
 
+TEST_F(MembershipTest, NewHomeDoesNotCoordinateDuringHandoff) {
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  ASSERT_THAT(pool.fleet.publish_pool_map(complete_membership_change(get_contents())), IsOk());
+  TestDevice& device = pool.add_device();  // Only it has the final map.
+  EXPECT_EQ(pool.run_update(device), 0);
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(device); }, 4s));
+}
+
 TEST_F(MembershipTest, HandoffWaitsUntilOldServersHaveStoredNewEpoch) {
   pool.get_server(second).disk.set_is_full(true);
   begin_replacement();

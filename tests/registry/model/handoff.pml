@@ -56,6 +56,11 @@
 #else
 #define is_caught_up(s) (has(recovered, s) && has(members(epoch[s]), s))
 #endif
+#ifdef WEAK_NEW_HOME_COORDINATES
+#define may_coordinate(s) has(members(epoch[s]), s)
+#else
+#define may_coordinate(s) (has(members(epoch[s]), s) && (epoch[s] != JOINT || has(OLD_HOMES, s)))
+#endif
 #define has_merged_from_all(s) (((merged[s] | bit_of(s)) & members(epoch[s])) == members(epoch[s]))
 #define is_synchronized(s) (stored_epoch[s] == epoch[s] && has(stored, s) == has(applied, s))
 
@@ -121,7 +126,7 @@ end:
        damaged = bit_of(s); stored = stored & ~bit_of(s); stored_epoch[s] = first_epoch(s);
        restart_server(s) }
 
-  :: d_step { !is_acknowledged && write_epoch == NONE && has(members(epoch[s]), s) ->
+  :: d_step { !is_acknowledged && write_epoch == NONE && may_coordinate(s) ->
        write_epoch = epoch[s]; coordinator = s; applied = applied | bit_of(s) }
   :: d_step { write_epoch != NONE && accepts(s, write_epoch) && has(members(write_epoch), s) ->
        applied = applied | bit_of(s) }
