@@ -124,7 +124,7 @@ void add_run_command(CLI::App& program) {
            "Runs a scenario and prints its metrics. Exits with 1 if a promise was violated.",
        .example = "roamlink-sim run scenarios/peak_tower_failure.toml --scale 0.05 --worst 3\n"
                   "roamlink-sim run scenarios/peak_tower_failure.toml --scale 0.05 "
-                  "--trace crew-7,crew-9 --trace-start 22 --trace-end 25"});
+                  "--trace crew-7,crew-9 --trace-start 30 --trace-end 33"});
   const auto arguments = std::make_shared<RunArguments>();
   command.add_option("SCENARIO", arguments->scenario_path, "The scenario file")->required();
   command.add_option("--seed", arguments->seed, "Selects every random choice")

@@ -5,8 +5,8 @@
 namespace roamlink::sim {
 namespace {
 
-/// Late enough that the connection has chosen its paths.
-constexpr TimeRange kRadioCheckDelay{2s, 2800ms};
+/// The radio checks of all streams are spread over this time before the regular talk starts.
+constexpr Duration kRadioCheckPeriod = 4s;
 /// Keeps two talkspurts apart by more than any jitter.
 constexpr Duration kMinSilence = 3 * kFrameInterval;
 constexpr double kMaxSilenceSeconds = 1e6;
@@ -22,9 +22,9 @@ TalkSchedule::TalkSchedule(const World& world, Index stream)
     start_talkspurt(call.start, draw_talkspurt(false));
     return;
   }
-  const RunTime radio_check_time = call.start + sampler_.draw(kRadioCheckDelay);
-  is_in_radio_check_ = voice_->radio_check > Duration::zero() &&
-                       radio_check_time + voice_->radio_check <= voice_->start;
+  const RunTime radio_check_time =
+      voice_->start - voice_->radio_check - sampler_.draw(TimeRange{{}, kRadioCheckPeriod});
+  is_in_radio_check_ = voice_->radio_check > Duration::zero() && radio_check_time >= call.start;
   if (is_in_radio_check_) {
     frame_time_ = radio_check_time;
     talkspurt_end_ = frame_time_ + voice_->radio_check;
