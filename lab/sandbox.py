@@ -95,7 +95,7 @@ class Statistics:
     overflow_count: int
     """Packets that the emulator lost because it could not keep up."""
     max_lag_ms: float
-    """The longest time by which the emulator was late for a packet."""
+    """The longest time by which the emulator was late for a packet, since the previous sample."""
 
 
 class Sandbox:

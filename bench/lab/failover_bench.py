@@ -9,12 +9,14 @@ import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from bench.lab.systems import SYSTEMS, build_peers, find_missing_requirement
-from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Host, Lab, Stream
+from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Lab, Link, Stream
+from lab.sandbox import Statistics
 
 LINK_PROFILES = {"clean": (WIFI, LTE), "lossy": (LOSSY_WIFI, LOSSY_LTE)}
 FAILED_PHONES = {"alice": [0], "bob": [1], "both": [0, 1]}
@@ -48,17 +50,13 @@ class Measurement:
     """The same, in the 10 s after the failure."""
     steady_wifi_ratio: float
     """Of those bytes before the failure, the share on Wi-Fi."""
+    emulator_lag_ms: float
+    """The emulator's longest stall after the failure. Tens of milliseconds can cause a gap."""
 
 
-def measure_sent_bytes(phones: list[Host], duration_s: float) -> tuple[int, int]:
-    """Return the bytes that `phones` send on Wi-Fi and on LTE in the next `duration_s`."""
-
-    def get_sent_bytes(name: str) -> int:
-        return sum(phone.links[name].get_counters().sent_bytes for phone in phones)
-
-    wifi_bytes, lte_bytes = get_sent_bytes("wlan0"), get_sent_bytes("lte0")
-    time.sleep(duration_s)
-    return get_sent_bytes("wlan0") - wifi_bytes, get_sent_bytes("lte0") - lte_bytes
+def count_sent_bytes(links: Iterable[Link], start: Statistics, end: Statistics) -> int:
+    devices = (link.port.device for link in links)
+    return sum(end.counters[name].sent_bytes - start.counters[name].sent_bytes for name in devices)
 
 
 def measure_case(case: Case, seed: int) -> Measurement:
@@ -72,19 +70,27 @@ def measure_case(case: Case, seed: int) -> Measurement:
             time.sleep(phases.uniform(0, 0.02))
         # The failure comes at a random phase of the frame cadence and of every system's timers.
         time.sleep(WARMUP_S + phases.uniform(0, 2.5))
-        steady_bytes = measure_sent_bytes(phones, STEADY_S)
+        start = lab.get_statistics()
+        time.sleep(STEADY_S)
+        before = lab.get_statistics()
         failure_time = lab.fail_links(*(phones[index].wifi for index in FAILED_PHONES[case.failed]))
-        failure_bytes = measure_sent_bytes(phones, OBSERVATION_S)
+        time.sleep(OBSERVATION_S)
+        after = lab.get_statistics()
         interval = (failure_time - IN_FLIGHT_S, failure_time + OBSERVATION_S)
         reports = [stream.get_report(*interval) for stream in streams]
+    links = [link for phone in phones for link in phone.links.values()]
+    steady_bytes = count_sent_bytes(links, start, before)
     reference_bytes_per_s = SRTP_BYTES_PER_S * len(streams)
     return Measurement(
         gap_ms=max(report.gap_ms for report in reports),
         on_time_ratio=statistics.mean(report.on_time_ratio for report in reports),
         late_count=sum(report.late_count for report in reports),
-        steady_byte_ratio=sum(steady_bytes) / STEADY_S / reference_bytes_per_s,
-        failure_byte_ratio=sum(failure_bytes) / OBSERVATION_S / reference_bytes_per_s,
-        steady_wifi_ratio=steady_bytes[0] / sum(steady_bytes),
+        steady_byte_ratio=steady_bytes / STEADY_S / reference_bytes_per_s,
+        failure_byte_ratio=count_sent_bytes(links, before, after)
+        / OBSERVATION_S
+        / reference_bytes_per_s,
+        steady_wifi_ratio=count_sent_bytes((p.wifi for p in phones), start, before) / steady_bytes,
+        emulator_lag_ms=after.max_lag_ms,
     )
 
 
@@ -98,6 +104,7 @@ def format_row(case: Case, runs: list[Measurement]) -> str:
         f"{statistics.median(run.steady_byte_ratio for run in runs):.2f}",
         f"{statistics.median(run.failure_byte_ratio for run in runs):.2f}",
         f"{min(run.steady_wifi_ratio for run in runs):.2f}",
+        f"{max(run.emulator_lag_ms for run in runs):.0f}",
     ]
     return f"| {' | '.join(cells)} |"
 
@@ -153,9 +160,10 @@ def main() -> int:
     if not arguments.json:
         print(
             "| Links | Talk | Wi-Fi fails at | System | Gap, median / max (ms) | On time "
-            "| Late frames | Bytes before | Bytes after | Least Wi-Fi share before |"
+            "| Late frames | Bytes before | Bytes after | Least Wi-Fi share before "
+            "| Emulator lag (ms) |"
         )
-        print("|---" * 10 + "|")
+        print("|---" * 11 + "|")
         print("\n".join(format_row(case, values) for case, values in runs.items() if values))
     return 0 if sum(map(len, runs.values())) == len(jobs) else 1
 

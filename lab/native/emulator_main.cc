@@ -70,6 +70,7 @@ class Emulator {
       reply["counters"] = switch_.get_counters();
       reply["overflow_count"] = overflow_count_;
       reply["max_lag_ms"] = std::chrono::duration<double, std::milli>(max_lag_).count();
+      max_lag_ = {};
     }
     return reply;
   }
