@@ -9,7 +9,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
-option(ROAMLINK_BUILD_TESTS "Build tests and benchmarks" ON)
+option(ROAMLINK_BUILD_TESTS "Build the tests, benchmarks, examples and lab" ${PROJECT_IS_TOP_LEVEL})
 
 include(cmake/sanitizers.cmake)
 include(cmake/targets.cmake)
@@ -26,3 +26,4 @@ foreach(directory ${directories})
     add_subdirectory(${directory})
   endif()
 endforeach()
+add_subdirectory(packaging)

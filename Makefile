@@ -7,7 +7,7 @@ PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := scripts/install_packages.sh
 
-.PHONY: build test test-asan test-tsan demo bench lint format configure clean
+.PHONY: build test test-asan test-tsan test-install package demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -18,7 +18,7 @@ configure:
 	cmake --preset release
 
 test: build
-	@$(INSTALL_PACKAGES) lab test
+	@$(INSTALL_PACKAGES) lab package test
 	ctest --preset release --parallel $(JOBS)
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
@@ -27,6 +27,14 @@ test-asan test-tsan: test-%:
 	cmake --preset $*
 	cmake --build --preset $* --parallel $(JOBS)
 	ctest --preset $* --parallel $(JOBS)
+
+test-install: build
+	@$(INSTALL_PACKAGES) lab test
+	$(PYTHON) -m pytest -m fresh_build
+
+package: build
+	@$(INSTALL_PACKAGES) package
+	cpack --config build/CPackConfig.cmake -B dist
 
 demo: build
 	@$(INSTALL_PACKAGES) lab
@@ -45,4 +53,4 @@ format:
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan dist

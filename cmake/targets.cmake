@@ -1,4 +1,6 @@
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+# All code is position-independent for the shared library. This flag restores inlining within it.
+add_compile_options(-fno-semantic-interposition)
 
 # Defines the static library roamlink_<name> from the .cc files of the current directory.
 # The remaining arguments are its public dependencies.

@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "common/command_reference.h"
 #include "common/output.h"
 
 namespace roamlink {
@@ -30,6 +31,18 @@ void configure_logging(CLI::App& app) {
          "Least severe level that is logged to stderr (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warn", "error", "off"}))
       ->envname("ROAMLINK_LOG_LEVEL");
+}
+
+/// Adds the hidden option with which the build generates the man page and the completion script.
+void add_generate_option(CLI::App& app) {
+  const auto generate = [&app](const std::string& kind) {
+    print_line(kind == "man" ? format_man_page(app, ROAMLINK_VERSION)
+                             : format_bash_completion(app));
+    throw CLI::Success();
+  };
+  app.add_option_function<std::string>("--generate", generate)
+      ->check(CLI::IsMember({"man", "bash"}))
+      ->group("");
 }
 
 /// Requires one subcommand of every command that has any.
@@ -85,6 +98,7 @@ int run_program(const CommandHelp& help, int argument_count, char** arguments,
     app.set_version_flag("--version", help.name + " " ROAMLINK_VERSION);
     app.fallthrough();  // Lets `--log-level` follow a subcommand.
     configure_logging(app);
+    add_generate_option(app);
     configure(app);
     require_subcommands(app);
     app.parse(argument_count, arguments);
