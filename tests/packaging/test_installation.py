@@ -1,0 +1,156 @@
+"""Installs Roamlink outside the checkout in each documented way, and uses only what is installed."""
+
+import os
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab.process import wait_until
+
+TEST_DIRECTORY = Path(__file__).resolve().parent
+SOURCE_DIRECTORY = TEST_DIRECTORY.parents[1]
+PROGRAMS = ["roamlink", "roamlink-server"]
+
+
+def run_command(*arguments, **options):
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result
+
+
+def extract_packages(build_directory, directory):
+    run_command("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", directory)
+    packages = list(directory.glob("*.deb"))
+    assert len(packages) == 4
+    for package in packages:
+        run_command("dpkg-deb", "--extract", package, directory / "root")
+    return directory / "root/usr"
+
+
+def install_from_git_url(directory):
+    """Builds the committed HEAD, and deletes the clone after the installation."""
+    clone, prefix = directory / "clone", directory / "prefix"
+    run_command("git", "clone", SOURCE_DIRECTORY.as_uri(), clone)
+    run_command("cmake", "--preset", "release", "-DROAMLINK_BUILD_TESTS=OFF", cwd=clone)
+    run_command("cmake", "--build", "build", cwd=clone)
+    run_command("cmake", "--install", "build", "--prefix", prefix, cwd=clone)
+    run_command("rm", "-rf", clone)
+    return prefix
+
+
+def build_with_cmake(prefix, directory):
+    source = TEST_DIRECTORY / "consumer"
+    run_command("cmake", "-GNinja", "-S", source, "-B", directory, f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", directory)
+    return directory / "send_frames"
+
+
+def build_with_pkg_config(prefix, program):
+    environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
+    flags = run_command("pkg-config", "--cflags", "--libs", "roamlink", env=environment).stdout
+    source = TEST_DIRECTORY / "send_frames.cc"
+    flags = [*shlex.split(flags), f"-Wl,-rpath,{prefix}/lib"]
+    run_command("c++", "-std=c++20", source, "-o", program, *flags)
+    return program
+
+
+def check_calls(prefix, pool):
+    """Calls bob from the installed command, and from programs built on the installed library."""
+    roamlink = prefix / "bin/roamlink"
+    fleet_option = f"--fleet-dir={pool.fleet_directory}"
+    devices = pool.fleet_directory / "devices"
+    run_command(roamlink, "fleet", "enroll", fleet_option, "alice", "bob", "carol")
+    pool.start_process(roamlink, "pool", "up", fleet_option)
+    near, far = pool.create_bridge(), pool.create_bridge()
+    up = pool.start_process(roamlink, "up", "--state-dir", devices / "bob", "--json", far.option)
+    up.wait_for_event("registered")
+
+    call = pool.start_process(
+        roamlink, "call", "--state-dir", devices / "alice", "bob", "--json", near.option
+    )
+    call.wait_for_event("call_connected")
+    near.wait_for_delivery(far, b"forward")
+    far.wait_for_delivery(near, b"backward")
+
+    for program in (
+        build_with_cmake(prefix, pool.directory / "cmake-consumer"),
+        build_with_pkg_config(prefix, pool.directory / "pkg-config-consumer"),
+    ):
+        assert b"hello" not in far.receive_frames()
+        process = pool.start_process(program, devices / "carol", "bob")
+        wait_until(lambda: b"hello" in far.receive_frames(0.005), f"a frame from {program}")
+        process.kill()
+        far.receive_frames(0.5)
+
+
+@pytest.fixture
+def prefix(build_directory, tmp_path):
+    run_command("cmake", "--install", build_directory, "--prefix", tmp_path / "prefix")
+    return tmp_path / "prefix"
+
+
+def test_debian_packages_carry_calls(build_directory, stopped_pool, tmp_path):
+    check_calls(extract_packages(build_directory, tmp_path / "packages"), stopped_pool)
+
+
+@pytest.mark.fresh_build
+@pytest.mark.timeout(3600)
+def test_installation_from_git_url_carries_calls(stopped_pool, tmp_path):
+    check_calls(install_from_git_url(tmp_path), stopped_pool)
+
+
+def test_installed_headers_compile_without_the_source_tree(prefix):
+    headers = sorted(prefix.glob("include/roamlink/*"))
+    source = "".join(f"#include <roamlink/{header.name}>\n" for header in headers)
+    assert "roamlink.hpp" in source
+    command = ["c++", "-std=c++20", "-fsyntax-only", f"-I{prefix}/include", "-xc++", "-"]
+    run_command(*command, input=source)
+
+
+def test_library_has_no_codec_storage_or_command_line_dependency(prefix):
+    dependencies = run_command("ldd", prefix / "lib/libroamlink.so").stdout
+    assert "libsodium" in dependencies
+    for name in ["opus", "sndfile", "asound", "sqlite", "spdlog", "libcsv"]:
+        assert name not in dependencies
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_man_page_renders_without_warnings(prefix, program):
+    result = run_command(
+        "groff", "-man", "-ww", "-Tascii", "-P-cbou", prefix / f"share/man/man1/{program}.1"
+    )
+    assert result.stderr == ""
+    assert "--state-dir DIR" in result.stdout
+    assert "--generate" not in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("command_line", "expected_words"),
+    [
+        ("roamlink fl", ["fleet"]),
+        ("roamlink --log-level debug fleet enr", ["enroll"]),
+        ("roamlink fleet enroll --fleet-dir up --ro", ["--roster"]),
+        ("roamlink send bob ./", []),
+        ("roamlink-server --sta", ["--state-dir"]),
+    ],
+)
+def test_bash_completion(prefix, command_line, expected_words):
+    script = """
+        source "$0/share/bash-completion/completions/$1"
+        COMP_WORDS=("$@") COMP_CWORD=$(($# - 1))
+        "_complete_${1//-/_}"
+        echo "${COMPREPLY[@]}"
+    """
+    words = run_command("bash", "-ec", script, prefix, *command_line.split()).stdout.split()
+    assert words == expected_words
+
+
+def test_systemd_unit_is_valid_and_hardened(prefix, tmp_path):
+    template = (prefix / "lib/systemd/system/roamlink-server@.service").read_text()
+    unit = tmp_path / "roamlink-server@a.service"
+    unit.write_text(template.replace("ExecStart=", f"ExecStart={prefix}/bin/"))
+    assert unit.name not in run_command("systemd-analyze", "verify", "--man=no", unit).stderr
+    # The threshold is the exposure level times 10. A unit with no hardening has 96.
+    run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", unit)
