@@ -1,4 +1,4 @@
-"""Installs Roamlink outside the checkout in each documented way, and uses only what is installed."""
+"""Installs Roamlink outside the checkout in each documented way, and uses the installed files."""
 
 import os
 import shlex
