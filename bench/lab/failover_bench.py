@@ -3,31 +3,21 @@
 import argparse
 import itertools
 import json
-import os
-import random
 import statistics
 import sys
 import tempfile
-import time
-from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from bench.lab.measurement import DEFAULT_JOB_COUNT, Measurement, measure_failover
 from bench.lab.systems import SYSTEMS, build_peers, find_missing_requirement
-from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Lab, Link, Stream
-from lab.sandbox import Statistics
+from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Lab
 
 LINK_PROFILES = {"clean": (WIFI, LTE), "lossy": (LOSSY_WIFI, LOSSY_LTE)}
 FAILED_PHONES = {"alice": [0], "bob": [1], "both": [0, 1]}
 """In one-way talk alice is the sender."""
 TALK_MODES = ("two-way", "one-way")
-WARMUP_S = 5
-STEADY_S = 5
-OBSERVATION_S = 10
-IN_FLIGHT_S = 0.1
-"""The gap includes the frames that were in flight when the link failed."""
-SRTP_BYTES_PER_S = 136 * 50
 
 
 @dataclass(frozen=True)
@@ -38,60 +28,14 @@ class Case:
     system: str
 
 
-@dataclass(frozen=True)
-class Measurement:
-    gap_ms: int
-    """The worse of the talking directions."""
-    on_time_ratio: float
-    late_count: int
-    steady_byte_ratio: float
-    """IP bytes that both phones sent before the failure, over one SRTP stream per talker."""
-    failure_byte_ratio: float
-    """The same, in the 10 s after the failure."""
-    steady_wifi_ratio: float
-    """Of those bytes before the failure, the share on Wi-Fi."""
-    emulator_lag_ms: float
-    """The emulator's longest stall after the failure. Tens of milliseconds can cause a gap."""
-
-
-def count_sent_bytes(links: Iterable[Link], start: Statistics, end: Statistics) -> int:
-    devices = (link.port.device for link in links)
-    return sum(end.counters[name].sent_bytes - start.counters[name].sent_bytes for name in devices)
-
-
 def measure_case(case: Case, seed: int) -> Measurement:
-    phases = random.Random(seed)
     with tempfile.TemporaryDirectory() as directory, Lab(Path(directory), seed=seed) as lab:
         call = SYSTEMS[case.system](lab, *LINK_PROFILES[case.links])
-        phones = [stream.sender.host for stream in call.streams]
-        streams: list[Stream] = list(call.streams) if case.talk == "two-way" else [call.forward]
-        for stream in streams:
-            stream.sender.start_talking()
-            time.sleep(phases.uniform(0, 0.02))
-        # The failure comes at a random phase of the frame cadence and of every system's timers.
-        time.sleep(WARMUP_S + phases.uniform(0, 2.5))
-        start = lab.get_statistics()
-        time.sleep(STEADY_S)
-        before = lab.get_statistics()
-        failure_time = lab.fail_links(*(phones[index].wifi for index in FAILED_PHONES[case.failed]))
-        time.sleep(OBSERVATION_S)
-        after = lab.get_statistics()
-        interval = (failure_time - IN_FLIGHT_S, failure_time + OBSERVATION_S)
-        reports = [stream.get_report(*interval) for stream in streams]
-    links = [link for phone in phones for link in phone.links.values()]
-    steady_bytes = count_sent_bytes(links, start, before)
-    reference_bytes_per_s = SRTP_BYTES_PER_S * len(streams)
-    return Measurement(
-        gap_ms=max(report.gap_ms for report in reports),
-        on_time_ratio=statistics.mean(report.on_time_ratio for report in reports),
-        late_count=sum(report.late_count for report in reports),
-        steady_byte_ratio=steady_bytes / STEADY_S / reference_bytes_per_s,
-        failure_byte_ratio=count_sent_bytes(links, before, after)
-        / OBSERVATION_S
-        / reference_bytes_per_s,
-        steady_wifi_ratio=count_sent_bytes((p.wifi for p in phones), start, before) / steady_bytes,
-        emulator_lag_ms=after.max_lag_ms,
-    )
+        failed_links = [
+            call.streams[index].sender.host.wifi for index in FAILED_PHONES[case.failed]
+        ]
+        streams = call.streams if case.talk == "two-way" else [call.forward]
+        return measure_failover(lab, streams, failed_links, seed)
 
 
 def format_row(case: Case, runs: list[Measurement]) -> str:
@@ -124,8 +68,9 @@ def parse_arguments() -> argparse.Namespace:
             f"--{name}", nargs="+", choices=choices, default=default, help=help_text
         )
     parser.add_argument("--runs", type=int, default=3, help="per case (default: 3)")
-    job_count = (len(os.sched_getaffinity(0)) + 1) // 2
-    parser.add_argument("--jobs", type=int, default=job_count, help="labs that run in parallel")
+    parser.add_argument(
+        "--jobs", type=int, default=DEFAULT_JOB_COUNT, help="labs that run in parallel"
+    )
     parser.add_argument("--json", action="store_true", help="print each run instead of a table")
     arguments = parser.parse_args()
     if min(arguments.runs, arguments.jobs) < 1:
