@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 
-roamlink_add_module(app_common roamlink_base CLI11::CLI11 nlohmann_json::nlohmann_json
+roamlink_add_module(app_common roamlink_platform_io CLI11::CLI11 nlohmann_json::nlohmann_json
                     spdlog::spdlog absl::strings)
 target_include_directories(roamlink_app_common PUBLIC ${PROJECT_SOURCE_DIR}/apps)
 target_compile_definitions(roamlink_app_common PRIVATE ROAMLINK_VERSION="${PROJECT_VERSION}")

@@ -17,6 +17,8 @@ int main(int argument_count, char** arguments) {
                    "A local IP address to listen on, at most one per family (default: the address "
                    "in the pool map if it is local, else every address)")
         ->type_name("IP");
+    app.add_flag("--no-shedding", options.skips_shedding,
+                 "Serve every registry request however late it is. Only for overload experiments");
     roamlink::add_json_flag(app, options.is_json);
     roamlink::set_action(app, [&] { return roamlink::run_server(options); });
   });

@@ -21,12 +21,13 @@ constexpr auto kStatusPollInterval = 200ms;
 tl::unexpected<Error> make_start_error(const Error& cause, const ServerInfo& server) {
   const std::string remedy =
       cause.code == ErrorCode::kAlreadyExists
-          ? fmt::format("; it needs ports {} to {}, so stop the process that uses them, which may "
-                        "be another instance of this server",
-                        server.base_port, server.base_port + kServerPortCount - 1)
+          ? fmt::format(
+                "; it needs ports {} to {}, so stop the process that uses them, which may "
+                "be another instance of this server",
+                server.base_port, server.base_port + kServerPortCount - 1)
           : "";
-  return make_error(ErrorCode::kUnavailable,
-                    fmt::format("cannot start server {}: {}{}", server.name, cause.message, remedy));
+  return make_error(ErrorCode::kUnavailable, fmt::format("cannot start server {}: {}{}",
+                                                         server.name, cause.message, remedy));
 }
 
 void log_status_change(const RegistryStatus& previous, const RegistryStatus& current) {
@@ -81,6 +82,7 @@ Result<void> run_server(const ServerOptions& options) {
       {.identity = identity,
        .data_directory = std::filesystem::path(options.state_directory) / "data",
        .bind_addresses = *bind_addresses,
+       .options = {.is_shedding_enabled = !options.skips_shedding},
        .handle_pool_map = [&](const std::shared_ptr<const PoolMap>& pool_map) {
          (*relay)->set_pool_map(pool_map);
        }});

@@ -10,6 +10,7 @@ namespace roamlink {
 struct ServerOptions {
   std::string state_directory;
   std::vector<std::string> bind_ips;
+  bool skips_shedding = false;
   bool is_json = false;
 };
 

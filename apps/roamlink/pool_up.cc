@@ -5,12 +5,12 @@
 
 #include "base/time_util.h"
 #include "common/output.h"
+#include "common/server_child.h"
 #include "common/termination_signal.h"
 #include "platform/fleet/fleet_directory.h"
 #include "platform/io/clock.h"
 #include "platform/registry_service/pool_query.h"
 #include "pool_command.h"
-#include "server_child.h"
 
 namespace roamlink {
 namespace {
@@ -59,13 +59,13 @@ void print_ready(const std::list<RunningServer>& servers, bool is_json) {
   for (const RunningServer& server : servers) {
     const std::string address = server.info.get_address(ServerPort::kRegistry).to_string();
     const pid_t process_id = server.child.get_process_id();
-    print_record(is_json,
-                 {{"event", "server_started"},
-                  {"name", server.info.name},
-                  {"address", address},
-                  {"pid", process_id}},
-                 fmt::format("Started server {} at {}, pid {}", server.info.name, address,
-                             process_id));
+    print_record(
+        is_json,
+        {{"event", "server_started"},
+         {"name", server.info.name},
+         {"address", address},
+         {"pid", process_id}},
+        fmt::format("Started server {} at {}, pid {}", server.info.name, address, process_id));
   }
   const bool tolerates_crash = servers.size() >= kHomeServerCount;
   print_record(
@@ -80,11 +80,11 @@ void remove_exited(std::list<RunningServer>& servers, const PoolOptions& options
     const std::optional<std::string>& exit = server.child.poll_exit();
     if (!exit) return false;
     const std::string& name = server.info.name;
-    print_record(options.is_json, {{"event", "server_exited"}, {"name", name}, {"reason", *exit}},
-                 fmt::format("Server {} ended with {}. Start it again with: roamlink-server "
-                             "--state-dir {}",
-                             name, *exit,
-                             get_server_directory(options.fleet_directory, name).string()));
+    print_record(
+        options.is_json, {{"event", "server_exited"}, {"name", name}, {"reason", *exit}},
+        fmt::format("Server {} ended with {}. Start it again with: roamlink-server "
+                    "--state-dir {}",
+                    name, *exit, get_server_directory(options.fleet_directory, name).string()));
     return true;
   });
 }

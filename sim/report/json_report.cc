@@ -7,19 +7,6 @@ namespace {
 
 double round_value(double value) { return std::round(value * 1e4) / 1e4; }
 
-Json format_distribution(const Distribution& distribution) {
-  Json json = {
-      {"count", distribution.get_count()}, {"p50", nullptr}, {"p99", nullptr}, {"max", nullptr}};
-  if (distribution.get_count() == 0) return json;
-  json["p50"] = round_value(distribution.get_percentile(0.5));
-  json["p99"] = round_value(distribution.get_percentile(0.99));
-  json["max"] = round_value(distribution.get_percentile(1));
-  const auto lower_bound_count =
-      std::ranges::count(distribution.get_samples(), true, &Sample::is_lower_bound);
-  if (lower_bound_count > 0) json["lower_bound_count"] = lower_bound_count;
-  return json;
-}
-
 Json format_sent_bytes(const World& world, const RunRecord& record) {
   const MeasurementSettings& measurement = world.scenario.measurement;
   constexpr std::array<std::string_view, 4> kPhaseNames = {"warm_up", "steady", "fault", "after"};
@@ -56,6 +43,19 @@ Json format_drops(const RunRecord& record) {
 }
 
 }  // namespace
+
+Json format_distribution(const Distribution& distribution) {
+  Json json = {
+      {"count", distribution.get_count()}, {"p50", nullptr}, {"p99", nullptr}, {"max", nullptr}};
+  if (distribution.get_count() == 0) return json;
+  json["p50"] = round_value(distribution.get_percentile(0.5));
+  json["p99"] = round_value(distribution.get_percentile(0.99));
+  json["max"] = round_value(distribution.get_percentile(1));
+  const auto lower_bound_count =
+      std::ranges::count(distribution.get_samples(), true, &Sample::is_lower_bound);
+  if (lower_bound_count > 0) json["lower_bound_count"] = lower_bound_count;
+  return json;
+}
 
 Json format_summary_json(const World& world, const RunRecord& record, const Summary& summary) {
   Json json = {{"event", "summary"}, {"scenario", world.scenario.name}, {"seed", world.seed}};

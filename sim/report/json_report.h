@@ -6,6 +6,9 @@
 
 namespace roamlink::sim {
 
+/// Precondition: `distribution` is sorted.
+[[nodiscard]] Json format_distribution(const Distribution& distribution);
+
 /// Returns the summary line: each metric by its name, the counts and the violations.
 [[nodiscard]] Json format_summary_json(const World& world, const RunRecord& record,
                                        const Summary& summary);

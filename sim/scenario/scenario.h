@@ -199,6 +199,15 @@ struct PoolSettings {
   Duration commit_cost = 106us;
 };
 
+/// Read only by `roamlink-load`, for a scenario without calls and transfers.
+struct RegistryLoadSettings {
+  std::size_t record_size = 200;
+  bool has_cached_keys = true;
+  double updates_per_phone_per_s = 0;
+  double probe_share = 0;
+  double power_off_share = 0;
+};
+
 struct VoiceSettings {
   std::size_t frame_size = 80;
   Duration deadline = kDefaultFrameDeadline;
@@ -224,6 +233,7 @@ struct Scenario {
   Duration duration{};
   MeasurementSettings measurement;
   PoolSettings pool;
+  RegistryLoadSettings registry_load;
   VoiceSettings voice;
   Duration max_clock_offset = 1'000'000s;
   double max_clock_drift_ppm = 100;

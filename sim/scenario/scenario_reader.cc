@@ -179,6 +179,14 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("commit_cost_us", pool.commit_cost);
 }
 
+void read_registry_load(TableReader& reader, RegistryLoadSettings& load) {
+  reader.read("record_size", load.record_size, {16, 640});
+  reader.read("has_cached_keys", load.has_cached_keys);
+  reader.read("updates_per_phone_per_s", load.updates_per_phone_per_s, {0, 1000});
+  reader.read("probe_share", load.probe_share, kShareBounds);
+  reader.read("power_off_share", load.power_off_share, kShareBounds);
+}
+
 void read_voice(TableReader& reader, VoiceSettings& voice) {
   reader.read("frame_size", voice.frame_size, {16, kMaxFrameSize});
   reader.read("deadline_ms", voice.deadline,
@@ -211,6 +219,8 @@ Scenario read_scenario(const toml::table& document, double scale) {
     read_measurement(reader, scenario.duration, scenario.measurement);
   });
   root.read_table("pool", [&](TableReader& reader) { read_pool(reader, scenario.pool); });
+  root.read_table("registry_load",
+                  [&](TableReader& reader) { read_registry_load(reader, scenario.registry_load); });
   root.read_table("voice", [&](TableReader& reader) { read_voice(reader, scenario.voice); });
   root.read_table("clocks", [&](TableReader& reader) {
     reader.read("max_offset_s", scenario.max_clock_offset);

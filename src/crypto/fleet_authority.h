@@ -34,6 +34,8 @@ class FleetAuthority {
 
   [[nodiscard]] const SymmetricKey& get_root_secret() const { return root_secret_; }
   [[nodiscard]] std::uint32_t get_next_serial() const { return next_serial_; }
+  /// For load generators, whose certificates must not share serials with those of real devices.
+  void set_next_serial(std::uint32_t serial) { next_serial_ = serial; }
   [[nodiscard]] const AuthorityKey& get_authority_key() const {
     return signing_key_.get_public_key();
   }

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/time_util.h"
-#include "load/pool/history/pool_history.h"
+#include "sim/load/pool/history/pool_history.h"
 
 namespace roamlink::load {
 namespace {

@@ -10,9 +10,9 @@
 
 #include "crypto/random_sources.h"
 #include "directory/registry_client.h"
-#include "load/pool/history/pool_history.h"
 #include "registry/memory_registry_storage.h"
 #include "registry/registry_server.h"
+#include "sim/load/pool/history/pool_history.h"
 #include "support/memory_state_cache.h"
 #include "support/test_fleet.h"
 #include "wire/replication_messages.h"

@@ -14,6 +14,9 @@
 #ifndef NEW_HOMES
 #define NEW_HOMES 14  /* Servers 1, 2 and 3. */
 #endif
+#ifndef FIRST_SERVERS /* The pool in the OLD epoch. After a removal, it includes the new homes. */
+#define FIRST_SERVERS OLD_HOMES
+#endif
 #ifndef LOST          /* Servers that the JOINT map declares lost. */
 #define LOST 0
 #endif
@@ -34,7 +37,7 @@
 #define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define has_majority(voters, homes) (2 * count((voters) & (homes)) > count(homes))
 #define members(e) ((e) == OLD -> OLD_HOMES : ((e) == FINAL -> NEW_HOMES : ((OLD_HOMES | NEW_HOMES) & ~LOST)))
-#define first_epoch(s) (has(OLD_HOMES, s) -> OLD : JOINT)
+#define first_epoch(s) (has(FIRST_SERVERS, s) -> OLD : JOINT)
 
 #if defined(WEAK_OLD_QUORUM_ONLY)
 #define is_joint_quorum(voters) has_majority(voters, OLD_HOMES)
@@ -68,7 +71,7 @@ byte signed_epoch = JOINT;
 byte epoch[SERVER_COUNT];
 byte stored_epoch[SERVER_COUNT];
 byte merged[SERVER_COUNT];  /* The peers that a server has merged from in its epoch. */
-byte recovered = OLD_HOMES;
+byte recovered = FIRST_SERVERS;
 byte applied, stored;       /* The servers that have the update in memory and on disk. */
 byte reported;              /* The servers whose complete handoff the operator has seen. */
 byte crash_count;
@@ -96,7 +99,7 @@ inline restart_server(s) {
 #define has_no_merge ((merged[0] | merged[1] | merged[2] | merged[3] | merged[SERVER_COUNT - 1]) == 0)
 #define can_merge(s, p) (p != s && !has(merged[s], p) && epoch[p] == epoch[s] && \
   (!has(recovered, s) || owes_report(s)) && (merged[s] != 0 || has_no_merge) && \
-  has(members(epoch[s]), s) && has(members(epoch[s]), p) && \
+  (epoch[s] == OLD || has(members(epoch[s]), s)) && has(members(epoch[s]), p) && \
   (epoch[p] != JOINT || stored_epoch[p] == JOINT))
 #define merge(s, p) merged[s] = merged[s] | bit_of(p); applied = applied | (has(applied, p) << s)
 

@@ -1,2 +1,2 @@
 roamlink_add_module(pool_history roamlink_crypto)
-target_include_directories(roamlink_pool_history PUBLIC ${PROJECT_SOURCE_DIR}/sim)
+target_include_directories(roamlink_pool_history PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,4 +1,4 @@
-#include "load/pool/history/pool_history.h"
+#include "sim/load/pool/history/pool_history.h"
 
 #include <algorithm>
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "platform/io/file_descriptor.h"
 #include "roamlink/types.h"
@@ -16,7 +17,8 @@ class ServerChild {
  public:
   /// Starts the roamlink-server that is in the directory of this program. The calling thread must
   /// outlive the child. Throws std::system_error if no process can be created.
-  explicit ServerChild(const std::filesystem::path& state_directory);
+  explicit ServerChild(const std::filesystem::path& state_directory,
+                       const std::vector<std::string>& extra_arguments = {});
   ServerChild(const ServerChild&) = delete;
   ServerChild& operator=(const ServerChild&) = delete;
   /// Stops the process and waits for it. One that ignores SIGTERM for 5 s is killed.

@@ -1,4 +1,4 @@
-#include "server_child.h"
+#include "common/server_child.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -23,7 +23,8 @@ constexpr Duration kStopPollInterval = 5ms;
 
 }  // namespace
 
-ServerChild::ServerChild(const std::filesystem::path& state_directory) {
+ServerChild::ServerChild(const std::filesystem::path& state_directory,
+                         const std::vector<std::string>& extra_arguments) {
   const std::filesystem::path program =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("roamlink-server");
   std::array<int, 2> pipe_ends{};
@@ -32,6 +33,9 @@ ServerChild::ServerChild(const std::filesystem::path& state_directory) {
   }
   output_ = FileDescriptor(pipe_ends[0]);
   const FileDescriptor write_end(pipe_ends[1]);
+  std::vector<const char*> arguments = {program.c_str(), "--state-dir", state_directory.c_str()};
+  for (const std::string& argument : extra_arguments) arguments.push_back(argument.c_str());
+  arguments.push_back(nullptr);
   const pid_t parent_id = getpid();
   process_id_ = fork();
   if (process_id_ < 0) throw std::system_error(errno, std::generic_category(), "cannot fork");
@@ -40,7 +44,7 @@ ServerChild::ServerChild(const std::filesystem::path& state_directory) {
   // The inherited signal mask keeps a SIGTERM pending until the server reads it.
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   if (getppid() == parent_id && dup2(write_end.get(), STDOUT_FILENO) >= 0) {
-    execl(program.c_str(), program.c_str(), "--state-dir", state_directory.c_str(), nullptr);
+    execv(program.c_str(), const_cast<char* const*>(arguments.data()));
   }
   _exit(EXIT_FAILURE);
 }

@@ -1,0 +1,1 @@
+roamlink_add_module(load_common roamlink_sim_report roamlink_fleet roamlink_registry_service)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+namespace roamlink::load {
+
+/// The command line of `roamlink-load run`, apart from what selects the scenario.
+struct RunOptions {
+  /// Of a pool that is already running. If empty, the run starts a pool of its own.
+  std::string fleet_directory;
+  std::size_t shard_index = 0;
+  std::size_t shard_count = 1;
+  std::size_t thread_count = 1;
+  /// The Unix time at which the scenario begins, so that shards agree; 0 for as soon as possible.
+  double start_unix_time = 0;
+  bool is_json = false;
+};
+
+}  // namespace roamlink::load

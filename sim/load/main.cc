@@ -1,0 +1,122 @@
+#include <fmt/format.h>
+
+#include <sstream>
+#include <thread>
+
+#include "common/program.h"
+#include "sim/load/pool/pool_load.h"
+#include "sim/report/text_report.h"
+#include "sim/scenario/scenario_loader.h"
+#include "sim/world/world_builder.h"
+
+namespace roamlink::load {
+namespace {
+
+constexpr int kMaxThreadCount = 256;
+
+struct RunArguments {
+  std::string scenario_path;
+  std::uint64_t seed = 1;
+  sim::LoadOptions load_options;
+  std::string shard = "0/1";
+  RunOptions options;
+};
+
+Result<void> parse_shard(const std::string& text, RunOptions& options) {
+  std::istringstream stream(text);
+  char separator = 0;
+  stream >> options.shard_index >> separator >> options.shard_count;
+  if (stream.fail() || !stream.eof() || separator != '/' || text.find('-') != std::string::npos ||
+      options.shard_index >= options.shard_count) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--shard {}: expected INDEX/COUNT with 0 <= INDEX < COUNT, such as 0/4", text));
+  }
+  if (options.shard_count > 1 && options.fleet_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--shard needs --fleet-dir, so that all shards use one pool");
+  }
+  return {};
+}
+
+Result<void> report_summary(const Json& summary, bool is_json) {
+  if (is_json) {
+    print_line(format_json(summary));
+  } else {
+    for (const std::string& line : sim::format_summary_text(summary)) print_line(escape_text(line));
+  }
+  for (const auto& [invariant, count] : summary["violations"].items()) {
+    if (count == 0) continue;
+    return make_error(ErrorCode::kCorruptData, fmt::format("promise {} was violated", invariant));
+  }
+  if (summary["counts"]["acknowledged_updates"] == 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no update was acknowledged; check the pool with 'roamlink pool status'");
+  }
+  return {};
+}
+
+Result<Json> run_world(const sim::World& world, const RunOptions& options) {
+  if (!world.calls.empty() || !world.transfers.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the scenario has calls or transfers; run it with roamlink-sim");
+  }
+  return run_pool_load(world, options);
+}
+
+Result<void> run_scenario(RunArguments& arguments) {
+  return parse_shard(arguments.shard, arguments.options)
+      .and_then([&] { return sim::load_scenario(arguments.scenario_path, arguments.load_options); })
+      .and_then([&](const auto& scenario) { return sim::build_world(scenario, arguments.seed); })
+      .and_then([&](const sim::World& world) { return run_world(world, arguments.options); })
+      .and_then(
+          [&](const Json& summary) { return report_summary(summary, arguments.options.is_json); });
+}
+
+void add_run_command(CLI::App& program, RunArguments& arguments) {
+  CLI::App& command = add_command(
+      program,
+      {"run", "Runs a scenario and prints its metrics. Exits with 1 if a promise was violated.",
+       "roamlink-load run scenarios/registry_storm.toml\n"
+       "roamlink-load run scenarios/registry_storm.toml --fleet-dir fleet --shard 0/4"});
+  RunOptions& options = arguments.options;
+  command.add_option("SCENARIO", arguments.scenario_path, "The scenario file")->required();
+  command
+      .add_option("--fleet-dir", options.fleet_directory,
+                  "Use this fleet's running pool, which keeps the records, instead of starting one")
+      ->type_name("DIR");
+  command.add_option("--shard", arguments.shard, "Run one part of the phones")
+      ->type_name("INDEX/COUNT");
+  command.add_option("--start-at", options.start_unix_time, "The common start of all shards")
+      ->type_name("UNIX_SECONDS")
+      ->check(CLI::Range(0.0, 4e9));
+  command
+      .add_option("--scale", arguments.load_options.scale,
+                  "Multiplies the numbers of phones and sessions")
+      ->check(CLI::Range(1e-4, 50.0));
+  command.add_option("--seed", arguments.seed, "Selects the workload")->capture_default_str();
+  command
+      .add_option("--set", arguments.load_options.overrides,
+                  "Overrides a key of the scenario, such as pool.server_count=30")
+      ->allow_extra_args(false);
+  options.thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
+  command
+      .add_option("--threads", options.thread_count,
+                  "Threads for the phones (default: half of the cores)")
+      ->check(CLI::Range(1, kMaxThreadCount));
+  add_json_flag(command, options.is_json);
+  set_action(command, [&] { return run_scenario(arguments); });
+}
+
+}  // namespace
+}  // namespace roamlink::load
+
+int main(int argument_count, char** arguments) {
+  roamlink::load::RunArguments run_arguments;
+  return roamlink::run_program(
+      {.name = "roamlink-load",
+       .description = "Loads real servers over UDP sockets and checks Roamlink's promises.",
+       .example = "roamlink-load run scenarios/registry_storm.toml"},
+      argument_count, arguments,
+      [&](CLI::App& program) { roamlink::load::add_run_command(program, run_arguments); });
+}
