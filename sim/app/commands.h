@@ -8,6 +8,7 @@
 namespace roamlink::sim {
 
 void add_run_command(CLI::App& program);
+void add_fuzz_command(CLI::App& program);
 
 /// Adds `--threads`, whose default is the number of cores. `thread_count` must outlive the parse.
 inline void add_threads_option(CLI::App& command, std::size_t& thread_count) {

@@ -70,18 +70,20 @@ Json format_summary_json(const World& world, const RunRecord& record, const Summ
   json["counts"] = summary.counts;
   json["sent_bytes"] = format_sent_bytes(world, record);
   json["dropped_datagrams"] = format_drops(record);
+  json.update(format_violation_counts(summary.violations));
+  return json;
+}
 
+Json format_violation_counts(const ViolationLog& violations) {
   Json by_invariant = Json::object();
   Json by_check = Json::object();
   for (std::size_t index = 0; index < kChecks.size(); ++index) {
-    const std::uint64_t count = summary.violations.get_count(static_cast<Check>(index));
+    const std::uint64_t count = violations.get_count(static_cast<Check>(index));
     const std::string invariant(kChecks[index].invariant);
     by_invariant[invariant] = by_invariant.value(invariant, std::uint64_t{0}) + count;
     if (count > 0) by_check[kChecks[index].name] = count;
   }
-  json["violations"] = by_invariant;
-  json["violations_by_check"] = by_check;
-  return json;
+  return {{"violations", by_invariant}, {"violations_by_check", by_check}};
 }
 
 Json format_violation_json(const World& world, const Violation& violation) {

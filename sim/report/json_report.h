@@ -13,6 +13,9 @@ namespace roamlink::sim {
 [[nodiscard]] Json format_summary_json(const World& world, const RunRecord& record,
                                        const Summary& summary);
 
+/// Returns an object with the members "violations" and "violations_by_check".
+[[nodiscard]] Json format_violation_counts(const ViolationLog& violations);
+
 [[nodiscard]] Json format_violation_json(const World& world, const Violation& violation);
 
 }  // namespace roamlink::sim

@@ -101,6 +101,7 @@ struct SessionGroup {
   Pairing pairing = Pairing::kUniform;
   double zipf_exponent = 1;
   TimeRange start{2s, 2s};
+  bool has_own_peer = false;
 };
 
 struct CallGroup : SessionGroup {

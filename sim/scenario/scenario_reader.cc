@@ -145,6 +145,7 @@ void read_session_group(const std::string& name, TableReader& reader, const Scen
   }
   reader.read("zipf_exponent", group.zipf_exponent, {0, 5});
   reader.read("start_s", group.start, kTimeBounds);
+  reader.read("has_own_peer", group.has_own_peer);
 }
 
 void read_sessions(TableReader& root, Scenario& scenario, double scale) {

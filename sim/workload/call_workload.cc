@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "sim/workload/frame_checker.h"
 #include "sim/workload/frame_payload.h"
 
 namespace roamlink::sim {
@@ -174,40 +175,10 @@ void CallWorkload::receive_frames(CallEnd& end, const Instant& now) {
     }
   }
   while (const auto frame = context_.endpoint->receive_frame(*end.call, now.local)) {
-    check_frame(end, *frame, now.time);
+    const bool is_path_known = last_arrival_sender_ == end.peer;
+    record_frame(context_, end.stream ^ 1U, *frame, is_path_known ? &last_arrival_path_ : nullptr,
+                 now.time);
   }
-}
-
-void CallWorkload::check_frame(const CallEnd& end, const ReceivedFrame& frame, RunTime now) {
-  const std::optional<FrameStamp> stamp =
-      read_frame_payload(frame.payload, context_.world.scenario.voice.frame_size);
-  if (!stamp) {
-    context_.add_violation(Check::kCorruptFrame, now, end.peer,
-                           fmt::format("frame with sequence {}", frame.sequence));
-    return;
-  }
-  if (stamp->stream != (end.stream ^ 1U)) {
-    context_.add_violation(Check::kWrongReceiver, now, end.peer,
-                           fmt::format("a frame of stream {} was delivered on stream {}",
-                                       stamp->stream, end.stream ^ 1U));
-    return;
-  }
-  std::vector<DeliveredFrame>& deliveries = context_.record.call_ends[end.stream].deliveries;
-  if (!deliveries.empty() && stamp->index <= deliveries.back().index) {
-    context_.add_violation(
-        Check::kDuplicateOrReorderedFrame, now, end.peer,
-        fmt::format("frame {} after frame {}", stamp->index, deliveries.back().index));
-    return;
-  }
-  const Duration delay = now - stamp->submit_time;
-  context_.add_trace(end.peer, now, "DELIVER frame {} after {:.1f} ms (estimated {:.1f} ms)",
-                     stamp->index, to_milliseconds(delay), to_milliseconds(frame.age));
-  // A frame that a timer released keeps the path of its predecessor.
-  const bool is_path_known = last_arrival_sender_ == end.peer || deliveries.empty();
-  deliveries.push_back({stamp->index,
-                        std::chrono::duration_cast<decltype(DeliveredFrame::delay)>(
-                            std::min<Duration>(delay, 30min)),
-                        is_path_known ? last_arrival_path_ : deliveries.back().path});
 }
 
 void CallWorkload::schedule_action(const CallEnd& end, ActionKind kind, RunTime time) {

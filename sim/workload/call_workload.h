@@ -40,7 +40,6 @@ class CallWorkload {
   void close_call(CallEnd& end, const Instant& now);
   void submit_frame(CallEnd& end, const Instant& now);
   void receive_frames(CallEnd& end, const Instant& now);
-  void check_frame(const CallEnd& end, const ReceivedFrame& frame, RunTime now);
   void schedule_action(const CallEnd& end, ActionKind kind, RunTime time);
 
   ApplicationContext& context_;

@@ -118,8 +118,10 @@ class SessionBuilder {
   }
 
   /// Two phones have at most one call without an end.
-  static bool needs_unused_pair(const CallGroup& group) { return !group.duration; }
-  static bool needs_unused_pair(const SessionGroup& /*group*/) { return false; }
+  static bool needs_unused_pair(const CallGroup& group) {
+    return group.has_own_peer || !group.duration;
+  }
+  static bool needs_unused_pair(const SessionGroup& group) { return group.has_own_peer; }
 
   std::optional<PhonePair> draw_usable_pair(PairSource& source, bool must_be_unused) {
     for (std::size_t attempt = 0; attempt < kMaxRejectedPairCount; ++attempt) {

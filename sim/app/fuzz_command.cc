@@ -1,0 +1,134 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "sim/app/commands.h"
+#include "sim/fuzz/fuzz_case.h"
+#include "sim/fuzz/scenario_generator.h"
+#include "sim/report/json_report.h"
+#include "sim/report/text_report.h"
+
+namespace roamlink::sim {
+namespace {
+
+constexpr std::uint64_t kMaxSeed = std::uint64_t{1} << 62;
+
+struct FuzzArguments {
+  std::string seeds;
+  bool is_json = false;
+  bool prints_scenario = false;
+  std::size_t thread_count = 1;
+  std::vector<std::string> overrides;
+};
+
+Result<Range<std::uint64_t>> parse_seed_range(const std::string& text) {
+  const std::vector<std::string> ends = absl::StrSplit(text, "..");
+  Range<std::uint64_t> seeds;
+  if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &seeds.low) ||
+      !absl::SimpleAtoi(ends.back(), &seeds.high) || seeds.low > seeds.high ||
+      seeds.high > kMaxSeed) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--seeds {}: expected SEED or FIRST..LAST with FIRST <= LAST <= {}", text,
+                    kMaxSeed));
+  }
+  return seeds;
+}
+
+/// Sums the results of seeds and prints their violations. Thread-safe.
+class FuzzTotals {
+ public:
+  explicit FuzzTotals(bool is_json) : is_json_(is_json) {}
+
+  void add_result(const FuzzResult& result) {
+    const std::scoped_lock lock(mutex_);
+    ++counts_["seeds"];
+    counts_["failed_seeds"] += result.summary.violations.get_total_count() > 0 ? 1 : 0;
+    counts_["simulated_s"] += result.world.scenario.duration / 1s;
+    for (const auto& [name, count] : result.summary.counts) counts_[name] += count;
+    violations_.merge(result.summary.violations);
+    std::set<Check> printed_checks;
+    for (const Violation& violation : result.summary.violations.get_examples()) {
+      if (!printed_checks.insert(violation.check).second) continue;
+      const Json json = format_violation_json(result.world, violation);
+      print_record(is_json_, json,
+                   fmt::format("seed {}: {}", result.world.seed, format_violation_text(json)));
+    }
+  }
+
+  [[nodiscard]] Result<void> print_summary() const {
+    Json json = {{"event", "summary"}, {"counts", counts_}};
+    json.update(format_violation_counts(violations_));
+    print_record(is_json_, json,
+                 fmt::format("{} seeds, {} with violations: {}", counts_.at("seeds"),
+                             counts_.at("failed_seeds"), json["violations_by_check"].dump()));
+    if (violations_.get_total_count() == 0) return {};
+    return make_error(
+        ErrorCode::kCorruptData,
+        "a promise was violated; to examine seed N, save the output of `fuzz --seeds N "
+        "--print-scenario` and pass it to `run --seed N --trace PHONE,PHONE`");
+  }
+
+ private:
+  bool is_json_;
+  std::mutex mutex_;
+  std::map<std::string, std::uint64_t> counts_;
+  ViolationLog violations_;
+};
+
+Result<void> run_fuzzer(const FuzzArguments& arguments) {
+  const Result<Range<std::uint64_t>> seeds = parse_seed_range(arguments.seeds);
+  if (!seeds) return tl::unexpected(seeds.error());
+  if (arguments.prints_scenario) {
+    print_line(generate_scenario(seeds->low));
+    return {};
+  }
+  FuzzTotals totals(arguments.is_json);
+  std::atomic<std::uint64_t> next_seed = seeds->low;
+  std::vector<Result<void>> outcomes(arguments.thread_count);
+  {
+    std::vector<std::jthread> threads;
+    for (Result<void>& outcome : outcomes) {
+      threads.emplace_back([&] {
+        for (std::uint64_t seed = next_seed++; seed <= seeds->high && outcome; seed = next_seed++) {
+          outcome = run_fuzz_case(seed, arguments.overrides).map([&](const FuzzResult& result) {
+            totals.add_result(result);
+          });
+        }
+      });
+    }
+  }
+  for (const Result<void>& outcome : outcomes) {
+    if (!outcome) return outcome;
+  }
+  return totals.print_summary();
+}
+
+}  // namespace
+
+void add_fuzz_command(CLI::App& program) {
+  CLI::App& command = add_command(
+      program, {.name = "fuzz",
+                .description =
+                    "Runs a random topology and schedule of faults for each seed, and checks every "
+                    "promise and liveness. Exits with 1 on a violation.",
+                .example = "roamlink-sim fuzz --seeds 1..1000"});
+  const auto arguments = std::make_shared<FuzzArguments>();
+  command.add_option("--seeds", arguments->seeds, "FIRST..LAST, both included, or one seed")
+      ->required();
+  add_json_flag(command, arguments->is_json);
+  add_threads_option(command, arguments->thread_count);
+  command
+      .add_option("--set", arguments->overrides,
+                  "Overrides a key of every scenario, such as tuning.skips_leases=true")
+      ->allow_extra_args(false);
+  command.add_flag("--print-scenario", arguments->prints_scenario,
+                   "Prints the scenario of the first seed instead of running it");
+  set_action(command, [arguments] { return run_fuzzer(*arguments); });
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,1 @@
+roamlink_add_module(sim_fuzz roamlink_sim_engine roamlink_sim_analysis)

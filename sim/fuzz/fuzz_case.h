@@ -1,0 +1,17 @@
+#pragma once
+
+#include "sim/analysis/summary.h"
+
+namespace roamlink::sim {
+
+struct FuzzResult {
+  World world;
+  Summary summary;
+};
+
+/// Runs `generate_scenario(seed)` with the same seed, on the calling thread. Fails only if one of
+/// `overrides` is invalid.
+[[nodiscard]] Result<FuzzResult> run_fuzz_case(std::uint64_t seed,
+                                               const std::vector<std::string>& overrides = {});
+
+}  // namespace roamlink::sim

@@ -1,0 +1,236 @@
+#include "sim/fuzz/scenario_generator.h"
+
+#include <fmt/format.h>
+
+#include "sim/world/sampler.h"
+
+namespace roamlink::sim {
+namespace {
+
+/// Calls have connected and settled by then, unless they are meant to start during the faults.
+constexpr double kFaultStartSeconds = 8;
+/// After the last fault, the time in which everything must work again: a call that has to be
+/// redialled, a transfer that backs off, a pool that recovers.
+constexpr double kRecoverySeconds = 20;
+constexpr double kLivenessSeconds = 5;
+
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(std::uint64_t seed)
+      : sampler_(derive_seed(seed, SeedPurpose::kFuzz)),
+        phone_count_(choose<std::size_t>({2, 2, 3, 3, 4})),
+        server_count_(choose<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 5})),
+        fault_span_seconds_(choose({0.5, 2.0, 5.0, 12.0})),
+        has_harsh_links_(sampler_.draw_bool(0.35)) {}
+
+  std::string generate() {
+    write_pool();
+    write_links();
+    write_sessions();
+    const std::size_t fault_count = sampler_.draw(Range<std::size_t>{1, 6});
+    for (std::size_t index = 0; index < fault_count; ++index) write_fault(index);
+
+    const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
+    write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
+          fault_end_seconds_ + 3);
+    write("[lookups.after]\ncount = 3\nfrom = 'phone'\nstart_s = {:.3f}", liveness_start);
+    // P2 promises nothing on links that lose 300 ms by themselves, or without a working relay.
+    const bool checks_resume =
+        !has_harsh_links_ && server_fault_count_ + 1 < std::min<std::size_t>(server_count_, 3);
+    write(
+        "[measurement]\nsteady_start_s = {0}\nfault_s = {0}\nliveness_start_s = "
+        "{1:.3f}\nchecks_resume = {2}",
+        kFaultStartSeconds, liveness_start, checks_resume);
+    return fmt::format("duration_s = {:.3f}\n{}", liveness_start + kLivenessSeconds, text_);
+  }
+
+ private:
+  template <typename Value>
+  Value choose(std::initializer_list<Value> values) {
+    return std::data(values)[sampler_.draw_index(values.size())];
+  }
+  double draw(double low, double high) { return sampler_.draw(Range<double>{low, high}); }
+
+  /// Appends lines. The order in which arguments are evaluated is unspecified, so at most one
+  /// argument of a call may draw a random value.
+  template <typename... Arguments>
+  void write(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    const std::string lines = fmt::format(format, std::forward<Arguments>(arguments)...);
+    text_ += fmt::format("{}{}\n", lines.starts_with('[') ? "\n" : "", lines);
+  }
+  void write_flag(std::string_view key, double probability) {
+    if (sampler_.draw_bool(probability)) write("{} = true", key);
+  }
+
+  void write_pool() {
+    write("[pool]\nserver_count = {}\nfsync_ms = {}", server_count_, choose({0.3, 2.0, 10.0}));
+    write("[clocks]\nmax_drift_ppm = {}", choose({0, 100, 100}));
+    write("[voice]\ntalk_share = {}", choose({0.1, 0.1, 0.2, 0.2, 0.4}));
+    write("talkspurt_median_s = {}", choose({0.3, 1.0, 1.0, 3.0}));
+    write("frame_size = {}", choose({20, 80, 80, 80, 400}));
+    write("marks_talkspurt_end = {}\nstart_s = 5", sampler_.draw_bool(0.7));
+  }
+
+  void write_harsh_impairments() {
+    write("jitter_ms = {}", choose({0, 4, 10}));
+    write("loss = {}", choose({0.0, 0.02, 0.08}));
+    write("max_loss_burst_ms = {}", choose({0, 40, 150}));
+    write("reorder_share = {}", choose({0.0, 0.1}));
+    write("duplicate_share = {}", choose({0.0, 0.1}));
+    write("rate_mbit_s = {}", choose({2, 5, 20}));
+    write("queue_ms = {}", choose({50, 300, 1000}));
+    write("path_mtu = {}", choose({1124, 1280, 1500}));
+    if (sampler_.draw_bool(0.25)) write("stall_interval_s = 4\nmax_stall_ms = 300");
+  }
+
+  void write_link(std::string_view name, std::string_view kind, double share) {
+    write("[links.{}]\nkind = '{}'\nshare = {}", name, kind, share);
+    write("ipv6_share = {}", choose({0.0, 0.5, 1.0}));
+    if (has_harsh_links_) {
+      write_harsh_impairments();
+    } else {
+      write("jitter_ms = {}", choose({0, 4}));
+      write("loss = {}\nmax_loss_burst_ms = 40\nrate_mbit_s = 10", choose({0.0, 0.005}));
+    }
+    if (kind == "mesh") {
+      write("lan_delay_ms = [3, 15]");
+      return;
+    }
+    write("delay_ms = {}", choose({"[2, 15]", "[15, 40]", "[20, 35]"}));
+    write("uplink_extra_delay_ms = {}", choose({0, 0, 0, 10, 25}));
+    write(
+        "nat = {{ none = 0.1, full_cone = 0.1, address_restricted = 0.1, port_restricted = 0.35, "
+        "symmetric = 0.35 }}");
+    write("nat_timeout_s = {}", choose({30, 30, 120}));
+    write("ipv4_share = {}", choose({1.0, 1.0, 1.0, 0.6}));
+    if (kind == "wifi") {
+      write("crew_lan_share = 0.5\nhairpin_share = 0.3\nisolation_share = 0.3");
+    } else if (has_harsh_links_ && sampler_.draw_bool(0.3)) {
+      write("wake_delay_ms = [100, 250]");
+    }
+    write_flag("is_metered", 0.15);
+  }
+
+  void write_links() {
+    write_link("lte", "cellular", choose({1.0, 1.0, 0.7}));
+    write_link("wifi", "wifi", choose({1.0, 0.7, 0.4}));
+    write_link("mesh", "mesh", 0.25);
+    write("[links.degraded]\nlike = 'lte'\ndelay_ms = [5, 300]\nrate_mbit_s = {}",
+          choose({0.2, 1.0, 10.0}));
+    write("[populations.phone]\ncount = {0}\ncrew_size = [1, {0}]", phone_count_);
+    write("links = ['lte', 'wifi', 'mesh']\nstart_s = [0, 0.5]");
+  }
+
+  void write_sessions() {
+    const double fault_end = kFaultStartSeconds + fault_span_seconds_;
+    write("[calls.lasting]\nfrom = 'phone'\nstart_s = [0, 2]\ncount = {}",
+          phone_count_ == 2 ? 1 : choose({1, 2}));
+    if (sampler_.draw_bool(0.4)) {
+      write("[calls.short]\nfrom = 'phone'\nis_new_call = true\nduration_s = [0.05, 4]");
+      write("start_s = [{}, {}]\ncount = {}", kFaultStartSeconds, fault_end, choose({1, 2}));
+    }
+    if (sampler_.draw_bool(0.5)) {
+      write("[transfers.file]\nfrom = 'phone'\nsize_mb = {}",
+            choose({"0", "[0, 0.01]", "[0.1, 0.5]", "[0.1, 0.5]", "[0.5, 1.5]"}));
+      write("start_s = [{}, {}]\ncount = {}", kFaultStartSeconds - 0.5, fault_end,
+            choose({1, 1, 2}));
+    }
+  }
+
+  /// Writes the times of a fault that lasts up to `max_seconds`.
+  void write_times(double min_seconds, double max_seconds, int repeat_count = 1) {
+    const double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+    const double spread = choose({0.0, 0.0, 0.3});
+    const double duration = draw(min_seconds, max_seconds);
+    const double period = duration + draw(0.05, 2);
+    write("start_s = [{:.3f}, {:.3f}]\nduration_s = {:.3f}", start, start + spread, duration);
+    if (repeat_count > 1) write("repeat_count = {}\nperiod_s = {:.3f}", repeat_count, period);
+    fault_end_seconds_ =
+        std::max(fault_end_seconds_, start + spread + duration + (repeat_count - 1) * period);
+  }
+
+  void write_phone_fault(std::string_view type) {
+    write("type = '{}'\npopulation = 'phone'\ncount = {}", type,
+          choose<std::size_t>({1, 1, 2, phone_count_}));
+  }
+
+  void write_link_failure() {
+    write_phone_fault("link_failure");
+    write("links = {}", choose({"['lte']", "['lte']", "['wifi']", "['wifi']", "['mesh']",
+                                "['lte', 'wifi']", "[]"}));
+    write("direction = '{}'", choose({"both", "both", "both", "uplink", "downlink"}));
+    if (sampler_.draw_bool(0.5)) write("signal_delay_s = {}", choose({"0", "[0, 3]"}));
+    write_flag("has_new_address", 0.4);
+    write_flag("reassigns_addresses", 0.5);
+    const double kind = sampler_.draw_unit();
+    if (kind < 0.08) {
+      write_times(25, 42);  // Around the hold.
+    } else if (kind < 0.25) {
+      write_times(0.05, 1, choose({3, 6}));
+    } else {
+      write_times(0.02, choose({0.5, 3.0, 10.0}));
+    }
+  }
+
+  void write_server_fault() {
+    ++server_fault_count_;
+    const std::string_view type =
+        choose({"server_crash", "server_crash", "server_pause", "slow_disk", "partition"});
+    write("type = '{}'", type);
+    // P4 covers the loss of one disk of three.
+    if (type == "server_crash" && server_count_ >= 3 && !has_lost_disk_ &&
+        sampler_.draw_bool(0.6)) {
+      has_lost_disk_ = true;
+      write("disk = '{}'", choose({"old", "empty"}));
+    } else if (sampler_.draw_bool(0.3)) {
+      server_fault_count_ += server_count_;
+      write("count = {}", sampler_.draw(Range<std::size_t>{1, server_count_}));
+    }
+    if (type == "slow_disk") write("fsync_ms = {}", choose({50, 500, 3000}));
+    if (type == "partition") {
+      write_flag("is_one_way", 0.4);
+      write_flag("blocks_phones", 0.4);
+    }
+    write_times(0.05, choose({1.0, 8.0}));
+  }
+
+  void write_fault(std::size_t index) {
+    write("[faults.fault{}]", index);
+    const double kind = sampler_.draw_unit();
+    if (kind < 0.42) {
+      write_link_failure();
+    } else if (kind < 0.52) {
+      write_phone_fault("nat_rebind");
+      write_flag("reassigns_addresses", 0.7);
+      write_times(0, 0);
+    } else if (kind < 0.57 && has_harsh_links_) {
+      write_phone_fault("link_change");
+      write("links = {}\nprofile = 'degraded'", choose({"['lte']", "['lte', 'wifi']"}));
+      write_times(0.2, 8);
+    } else if (kind < 0.76) {
+      const std::string_view type =
+          choose({"suspend", "suspend", "power_off", "power_off", "reader_stall", "clock_step"});
+      write_phone_fault(type);
+      const bool is_long = (type == "suspend" || type == "power_off") && sampler_.draw_bool(0.1);
+      write_times(0.01, is_long ? 45 : choose({0.3, 2.0}));
+    } else {
+      write_server_fault();
+    }
+  }
+
+  Sampler sampler_;
+  std::size_t phone_count_;
+  std::size_t server_count_;
+  double fault_span_seconds_;
+  bool has_harsh_links_;
+  double fault_end_seconds_ = kFaultStartSeconds;
+  std::size_t server_fault_count_ = 0;
+  bool has_lost_disk_ = false;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string generate_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).generate(); }
+
+}  // namespace roamlink::sim

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace roamlink::sim {
+
+/// Returns the text of a small scenario with a random topology, workload and schedule of faults.
+/// The faults stay within what the promises cover, and they stop before liveness is checked.
+[[nodiscard]] std::string generate_scenario(std::uint64_t seed);
+
+}  // namespace roamlink::sim

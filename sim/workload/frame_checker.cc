@@ -1,0 +1,43 @@
+#include "sim/workload/frame_checker.h"
+
+#include "sim/workload/frame_payload.h"
+
+namespace roamlink::sim {
+namespace {
+
+using FrameDelay = decltype(DeliveredFrame::delay);
+
+}  // namespace
+
+void record_frame(const ApplicationContext& context, Index stream, const ReceivedFrame& frame,
+                  const FramePath* path, RunTime now) {
+  const Index sender = context.world.get_sender(stream);
+  const std::optional<FrameStamp> stamp =
+      read_frame_payload(frame.payload, context.world.scenario.voice.frame_size);
+  if (!stamp) {
+    context.add_violation(Check::kCorruptFrame, now, sender,
+                          fmt::format("frame with sequence {}", frame.sequence));
+    return;
+  }
+  if (stamp->stream != stream) {
+    context.add_violation(
+        Check::kWrongReceiver, now, sender,
+        fmt::format("a frame of stream {} was delivered on stream {}", stamp->stream, stream));
+    return;
+  }
+  std::vector<DeliveredFrame>& deliveries = context.record.call_ends[stream ^ 1U].deliveries;
+  if (!deliveries.empty() && stamp->index <= deliveries.back().index) {
+    context.add_violation(
+        Check::kDuplicateOrReorderedFrame, now, sender,
+        fmt::format("frame {} after frame {}", stamp->index, deliveries.back().index));
+    return;
+  }
+  const Duration delay = std::min<Duration>(now - stamp->submit_time, FrameDelay::max());
+  context.add_trace(sender, now, "DELIVER frame {} after {:.1f} ms (estimated {:.1f} ms)",
+                    stamp->index, to_milliseconds(delay), to_milliseconds(frame.age));
+  const FramePath previous_path = deliveries.empty() ? FramePath{} : deliveries.back().path;
+  deliveries.push_back({stamp->index, std::chrono::duration_cast<FrameDelay>(delay),
+                        path != nullptr ? *path : previous_path});
+}
+
+}  // namespace roamlink::sim
