@@ -7,7 +7,7 @@ PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := scripts/install_packages.sh
 
-.PHONY: build test test-asan test-tsan test-install package demo bench lint format configure clean
+.PHONY: build test test-asan test-tsan test-aarch64 test-install package demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -36,6 +36,13 @@ package: build
 	@$(INSTALL_PACKAGES) package
 	cpack --config build/CPackConfig.cmake -B dist
 
+test-aarch64:
+	@$(INSTALL_PACKAGES) build aarch64
+	scripts/create_aarch64_sysroot.sh
+	cmake --preset aarch64
+	cmake --build --preset aarch64 --parallel $(JOBS)
+	ctest --preset aarch64 --parallel $(JOBS)
+
 demo: build
 	@$(INSTALL_PACKAGES) lab
 	$(PYTHON) -m lab.demo
@@ -53,4 +60,4 @@ format:
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-asan build-tsan dist
+	rm -rf build build-aarch64 build-asan build-tsan dist
