@@ -21,7 +21,7 @@ COMMAND_TIMEOUT_S = 60.0
 MAX_DATAGRAM_SIZE = 65_535
 BINDING_ENVIRONMENT = {
     "PYTHONPATH": str(Path(__file__).resolve().parent.parent / "bindings" / "python"),
-    "ROAMLINK_LIBRARY": str(BUILD_DIRECTORY / "lib" / "libroamlink.so"),
+    "ROAMLINK_LIBRARY": str(BUILD_DIRECTORY / "lib" / "libroamlink_c.so"),
 }
 
 

@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 # These modules define the declarations of include/roamlink. The linker adds what they refer to.
-set(public_modules roamlink_base roamlink_endpoint roamlink_driver)
+set(public_modules roamlink_c_api roamlink_base roamlink_endpoint roamlink_driver)
 # Before 1.0, each minor version may change the C++ ABI.
 set(abi_version ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
@@ -26,10 +26,12 @@ write_basic_package_version_file(roamlinkConfigVersion.cmake COMPATIBILITY SameM
 file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(roamlink.pc.in roamlink.pc @ONLY)
 
-install(TARGETS roamlink_shared EXPORT roamlinkTargets
+install(TARGETS roamlink_shared roamlink_c EXPORT roamlinkTargets
         LIBRARY COMPONENT library NAMELINK_COMPONENT development
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/roamlink TYPE INCLUDE COMPONENT development)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/roamlink
+        DESTINATION lib/python3/dist-packages COMPONENT development PATTERN __pycache__ EXCLUDE)
 install(EXPORT roamlinkTargets NAMESPACE roamlink:: DESTINATION ${package_directory}
         COMPONENT development)
 install(FILES roamlinkConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/roamlinkConfigVersion.cmake

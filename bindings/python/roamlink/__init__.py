@@ -1,0 +1,20 @@
+"""Calls and file transfers that survive network changes. See docs/bindings.md."""
+
+from roamlink import events
+from roamlink._native import MAX_FRAME_SIZE, RoamlinkError, Status
+from roamlink.endpoint import Endpoint, Path, TransferStatus
+from roamlink.sessions import Call, CallStats, Frame, Transfer
+
+__all__ = [
+    "MAX_FRAME_SIZE",
+    "Call",
+    "CallStats",
+    "Endpoint",
+    "Frame",
+    "Path",
+    "RoamlinkError",
+    "Status",
+    "Transfer",
+    "TransferStatus",
+    "events",
+]

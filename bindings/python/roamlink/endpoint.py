@@ -1,0 +1,222 @@
+"""One device."""
+
+import atexit
+import ctypes
+import logging
+import os
+import socket
+import weakref
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from roamlink import _native
+from roamlink._native import Record, check_unsigned, encode_text, library
+from roamlink.events import Event, convert_event
+from roamlink.sessions import Call, Transfer
+
+FilePath = str | os.PathLike[str]
+LinkKind = Literal["wifi", "cellular", "mesh", "wired"]
+
+
+@dataclass(frozen=True)
+class Path:
+    link: str
+    remote: str
+    kind: str
+    role: str
+    rtt_s: float
+    loss_ratio: float
+    has_lease: bool
+
+
+@dataclass(frozen=True)
+class TransferStatus:
+    transfer: int
+    direction: str
+    state: str
+    peer: str
+    name: str
+    size_bytes: int
+    acknowledged_bytes: int
+    bytes_per_second: float
+
+
+def _log_message(_context: object, is_warning: bool, message: bytes) -> None:
+    level = logging.WARNING if is_warning else logging.INFO
+    logging.getLogger("roamlink").log(level, "%s", os.fsdecode(message))
+
+
+_LOG_FUNCTION = _native.LogFunction(_log_message)
+_open_handles: "weakref.WeakValueDictionary[int, ctypes.c_void_p]" = weakref.WeakValueDictionary()
+
+
+@atexit.register
+def _close_endpoints() -> None:
+    for handle in list(_open_handles.values()):
+        library.roamlink_close_endpoint(handle)
+
+
+def _collect_records(
+    visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
+) -> list[Record]:
+    records: list[Record] = []
+
+    def append_record(_context: object, address: int) -> None:
+        records.append(_native.convert_struct(struct_type.from_address(address), record_type))
+
+    visit_all(_native.Visitor(append_record))
+    return records
+
+
+class Endpoint:
+    """A device's sockets and background threads. Thread-safe, and a context manager.
+
+    Methods raise `RoamlinkError`. Diagnostics go to the logger "roamlink".
+    """
+
+    def __init__(
+        self,
+        state_directory: FilePath = "",
+        *,
+        receive_directory: FilePath = "",
+        max_transfer_size: int = 0,
+        accepts_streams: bool = False,
+        discovers_links: bool = True,
+        port: int = 0,
+    ) -> None:
+        """Open the device. An empty or zero argument selects the default of roamlink.h."""
+        options = _native.create_struct(
+            _native.EndpointOptions,
+            state_directory=encode_text(state_directory),
+            receive_directory=encode_text(receive_directory),
+            max_transfer_size=check_unsigned("max_transfer_size", max_transfer_size, 64),
+            log=_LOG_FUNCTION,
+            port=check_unsigned("port", port, 16),
+            accepts_streams=accepts_streams,
+            disables_link_discovery=not discovers_links,
+        )
+        self._handle = ctypes.c_void_p()
+        library.roamlink_open_endpoint(options, self._handle)
+        free = weakref.finalize(self._handle, library.roamlink_free_endpoint, self._handle.value)
+        # At exit, daemon threads may still use the handle, so it is closed but not freed.
+        free.atexit = False
+        _open_handles[id(self._handle)] = self._handle
+
+    def __enter__(self) -> "Endpoint":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End all calls and unlock the state directory. Unfinished transfers resume next time."""
+        library.roamlink_close_endpoint(self._handle)
+
+    @property
+    def name(self) -> str:
+        name = ctypes.c_char_p()
+        library.roamlink_get_device_name(self._handle, name)
+        return os.fsdecode(name.value or b"")
+
+    def fileno(self) -> int:
+        """Return a descriptor that is readable while an event is queued, for select or asyncio."""
+        descriptor = ctypes.c_int()
+        library.roamlink_get_event_descriptor(self._handle, descriptor)
+        return descriptor.value
+
+    def poll_event(self) -> Event | None:
+        return self.wait_event(0)
+
+    def wait_event(self, timeout_s: float | None = None) -> Event | None:
+        """Return the oldest event, or None after `timeout_s`. Raises after `close`."""
+        event = ctypes.POINTER(_native.Event)()
+        try:
+            has_event = _native.wait_in_slices(
+                lambda timeout_us: bool(
+                    library.roamlink_wait_event(self._handle, timeout_us, event)
+                ),
+                timeout_s,
+            )
+            return convert_event(event.contents) if has_event else None
+        finally:
+            library.roamlink_free_event(event)
+
+    def open_call(self, peer: str, *, label: str = "", deadline_s: float = 0.11) -> Call:
+        """Start a call. Frames may be submitted at once."""
+        deadline_us = _native.to_microseconds("deadline_s", deadline_s)
+        arguments = encode_text(peer), encode_text(label), deadline_us
+        return self.get_call(self._create_id(library.roamlink_open_call, *arguments))
+
+    def get_call(self, call_id: int) -> Call:
+        return Call(self._handle, call_id)
+
+    def send_file(self, peer: str, path: FilePath, name: str = "") -> Transfer:
+        """Send a file, or resume the stored transfer with the same arguments."""
+        arguments = map(encode_text, (peer, path, name))
+        return self.get_transfer(self._create_id(library.roamlink_send_file, *arguments))
+
+    def open_stream(self, peer: str, name: str) -> Transfer:
+        """Open or resume an outgoing stream. `StreamWritable` follows."""
+        arguments = map(encode_text, (peer, name))
+        return self.get_transfer(self._create_id(library.roamlink_open_stream, *arguments))
+
+    def get_transfer(self, transfer_id: int) -> Transfer:
+        return Transfer(self._handle, transfer_id)
+
+    def list_transfers(self) -> list[TransferStatus]:
+        """Return the unfinished and the unconfirmed transfers."""
+        return _collect_records(
+            lambda visit: library.roamlink_list_transfers(self._handle, visit, None),
+            _native.TransferStatus,
+            TransferStatus,
+        )
+
+    def list_paths(self, peer: str) -> list[Path]:
+        return _collect_records(
+            lambda visit: library.roamlink_list_paths(self._handle, encode_text(peer), visit, None),
+            _native.Path,
+            Path,
+        )
+
+    def start_lookup(self, peer: str) -> int:
+        """Return the `lookup` of the `LookupCompleted` that follows."""
+        return self._create_id(library.roamlink_start_lookup, encode_text(peer))
+
+    def add_link(
+        self,
+        name: str,
+        kind: LinkKind,
+        *,
+        addresses: Sequence[str] = (),
+        sockets: Sequence[socket.socket] = (),
+        mtu: int = 1500,
+        is_metered: bool = False,
+    ) -> int:
+        """Add a link on bound UDP `sockets`, or bind `addresses` ("IP:PORT"). Return an id."""
+        options = _native.create_struct(
+            _native.LinkOptions,
+            name=encode_text(name),
+            kind=encode_text(kind),
+            addresses=(ctypes.c_char_p * len(addresses))(*map(encode_text, addresses)),
+            address_count=len(addresses),
+            sockets=(ctypes.c_int * len(sockets))(*(entry.fileno() for entry in sockets)),
+            socket_count=len(sockets),
+            mtu=check_unsigned("mtu", mtu, 16),
+            is_metered=is_metered,
+        )
+        link_id = ctypes.c_uint8()
+        library.roamlink_add_link(self._handle, options, link_id)
+        return link_id.value
+
+    def remove_link(self, link_id: int) -> None:
+        library.roamlink_remove_link(self._handle, check_unsigned("link_id", link_id, 8))
+
+    def add_peer_candidate(self, peer: str, address: str) -> None:
+        """Add an "IP:PORT" at which `peer` may be reachable."""
+        library.roamlink_add_peer_candidate(self._handle, encode_text(peer), encode_text(address))
+
+    def _create_id(self, function: Callable[..., object], *arguments: object) -> int:
+        result = ctypes.c_uint64()
+        function(self._handle, *arguments, result)
+        return result.value

@@ -1,0 +1,100 @@
+"""Handles of calls and transfers. They are thread-safe, and keep their Endpoint alive."""
+
+import ctypes
+from dataclasses import dataclass, field
+
+from roamlink import _native
+from roamlink._native import check_unsigned, library, to_microseconds
+
+
+@dataclass(frozen=True)
+class Frame:
+    sequence: int
+    """Counts the peer's frames from 0. A skipped value is a lost frame."""
+    age_s: float
+    payload: bytes
+
+
+@dataclass(frozen=True)
+class CallStats:
+    submitted_frame_count: int
+    unsent_frame_count: int
+    redundant_copy_count: int
+    delivered_frame_count: int
+    missed_frame_count: int
+    late_copy_count: int
+
+
+@dataclass(frozen=True)
+class Call:
+    _handle: ctypes.c_void_p = field(repr=False)
+    id: int
+
+    def send_frame(self, payload: bytes, *, age_s: float = 0, ends_talkspurt: bool = False) -> None:
+        """Submit up to `MAX_FRAME_SIZE` bytes. `age_s` counts against the deadline. Never waits."""
+        age_us = to_microseconds("age_s", age_s)
+        library.roamlink_send_frame(
+            self._handle, self.id, payload, len(payload), age_us, ends_talkspurt
+        )
+
+    def receive_frame(self, timeout_s: float | None = 0) -> Frame | None:
+        """Return the next frame, or None after `timeout_s` or once the call has ended."""
+        frame = _native.create_struct(_native.Frame)
+        try:
+            has_frame = _native.wait_in_slices(
+                lambda timeout_us: bool(
+                    library.roamlink_receive_frame(self._handle, self.id, timeout_us, frame)
+                ),
+                timeout_s,
+            )
+        except _native.RoamlinkError as error:
+            if error.status != _native.Status.CLOSED:
+                raise
+            return None
+        if not has_frame:
+            return None
+        payload = ctypes.string_at(frame.payload, frame.size)
+        return Frame(frame.sequence, frame.age_us / 1e6, payload)
+
+    def set_deadline(self, deadline_s: float) -> None:
+        deadline_us = to_microseconds("deadline_s", deadline_s)
+        library.roamlink_set_call_deadline(self._handle, self.id, deadline_us)
+
+    def get_stats(self) -> CallStats:
+        stats = _native.create_struct(_native.CallStats)
+        library.roamlink_get_call_stats(self._handle, self.id, stats)
+        return _native.convert_struct(stats, CallStats)
+
+    def close(self) -> None:
+        """End or decline the call."""
+        library.roamlink_close_call(self._handle, self.id)
+
+
+@dataclass(frozen=True)
+class Transfer:
+    _handle: ctypes.c_void_p = field(repr=False)
+    id: int
+
+    def cancel(self) -> None:
+        """End the transfer and delete its partial data."""
+        library.roamlink_cancel_transfer(self._handle, self.id)
+
+    def confirm(self) -> None:
+        """Record that the completion, the received file or the end of the stream was handled."""
+        library.roamlink_confirm_transfer(self._handle, self.id)
+
+    def write_stream(self, offset: int, data: bytes) -> int:
+        """Append a prefix of `data` and return its size. After 0, wait for `StreamWritable`."""
+        size = ctypes.c_size_t()
+        check_unsigned("offset", offset, 64)
+        library.roamlink_write_stream(self._handle, self.id, offset, data, len(data), size)
+        return size.value
+
+    def finish_stream(self) -> None:
+        library.roamlink_finish_stream(self._handle, self.id)
+
+    def read_stream(self, offset: int, max_size: int) -> None:
+        """Request bytes of an incoming stream. One `StreamData` follows."""
+        check_unsigned("offset", offset, 64)
+        check_unsigned("max_size", max_size, 32)
+        library.roamlink_read_stream(self._handle, self.id, offset, max_size)

@@ -1,0 +1,146 @@
+"""The Python binding, and through it the C ABI, between two Endpoints of this process."""
+
+import random
+import select
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import roamlink
+from roamlink import Status, events
+
+from lab.process import wait_until
+
+
+def wait_for_event(endpoint, event_type):
+    while not isinstance(event := endpoint.wait_event(20), event_type):
+        assert event is not None, f"no {event_type.__name__}"
+    return event
+
+
+def exchange_frame(sender, receiver, payload):
+    def try_exchange():
+        sender.send_frame(payload)
+        return receiver.receive_frame(0.02)
+
+    return wait_until(try_exchange, "a frame")
+
+
+@pytest.fixture
+def caller(alice):
+    with roamlink.Endpoint(alice.state_directory) as endpoint:
+        yield endpoint
+
+
+@pytest.fixture
+def callee(bob):
+    options = {"receive_directory": bob.receive_directory, "accepts_streams": True}
+    with roamlink.Endpoint(bob.state_directory, **options) as endpoint:
+        wait_for_event(endpoint, events.Registered)
+        yield endpoint
+
+
+def test_call_carries_frames_and_options(caller, callee):
+    call = caller.open_call("bob", label="opus", deadline_s=0.5)
+    assert select.select([callee], [], [], 20)[0] == [callee]
+    incoming = wait_for_event(callee, events.IncomingCall)
+    assert (incoming.peer, incoming.label, incoming.deadline_s) == ("alice", "opus", 0.5)
+    assert wait_for_event(caller, events.CallConnected).call == call.id
+    answered = callee.get_call(incoming.call)
+
+    payload = bytes(range(240)) * 4
+    frame = exchange_frame(call, answered, payload)
+    assert frame.payload == payload
+    assert 0 <= frame.age_s <= 0.5
+    assert answered.get_stats().delivered_frame_count == 1
+    assert any(path.role == "active" and path.link == "lo" for path in caller.list_paths("bob"))
+    with pytest.raises(roamlink.RoamlinkError, match="961"):
+        call.send_frame(bytes(roamlink.MAX_FRAME_SIZE + 1))
+
+    call.close()
+    assert wait_for_event(callee, events.CallClosed).reason == "peer_close"
+    assert answered.receive_frame(timeout_s=None) is None
+
+
+def test_call_works_on_a_socket_of_the_application(alice, callee):
+    with (
+        roamlink.Endpoint(alice.state_directory, discovers_links=False) as caller,
+        socket.socket(type=socket.SOCK_DGRAM) as link_socket,
+    ):
+        link_socket.bind(("127.0.0.1", 0))
+        link_id = caller.add_link("phone-wifi", "wifi", sockets=[link_socket])
+        call = caller.open_call("bob")
+        answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+        exchange_frame(answered, call, b"first link")
+        caller.remove_link(link_id)
+        caller.add_link("phone-lte", "cellular", addresses=["127.0.0.1:0"])
+        exchange_frame(call, answered, b"second link")
+        assert {path.link for path in caller.list_paths("bob")} == {"phone-lte"}
+
+
+def test_file_is_delivered_and_confirmed(caller, callee, tmp_path):
+    path = tmp_path / "map.bin"
+    path.write_bytes(random.Random(1).randbytes(300_000))
+    transfer = caller.send_file("bob", path, "maps/é.bin")
+    assert wait_for_event(caller, events.TransferCompleted).size_bytes == 300_000
+    received = wait_for_event(callee, events.FileReceived)
+    assert received.path.endswith("maps/é.bin")
+    assert Path(received.path).read_bytes() == path.read_bytes()
+    assert [(entry.transfer, entry.state) for entry in caller.list_transfers()] == [
+        (transfer.id, "completed")
+    ]
+    transfer.confirm()
+    assert caller.list_transfers() == []
+
+
+def test_stream_delivers_its_bytes_in_order(caller, callee):
+    data = random.Random(2).randbytes(100_000)
+    stream = caller.open_stream("bob", "log")
+    offset = 0
+    while offset < len(data):
+        wait_for_event(caller, events.StreamWritable)
+        offset += stream.write_stream(offset, data[offset:])
+    stream.finish_stream()
+
+    incoming = callee.get_transfer(wait_for_event(callee, events.IncomingStream).transfer)
+    received, is_end = b"", False
+    while not is_end:
+        incoming.read_stream(len(received), 30_000)
+        chunk = wait_for_event(callee, events.StreamData)
+        received, is_end = received + chunk.data, chunk.is_end
+    assert received == data
+
+
+def test_lookup_gives_a_record_or_a_status(caller, callee):
+    lookup_id = caller.start_lookup("bob")
+    result = wait_for_event(caller, events.LookupCompleted)
+    assert (result.lookup, result.status, result.is_stale) == (lookup_id, Status.OK, False)
+    assert result.candidates[0].address.startswith("127.0.0.1:")
+    caller.start_lookup("nobody")
+    assert wait_for_event(caller, events.LookupCompleted).status == Status.NOT_FOUND
+
+
+def test_close_wakes_a_waiting_thread(stopped_pool):
+    endpoint = roamlink.Endpoint(stopped_pool.add_device("alice").state_directory)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(endpoint.wait_event)
+        endpoint.close()
+        assert future.exception(20).status == Status.CLOSED
+
+
+def test_bad_arguments_raise(alice, caller):
+    with pytest.raises(roamlink.RoamlinkError) as error:
+        roamlink.Endpoint(alice.state_directory)
+    assert error.value.status == Status.ALREADY_EXISTS
+    with pytest.raises(ValueError, match="null character"):
+        caller.open_call("bob\0x")
+    with pytest.raises(ValueError, match="port"):
+        roamlink.Endpoint(alice.state_directory, port=70_000)
+    with pytest.raises(roamlink.RoamlinkError, match="radio"):
+        caller.add_link("x", "radio")
+
+
+def test_unreferenced_endpoint_releases_its_state_directory(alice):
+    for _ in range(2):
+        assert roamlink.Endpoint(alice.state_directory).name == "alice"
