@@ -146,7 +146,7 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
                          .is_connected = true};
   Json event = make_call_event("incoming_call", call.call, "Answered a call from {}");
   event["label"] = call.options.label;
-  emit_(event);
+  report_event(event);
   handle_connection();
 }
 
@@ -186,22 +186,27 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     return;  // The frames wait in the Endpoint until `set_media`.
   }
   while (const std::optional<Frame> frame = call.receive_frame()) {
-    media_->deliver_frame(event.call, members_.at(event.call).deadline, *frame);
+    const Member& member = members_.at(event.call);
+    media_->deliver_frame(event.call, member.deadline, *frame);
+    if (context_.trace != nullptr) {
+      context_.trace->record_frame(member.peer, frame->age, member.deadline, read_clock());
+    }
   }
 }
 
 void Conversation::handle_event(const CallConnectedEvent& event) {
   members_.at(event.call).is_connected = true;
-  emit_(make_call_event("call_connected", event.call, "Connected to {}"));
+  report_event(make_call_event("call_connected", event.call, "Connected to {}"));
   handle_connection();
 }
 
 void Conversation::handle_event(const CallHeldEvent& event) {
-  emit_(make_call_event("call_held", event.call, "No path to {}; holding the call for 30 s"));
+  report_event(
+      make_call_event("call_held", event.call, "No path to {}; holding the call for 30 s"));
 }
 
 void Conversation::handle_event(const CallResumedEvent& event) {
-  emit_(make_call_event("call_resumed", event.call, "Call with {} resumed"));
+  report_event(make_call_event("call_resumed", event.call, "Call with {} resumed"));
 }
 
 void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
@@ -212,7 +217,7 @@ void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
       fmt::format("No path to {{}} is fast enough, so frames are dropped; call with --deadline {}",
                   required_ms));
   record["required_deadline_ms"] = required_ms;
-  emit_(record);
+  report_event(record);
 }
 
 void Conversation::handle_event(const CallClosedEvent& event) {
@@ -227,7 +232,7 @@ void Conversation::handle_event(const CallClosedEvent& event) {
   record["is_failure"] = was_declined || (event.reason != CloseReason::kLocalClose &&
                                           event.reason != CloseReason::kPeerClose);
   record["is_last"] = members_.empty();
-  emit_(record);
+  report_event(record);
 }
 
 bool Conversation::has_outgoing_call(const std::string& peer) const {
@@ -262,6 +267,13 @@ void Conversation::handle_media_error(const Error& error) {
     handle_media_warning(error.message);
   }
   hang_up();
+}
+
+void Conversation::report_event(const Json& event) const {
+  emit_(event);
+  if (context_.trace != nullptr) {
+    context_.trace->record_event(event.at("message"), read_clock());
+  }
 }
 
 Json Conversation::make_call_event(std::string_view name, CallId call,

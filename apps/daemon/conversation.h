@@ -77,6 +77,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void open_calls();
   void start_media();
   void handle_connection();
+  void report_event(const Json& event) const;
   /// `message` has one placeholder for the peer's name.
   [[nodiscard]] Json make_call_event(std::string_view name, CallId call,
                                      std::string_view message) const;

@@ -10,6 +10,7 @@
 #include "base/overloaded.h"
 #include "control/control_socket.h"
 #include "platform/fleet/file_io.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
@@ -28,6 +29,11 @@ Result<void> prepare_output_directory(const std::string& directory, std::string_
     }
     return {};
   });
+}
+
+/// Creates an empty file if `path` is set, so that an unwritable path is reported at once.
+Result<void> prepare_trace_file(const std::string& path) {
+  return path.empty() ? Result<void>() : write_file_atomically(path, {});
 }
 
 Result<Endpoint> open_endpoint(const DaemonOptions& options) {
@@ -54,6 +60,7 @@ Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, File
       prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
           .and_then(
               [&] { return prepare_output_directory(options.record_directory, "--record-dir"); })
+          .and_then([&] { return prepare_trace_file(options.trace_path); })
           .and_then([&] { return prepare_answer_media(options); });
   if (!media) {
     return tl::unexpected(media.error());
@@ -77,6 +84,9 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
     : options_(std::move(options)),
       lock_(std::move(lock)),
       endpoint_(std::move(endpoint)),
+      trace_writer_(options_.trace_path.empty()
+                        ? nullptr
+                        : std::make_unique<TraceWriter>(endpoint_, options_.trace_path)),
       calls_(context_, options_, std::move(permanent_media),
              std::bind_front(&Daemon::emit_device_event, this)),
       listener_(std::move(listener)),
@@ -184,6 +194,9 @@ void Daemon::handle_transfer_event(const TransferEvent& event) {
   }
   if (description->contains("message")) {
     emit_device_event(*description);
+    if (context_.trace != nullptr) {
+      context_.trace->record_event(description->at("message"), read_clock());
+    }
   }
 }
 

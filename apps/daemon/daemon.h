@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "daemon/client_handler.h"
+#include "daemon/trace_writer.h"
 #include "daemon/transfer_json.h"
 #include "platform/io/loop_thread.h"
 
@@ -47,9 +48,11 @@ class Daemon {
   DaemonOptions options_;
   FileDescriptor lock_;
   Endpoint endpoint_;
+  std::unique_ptr<TraceWriter> trace_writer_;
   EventLoop loop_;
   EventLoop worker_;
-  DaemonContext context_{endpoint_, loop_, worker_};
+  DaemonContext context_{endpoint_, loop_, worker_,
+                         trace_writer_ ? &trace_writer_->get_recorder() : nullptr};
   TransferDescriber transfer_describer_{endpoint_};
   std::weak_ptr<ClientHandler> owner_;
   CallManager calls_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/output.h"
+#include "daemon/trace_recorder.h"
 #include "platform/io/event_loop.h"
 #include "roamlink/endpoint.h"
 
@@ -14,8 +15,9 @@ using EventSink = std::function<void(const Json& event)>;
 /// What the parts of a Daemon share.
 struct DaemonContext {
   Endpoint& endpoint;
-  EventLoop& loop;    ///< Carries frames, so nothing that runs on it may block.
-  EventLoop& worker;  ///< For work that blocks or takes long.
+  EventLoop& loop;       ///< Carries frames, so nothing that runs on it may block.
+  EventLoop& worker;     ///< For work that blocks or takes long.
+  TraceRecorder* trace;  ///< Null without `--trace`.
 
   /// Runs `work` on the worker, then passes its result to `complete` on the main loop.
   template <typename Work, typename Complete>

@@ -22,6 +22,7 @@ struct DaemonOptions {
   /// A bridge or an audio device serves all answered calls together; a file plays once per call.
   MediaOptions answer_media;
   std::string record_directory;
+  std::string trace_path;
 };
 
 [[nodiscard]] inline bool uses_audio_device(const DaemonOptions& options) {

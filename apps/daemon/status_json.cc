@@ -6,11 +6,6 @@
 namespace roamlink {
 namespace {
 
-/// Keeps one decimal.
-double round_to_milliseconds(Duration duration) {
-  return std::round(std::chrono::duration<double, std::milli>(duration).count() * 10) / 10;
-}
-
 template <typename Range, typename Describe>
 Json describe_all(const Range& elements, Describe describe) {
   Json array = Json::array();
@@ -85,6 +80,10 @@ Json describe_transfer(const TransferStatus& transfer, std::span<const LinkStatu
 }
 
 }  // namespace
+
+double round_to_milliseconds(Duration duration) {
+  return std::round(std::chrono::duration<double, std::milli>(duration).count() * 10) / 10;
+}
 
 Json describe_endpoint(const Endpoint& endpoint) {
   const EndpointStatus status = endpoint.get_status();

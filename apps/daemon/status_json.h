@@ -9,6 +9,9 @@
 
 namespace roamlink {
 
+/// Keeps one decimal.
+[[nodiscard]] double round_to_milliseconds(Duration duration);
+
 /// Takes time linear in the number of paths and transfers.
 [[nodiscard]] Json describe_endpoint(const Endpoint& endpoint);
 [[nodiscard]] Json describe_peer_record(std::string_view peer, const PeerRecord& record);

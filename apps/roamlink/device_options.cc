@@ -49,14 +49,22 @@ Result<void> apply_peer_address(const std::string& text, DaemonOptions& options)
       });
 }
 
+/// The extension guards other files, because the page is replaced.
+Result<void> validate_trace_path(const std::string& path) {
+  if (!path.ends_with(".html")) {
+    return make_error(ErrorCode::kInvalidArgument, fmt::format("'{}' does not end in .html", path));
+  }
+  return {};
+}
+
 /// Makes an option take one value per occurrence, so that it never consumes PEER or FILE.
 CLI::Option* allow_repetition(CLI::Option* option) {
   return option->expected(1)->allow_extra_args(false)->take_all();
 }
 
-void add_link_options(CLI::App& command, DaemonOptions& options) {
+void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
   NetworkOptions& network = options.endpoint.network;
-  const std::vector<CLI::Option*> link_options{
+  const std::vector<CLI::Option*> endpoint_options{
       allow_repetition(
           command.add_option("--link", "Set a link's kind: wifi, cellular, mesh, wired"))
           ->type_name("NAME=KIND")
@@ -72,11 +80,17 @@ void add_link_options(CLI::App& command, DaemonOptions& options) {
           ->type_name("PEER=IP:PORT")
           ->check(make_validator(
               [&options](const std::string& text) { return apply_peer_address(text, options); })),
+      command
+          .add_option("--trace", options.trace_path,
+                      "Keep a timeline of links, paths and frame delays in this page")
+          ->type_name("FILE.html")
+          ->check(make_validator(validate_trace_path))
+          ->transform(make_absolute_path_transformer()),
       command.add_option("--port", network.port, "The UDP port of every link (default: any)")
           ->type_name("PORT")
           ->check(make_range_validator(0, UINT16_MAX))};
-  for (CLI::Option* option : link_options) {
-    option->group("Link options (ignored if an Endpoint is already running)");
+  for (CLI::Option* option : endpoint_options) {
+    option->group("Endpoint options (ignored if an Endpoint is already running)");
   }
 }
 
@@ -97,7 +111,7 @@ void add_device_options(CLI::App& command, DeviceOptions& options) {
       ->type_name("DIR")
       ->transform(make_absolute_path_transformer());
   add_json_flag(command, options.is_json);
-  add_link_options(command, options.daemon);
+  add_endpoint_options(command, options.daemon);
 }
 
 void add_media_options(CLI::App& command, MediaOptions& options) {
@@ -127,11 +141,11 @@ void select_default_audio_devices(MediaOptions& options) {
   }
 }
 
-bool has_link_options(const DeviceOptions& options) {
+bool has_endpoint_options(const DeviceOptions& options) {
   const NetworkOptions& network = options.daemon.endpoint.network;
   return !network.link_kinds.empty() || !network.metered_links.empty() ||
          !network.excluded_links.empty() || network.port != 0 ||
-         !options.daemon.peer_addresses.empty();
+         !options.daemon.peer_addresses.empty() || !options.daemon.trace_path.empty();
 }
 
 Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options) {

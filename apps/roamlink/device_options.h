@@ -19,7 +19,7 @@ void add_media_options(CLI::App& command, MediaOptions& options);
 void select_default_audio_devices(MediaOptions& options);
 
 /// Returns true if an option is set that only a starting Endpoint can apply.
-[[nodiscard]] bool has_link_options(const DeviceOptions& options);
+[[nodiscard]] bool has_endpoint_options(const DeviceOptions& options);
 [[nodiscard]] Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options);
 
 /// Accepts a device name.

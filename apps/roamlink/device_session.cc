@@ -90,8 +90,8 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
                                     directory.string()));
     }
     if (socket || socket.error().code != ErrorCode::kUnavailable) {
-      if (socket && has_link_options(options)) {
-        spdlog::warn("ignoring the link options, because an Endpoint is already running");
+      if (socket && has_endpoint_options(options)) {
+        spdlog::warn("ignoring the Endpoint options, because an Endpoint is already running");
       }
       return socket.map([this](FileDescriptor& descriptor) { socket_ = std::move(descriptor); });
     }

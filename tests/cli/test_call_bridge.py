@@ -1,7 +1,9 @@
 """Calls through `--udp-bridge`."""
 
 import fcntl
+import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -172,3 +174,18 @@ def test_rtp_passes_between_ffmpeg_processes(loopback_pool, alice, bob, near, fa
     )  # fmt: skip
     receiver.wait_for_success(40)
     assert measure_tone_duration_s(output, 600) > 1
+
+
+def test_trace_page_has_links_paths_frames_and_events(alice, bob, near, far, tmp_path):
+    up = bob.start_up(far.option, "--trace", tmp_path / "trace.html")
+    alice.start_call("bob", near.option)
+    near.wait_for_delivery(far, b"frame")
+    time.sleep(0.5)
+    up.terminate()
+    page = (tmp_path / "trace.html").read_text()
+    timeline = json.loads(re.search('type="application/json">(.*?)</script>', page)[1])
+    lanes = {lane["label"]: lane for section in timeline["sections"] for lane in section["lanes"]}
+    assert lanes["lo"]["spans"][0]["label"] == "up"
+    assert lanes["Active path"]["spans"][-1]["label"].startswith("lo ")
+    assert (lanes["Frame delay"]["limit"], len(lanes["Frame delay"]["points"]) > 0) == (110, True)
+    assert "alice" in timeline["markers"][0]["label"]
