@@ -1,0 +1,55 @@
+"""Opens the files that each release wrote, and checks that their contents are used."""
+
+import pytest
+
+from lab import Lab
+from tests.stored_formats.scenario import (
+    FIXTURE_DIRECTORY,
+    RECEIVE_DIRECTORY,
+    SOURCE_CONTENTS,
+    SOURCE_PATH,
+    Scenario,
+)
+
+
+@pytest.fixture
+def scenario(tmp_path):
+    with Lab(tmp_path) as lab:
+        yield Scenario(lab)
+
+
+@pytest.fixture(params=sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+def expected(request, scenario):
+    return scenario.restore_fixture(FIXTURE_DIRECTORY / request.param)
+
+
+def test_fleet_directory_issues_certificates_that_servers_accept(scenario, expected):
+    assert scenario.list_devices() == expected["devices"]
+    scenario.fleet.start_servers()
+    scenario.fleet.add_phone("dave", wifi=scenario.lab.add_wifi())
+
+
+def test_registry_returns_stored_record(scenario, expected):
+    scenario.fleet.start_servers()
+    scenario.alice.start()
+    record = scenario.alice.run_command("lookup", "bob")
+    assert record["version"] == expected["lookup"]["version"]
+    assert record["candidates"] == expected["lookup"]["candidates"]
+
+
+def test_cached_certificate_connects_call_without_servers(scenario, expected):
+    scenario.bob.add_link("eth0", scenario.lab.internet)
+    scenario.bob.start("--port=4000", wait_for="ready")
+    scenario.alice.start(f"--peer-address=bob={scenario.bob.wired.ipv4}:4000", wait_for="ready")
+    scenario.alice.start_call(scenario.bob).wait_for_audio()
+
+
+def test_transfer_resumes_from_stored_offset(scenario, expected):
+    scenario.fleet.start_servers()
+    scenario.bob.start()
+    # Only the sender's stored record can resume a transfer, since `send` is not run again.
+    scenario.alice.start()
+    scenario.bob.process.wait_for_event("file_received")
+    assert scenario.alice.wifi.get_counters().sent_bytes < len(SOURCE_CONTENTS)
+    received = scenario.bob.run_script(f"cat {RECEIVE_DIRECTORY / SOURCE_PATH.name}")
+    assert received == SOURCE_CONTENTS
