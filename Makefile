@@ -5,7 +5,6 @@ JOBS ?= $(shell nproc)
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # Debian's python3-* packages are installed for this interpreter only.
 PYTHON := /usr/bin/python3
-INSTALL_PACKAGES := scripts/install_packages.sh
 
 .PHONY: build test test-asan test-tsan test-aarch64 test-install package demo bench lint format configure clean
 .NOTPARALLEL:
@@ -13,51 +12,45 @@ INSTALL_PACKAGES := scripts/install_packages.sh
 build: configure
 	cmake --build --preset release --parallel $(JOBS)
 
-configure:
-	@$(INSTALL_PACKAGES) build
+configure: packages/build
 	cmake --preset release
 
-test: build
-	@$(INSTALL_PACKAGES) lab package test
+test: packages/build+lab+package+test build
 	ctest --preset release --parallel $(JOBS)
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
-test-asan test-tsan: test-%:
-	@$(INSTALL_PACKAGES) build lab test
+test-asan test-tsan: test-%: packages/build+lab+test
 	cmake --preset $*
 	cmake --build --preset $* --parallel $(JOBS)
 	ctest --preset $* --parallel $(JOBS)
 
-test-install: build
-	@$(INSTALL_PACKAGES) lab test
+test-install: packages/build+lab+test build
 	$(PYTHON) -m pytest -m fresh_build
 
-package: build
-	@$(INSTALL_PACKAGES) package
+package: packages/build+package build
 	cpack --config build/CPackConfig.cmake -B dist
 
-test-aarch64:
-	@$(INSTALL_PACKAGES) build aarch64
+test-aarch64: packages/build+aarch64
 	scripts/create_aarch64_sysroot.sh
 	cmake --preset aarch64
 	cmake --build --preset aarch64 --parallel $(JOBS)
 	ctest --preset aarch64 --parallel $(JOBS)
 
-demo: build
-	@$(INSTALL_PACKAGES) lab
+demo: packages/build+lab build
 	$(PYTHON) -m lab.demo
 
-bench: build
-	@$(INSTALL_PACKAGES) lab bench
+bench: packages/build+lab+bench build
 	$(PYTHON) bench/run.py $(MODULES)
 
-lint: configure
-	@$(INSTALL_PACKAGES) lab test lint
+lint: packages/build+lab+test+lint configure
 	JOBS=$(JOBS) scripts/lint.sh
 
-format:
-	@$(INSTALL_PACKAGES) lint
+format: packages/lint
 	scripts/lint.sh --fix --no-tidy
 
 clean:
 	rm -rf build build-aarch64 build-asan build-tsan dist
+
+# packages/A+B installs scripts/packages/{A,B}.txt. It comes first, so sudo asks before the build.
+packages/%:
+	@scripts/install_packages.sh $(subst +, ,$*)

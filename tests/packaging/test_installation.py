@@ -47,12 +47,11 @@ def build_with_cmake(prefix, directory):
     return directory / "send_frames"
 
 
-def build_with_pkg_config(prefix, program):
+def build_with_pkg_config(prefix, compile_command, program):
     environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
     flags = run_command("pkg-config", "--cflags", "--libs", "roamlink", env=environment).stdout
-    source = TEST_DIRECTORY / "send_frames.cc"
     flags = [*shlex.split(flags), f"-Wl,-rpath,{prefix}/lib"]
-    run_command("c++", "-std=c++20", source, "-o", program, *flags)
+    run_command(*compile_command, "-o", program, *flags)
     return program
 
 
@@ -74,12 +73,15 @@ def check_calls(prefix, pool):
     near.wait_for_delivery(far, b"forward")
     far.wait_for_delivery(near, b"backward")
 
+    cpp_command = ["c++", "-std=c++20", TEST_DIRECTORY / "send_frames.cc"]
+    c_command = ["cc", SOURCE_DIRECTORY / "examples/first_call.c"]
     for program in (
         build_with_cmake(prefix, pool.directory / "cmake-consumer"),
-        build_with_pkg_config(prefix, pool.directory / "pkg-config-consumer"),
+        build_with_pkg_config(prefix, cpp_command, pool.directory / "cpp-consumer"),
+        build_with_pkg_config(prefix, c_command, pool.directory / "c-consumer"),
     ):
         assert b"hello" not in far.receive_frames()
-        process = pool.start_process(program, devices / "carol", "bob")
+        process = pool.start_process("env", f"ROAMLINK_STATE_DIR={devices}/carol", program)
         wait_until(lambda: b"hello" in far.receive_frames(0.005), f"a frame from {program}")
         process.kill()
         far.receive_frames(0.5)
