@@ -1,4 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(roamlink-server ${sources})
-target_link_libraries(roamlink-server PRIVATE roamlink_app_common roamlink_fleet
+target_link_libraries(roamlink-server PRIVATE roamlink_app_common roamlink_fleet roamlink_platform_stream
                                               roamlink_registry_service roamlink_relay_service)

@@ -12,6 +12,7 @@
 #include "platform/fleet/state_directory.h"
 #include "platform/registry_service/registry_service.h"
 #include "platform/relay_service/relay_service.h"
+#include "platform/stream/stream_gateway.h"
 
 namespace roamlink {
 namespace {
@@ -87,6 +88,14 @@ Result<void> run_server(const ServerOptions& options) {
          (*relay)->set_pool_map(pool_map);
        }});
   if (!registry) return make_start_error(registry.error(), *server);
+  const auto gateway =
+      StreamGateway::start({.bind_addresses = *bind_addresses,
+                            .registry_port = server->get_port(ServerPort::kRegistry),
+                            .relay_port = server->get_port(ServerPort::kRelay),
+                            .tls_port = server->tls_port,
+                            .host = server->host,
+                            .preface = encode_stream_preface(server->public_key)});
+  if (!gateway) return make_start_error(gateway.error(), *server);
   announce_start(*server, *identity->pool_map, options.is_json);
 
   // Every start is a recovery, also one that completes before the first poll.

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "platform/io/event_loop.h"
+#include "platform/stream/frame_queue.h"
+#include "platform/stream/tls_session.h"
+
+namespace roamlink {
+
+/// Carries datagrams over one TCP or TLS connection. Used only on its loop's thread.
+///
+/// A frame is handed to the kernel only when the kernel has transmitted everything before it.
+/// Behind a stalled connection, frames therefore wait in a FrameQueue, where they expire.
+class StreamConnection {
+ public:
+  struct Listener {
+    /// Runs when the peer's preface has arrived, with any frames behind it, and then for each batch
+    /// of frames. The payloads are valid during the call. Must not destroy the connection.
+    std::function<void(std::span<const StreamFrame> frames)> on_frames;
+    /// Runs when the connection fails or ends. Must destroy the connection.
+    Callback on_close;
+  };
+
+  /// `socket` may still be connecting. Both ends must have the same `preface`.
+  StreamConnection(EventLoop& loop, FileDescriptor socket, std::optional<TlsSession> tls,
+                   Bytes preface, Listener listener);
+
+  /// Frames are sent only after the peer's preface has arrived.
+  void queue_frame(StreamChannel channel, FramePriority priority, ByteView payload, TimePoint now) {
+    queue_.push_frame(channel, priority, payload, now);
+  }
+  /// Writes what the connection can take now, and the rest later. Never calls the listener.
+  void flush();
+
+  [[nodiscard]] bool is_established() const { return expected_preface_.empty(); }
+
+ private:
+  void handle_readiness();
+  [[nodiscard]] bool read_socket();
+  [[nodiscard]] bool deliver_frames();
+  void append_output(ByteView plaintext);
+
+  FileDescriptor socket_;
+  std::optional<TlsSession> tls_;
+  Bytes expected_preface_;  // Empty once it has arrived.
+  Listener listener_;
+  FrameQueue queue_;
+  Bytes input_;   // Plaintext that is not yet a whole frame.
+  Bytes output_;  // Bytes that are committed to the stream.
+  DescriptorWatcher watcher_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,69 @@
+#include "platform/stream/tcp_socket.h"
+
+#include <fmt/format.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include "platform/io/native_address.h"
+
+namespace roamlink {
+namespace {
+
+constexpr int kEnabled = 1;
+// After this long without an acknowledgement, a new connection recovers sooner than TCP's backoff.
+constexpr unsigned kStallTimeoutMs = 3000;
+
+FileDescriptor create_tcp_socket(AddressFamily family) {
+  FileDescriptor descriptor(
+      socket(to_native_family(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_valid()) return descriptor;
+  set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, kEnabled);
+  set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1);
+  set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kStallTimeoutMs);
+  set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, kEnabled);
+  return descriptor;
+}
+
+bool bind_socket(int descriptor, const SocketAddress& address) {
+  const NativeAddress native = to_native_address(address, address.get_family());
+  return bind(descriptor, &native.generic, native.get_size()) == 0;
+}
+
+}  // namespace
+
+Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote, const SocketAddress& source,
+                                          int interface_index) {
+  FileDescriptor descriptor = create_tcp_socket(remote.get_family());
+  const NativeAddress native = to_native_address(remote, remote.get_family());
+  if (!descriptor.is_valid() ||
+      (interface_index != 0 &&
+       !set_socket_option(descriptor.get(), SOL_SOCKET, SO_BINDTOIFINDEX, interface_index)) ||
+      !bind_socket(descriptor.get(), source.with_port(0)) ||
+      (connect(descriptor.get(), &native.generic, native.get_size()) != 0 &&
+       errno != EINPROGRESS)) {
+    return make_system_error("cannot start a TCP connection");
+  }
+  return descriptor;
+}
+
+Result<FileDescriptor> listen_on_tcp_address(const SocketAddress& address) {
+  const std::string operation = fmt::format("cannot listen on TCP address {}", address.to_string());
+  FileDescriptor descriptor = create_tcp_socket(address.get_family());
+  if (!descriptor.is_valid()) return make_system_error(operation);
+  set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, kEnabled);
+  if (address.get_family() == AddressFamily::kIpv6) {
+    set_socket_option(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, kEnabled);
+  }
+  if (!bind_socket(descriptor.get(), address) || listen(descriptor.get(), SOMAXCONN) != 0) {
+    return make_system_error(operation);
+  }
+  return descriptor;
+}
+
+bool has_unsent_bytes(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0;
+}
+
+}  // namespace roamlink
