@@ -86,6 +86,10 @@ void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
           ->type_name("FILE.html")
           ->check(make_validator(validate_trace_path))
           ->transform(make_absolute_path_transformer()),
+      command.add_flag("!--no-tcp-fallback", network.uses_tcp_fallback,
+                       "Never reach the servers over TCP or TLS"),
+      command.add_flag("!--no-port-mapping", network.uses_port_mapping,
+                       "Never ask a router to forward a port"),
       command.add_option("--port", network.port, "The UDP port of every link (default: any)")
           ->type_name("PORT")
           ->check(make_range_validator(0, UINT16_MAX))};

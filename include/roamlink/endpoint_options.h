@@ -32,6 +32,10 @@ struct NetworkOptions {
   std::vector<std::string> excluded_links;
   /// The UDP port of every discovered link. With 0, the kernel selects free ports.
   std::uint16_t port = 0;
+  /// Reaches the servers over TCP or TLS on a link where UDP is not answered.
+  bool uses_tcp_fallback = true;
+  /// Asks the router of a Wi-Fi or wired link behind a NAT to forward a port (NAT-PMP or UPnP).
+  bool uses_port_mapping = true;
 };
 
 struct EndpointOptions {

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/overloaded.h"
-#include "transfer/transfer_manager.h"
+#include "roamlink/transfer_manager.h"
 
 namespace roamlink::sim {
 namespace {

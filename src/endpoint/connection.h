@@ -7,7 +7,7 @@
 #include "endpoint/channel.h"
 #include "endpoint/handshake_initiator.h"
 #include "endpoint/peer_directory.h"
-#include "transfer/transfer_manager.h"
+#include "roamlink/transfer_manager.h"
 
 namespace roamlink {
 

@@ -1,4 +1,4 @@
-#include "transfer/transfer_manager.h"
+#include "roamlink/transfer_manager.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>

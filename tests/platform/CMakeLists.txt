@@ -1,1 +1,1 @@
-roamlink_add_test(platform roamlink_platform_network)
+roamlink_add_test(platform roamlink::roamlink)

@@ -104,7 +104,7 @@ TEST_F(LinkTableTest, RefusesLinksBeyondLimit) {
   EXPECT_THAT(add_link("extra"), IsError(ErrorCode::kLimitExceeded, "16 links"));
 }
 
-TEST(ApplicationLinkTest, RejectsInvalidArguments) {
+TEST(OpenApplicationLinkTest, RejectsInvalidArguments) {
   const SocketAddress address = parse_address("127.0.0.1:0");
   EXPECT_THAT(open_application_link({.addresses = {address}}, {}),
               IsError(ErrorCode::kInvalidArgument, "name"));

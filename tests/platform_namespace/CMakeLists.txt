@@ -1,1 +1,2 @@
-roamlink_add_test(platform_namespace roamlink_platform_network)
+roamlink_add_test(platform_namespace roamlink::roamlink roamlink_registry_service
+                  roamlink_relay_service)

@@ -17,8 +17,11 @@ class NamespaceTest : public testing::Test {
   void SetUp() override {
     if (geteuid() != 0) {
       const std::string user_map = fmt::format("0 {} 1", geteuid());
+      const std::string group_map = fmt::format("0 {} 1", getegid());
       ASSERT_EQ(unshare(CLONE_NEWUSER), 0) << "the test needs root or user namespaces";
       std::ofstream("/proc/self/uid_map") << user_map;
+      std::ofstream("/proc/self/setgroups") << "deny";
+      std::ofstream("/proc/self/gid_map") << group_map;
     }
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
     run_ip("link set lo up");

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "platform/transfer_storage/posix_file_system.h"
-#include "platform/transfer_storage/threaded_transfer_storage.h"
+#include "roamlink/threaded_transfer_storage.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "transfer/file_names.h"

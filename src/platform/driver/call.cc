@@ -5,31 +5,29 @@
 namespace roamlink {
 
 Result<void> Call::send_frame(ByteView payload, FrameOptions options) const {
-  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return core.send_frame(id_, payload, options, now);
   });
 }
 
 std::optional<Frame> Call::receive_frame(Duration timeout) const {
-  return driver_->receive_frame(id_, timeout);
+  return driver_->get_core().receive_frame(id_, timeout);
 }
 
 Result<void> Call::set_deadline(Duration deadline) const {
-  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return core.set_call_deadline(id_, deadline, now);
   });
 }
 
 Result<CallStats> Call::get_stats() const {
-  return driver_->read_core(
+  return driver_->get_core().read_core(
       [&](EndpointCore& core, TimePoint /*now*/) { return core.get_call_stats(id_); });
 }
 
 void Call::close() const {
-  driver_->update_core([&](EndpointCore& core, TimePoint now) -> Result<void> {
-    core.close_call(id_, now);
-    return {};
-  });
+  driver_->get_core().update_core(
+      [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
 }
 
 }  // namespace roamlink

@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "platform/driver/endpoint_driver.h"
-#include "transfer/transfer_manager.h"
+#include "roamlink/transfer_manager.h"
 
 namespace roamlink {
 
@@ -42,8 +42,8 @@ void Endpoint::close() {
 }
 
 Result<Call> Endpoint::open_call(std::string_view peer, const CallOptions& options) {
-  return driver_
-      ->update_core(
+  return driver_->get_core()
+      .update_core(
           [&](EndpointCore& core, TimePoint now) { return core.open_call(peer, options, now); })
       .map([this](CallId id) { return get_call(id); });
 }
@@ -56,52 +56,58 @@ Result<Transfer> Endpoint::send_file(std::string_view peer, const std::filesyste
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("invalid path {:?}: {}", path.string(), error.message()));
   }
-  return driver_
-      ->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core()
+      .update_core([&](EndpointCore& core, TimePoint now) {
         return core.get_transfers().send_file(peer, absolute_path, options, now);
       })
       .map([this](TransferId id) { return get_transfer(id); });
 }
 
 Result<Transfer> Endpoint::open_stream(std::string_view peer, std::string_view name) {
-  return driver_
-      ->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core()
+      .update_core([&](EndpointCore& core, TimePoint now) {
         return core.get_transfers().open_stream(peer, name, now);
       })
       .map([this](TransferId id) { return get_transfer(id); });
 }
 
 std::vector<TransferStatus> Endpoint::list_transfers() const {
-  return driver_
-      ->read_core([](EndpointCore& core, TimePoint now) -> Result<std::vector<TransferStatus>> {
+  return driver_->get_core()
+      .read_core([](EndpointCore& core, TimePoint now) -> Result<std::vector<TransferStatus>> {
         return core.get_transfers().list_transfers(now);
       })
       .value_or(std::vector<TransferStatus>());
 }
 
 Result<LookupId> Endpoint::start_lookup(std::string_view peer) {
-  return driver_->update_core(
+  return driver_->get_core().update_core(
       [&](EndpointCore& core, TimePoint now) { return core.start_lookup(peer, now); });
 }
 
 std::optional<Event> Endpoint::poll_event() { return wait_event({}); }
 
 std::optional<Event> Endpoint::wait_event(Duration timeout) {
-  return driver_->get_events().pop_event(timeout);
+  return driver_->get_core().get_events().pop_event(timeout);
 }
 
-int Endpoint::get_event_descriptor() const { return driver_->get_events().get_descriptor(); }
+int Endpoint::get_event_descriptor() const {
+  return driver_->get_core().get_events().get_descriptor();
+}
 
 Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int> sockets) {
   return open_application_link(config, sockets).and_then([this](OpenLink link) {
-    return driver_->add_application_link(std::move(link));
+    return driver_->get_link_manager().set_link(std::move(link));
   });
 }
 
-Result<void> Endpoint::remove_link(LinkId id) { return driver_->remove_application_link(id); }
+Result<void> Endpoint::remove_link(LinkId id) {
+  return driver_->get_link_manager().remove_link(id, [](const OpenLink& link) {
+    return link.interface_index == 0 && !link.config.is_relay_only;
+  });
+}
 
 Result<void> Endpoint::add_peer_candidate(std::string_view peer, const SocketAddress& address) {
-  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return core.add_peer_candidate(peer, address, now);
   });
 }
@@ -109,16 +115,16 @@ Result<void> Endpoint::add_peer_candidate(std::string_view peer, const SocketAdd
 const std::string& Endpoint::get_name() const { return driver_->get_name(); }
 
 EndpointStatus Endpoint::get_status() const {
-  return driver_
-      ->read_core([](EndpointCore& core, TimePoint now) -> Result<EndpointStatus> {
+  return driver_->get_core()
+      .read_core([](EndpointCore& core, TimePoint now) -> Result<EndpointStatus> {
         return core.get_status(now);
       })
       .value_or(EndpointStatus{.name = get_name()});
 }
 
 std::optional<PeerStatus> Endpoint::get_peer_status(std::string_view peer) const {
-  return driver_
-      ->read_core([&](EndpointCore& core, TimePoint now) -> Result<std::optional<PeerStatus>> {
+  return driver_->get_core()
+      .read_core([&](EndpointCore& core, TimePoint now) -> Result<std::optional<PeerStatus>> {
         return core.get_peer_status(peer, now);
       })
       .value_or(std::nullopt);

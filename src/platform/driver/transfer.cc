@@ -1,14 +1,14 @@
 #include "roamlink/transfer.h"
 
 #include "platform/driver/endpoint_driver.h"
-#include "transfer/transfer_manager.h"
+#include "roamlink/transfer_manager.h"
 
 namespace roamlink {
 namespace {
 
 template <typename Method, typename... Arguments>
 auto call_manager(EndpointDriver& driver, Method method, Arguments... arguments) {
-  return driver.update_core([&](EndpointCore& core, TimePoint now) {
+  return driver.get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return (core.get_transfers().*method)(arguments..., now);
   });
 }

@@ -1,13 +1,12 @@
 #include "platform/fleet/server_spec.h"
 
 #include <fmt/format.h>
-#include <netdb.h>
 
 #include <algorithm>
 #include <charconv>
-#include <memory>
 #include <regex>
-#include <set>
+
+#include "platform/io/host_lookup.h"
 
 namespace roamlink {
 namespace {
@@ -20,38 +19,13 @@ tl::unexpected<Error> make_spec_error(std::string_view text, std::string_view ca
                     fmt::format("invalid server '{}': {}", text.substr(0, kMaxSpecSize), cause));
 }
 
-Result<std::vector<SocketAddress>> resolve_host_name(const std::string& host, std::uint16_t port) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &first); status != 0) {
-    return make_error(ErrorCode::kNotFound,
-                      fmt::format("cannot resolve host '{}': {}; correct the name or give an IP "
-                                  "address",
-                                  host, gai_strerror(status)));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
-  std::set<SocketAddress> unique_addresses;
-  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
-    const auto add_ip = [&](const auto& ip) {
-      unique_addresses.emplace(ByteView(reinterpret_cast<const std::uint8_t*>(&ip), sizeof(ip)),
-                               port);
-    };
-    if (entry->ai_family == AF_INET) {
-      add_ip(reinterpret_cast<const sockaddr_in*>(entry->ai_addr)->sin_addr);
-    } else {
-      add_ip(reinterpret_cast<const sockaddr_in6*>(entry->ai_addr)->sin6_addr);
-    }
-  }
-  std::vector<SocketAddress> addresses(unique_addresses.begin(), unique_addresses.end());
-  std::ranges::stable_sort(addresses, {}, &SocketAddress::get_family);
-  addresses.resize(std::min(addresses.size(), kMaxServerAddressCount));
-  return addresses;
-}
-
 Result<std::vector<SocketAddress>> resolve_host(const std::string& host, std::uint16_t port) {
   // getaddrinfo would accept abbreviations such as "10.1", which are more likely to be mistakes.
   if (!host.starts_with('[') && host.find_first_not_of("0123456789.") != std::string::npos) {
-    return resolve_host_name(host, port);
+    return resolve_host_name(host, port).map([](std::vector<SocketAddress> addresses) {
+      addresses.resize(std::min(addresses.size(), kMaxServerAddressCount));
+      return addresses;
+    });
   }
   return SocketAddress::parse(fmt::format("{}:{}", host, port)).map([](SocketAddress address) {
     return std::vector{address};

@@ -38,6 +38,9 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("the name must have 1 to {} bytes", kMaxLinkNameSize));
   }
+  if (config.is_relay_only) {
+    return make_error(ErrorCode::kInvalidArgument, "is_relay_only is reserved for TCP fallback");
+  }
   const std::size_t socket_count =
       descriptors.empty() ? config.addresses.size() : descriptors.size();
   if (socket_count == 0) {
@@ -63,6 +66,28 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
 }
 
 }  // namespace
+
+bool OpenLink::uses_nat64() const {
+  if (config.addresses.size() != 1 || config.is_relay_only) return false;
+  const SocketAddress& address = config.addresses.front();
+  return address.get_family() == AddressFamily::kIpv6 &&
+         (address.get_scope() == AddressScope::kGlobal ||
+          (address.get_scope() == AddressScope::kPrivate && !gateways.empty()));
+}
+
+LinkConfig OpenLink::get_core_config() const {
+  LinkConfig result = config;
+  if (uses_nat64()) {
+    result.addresses.push_back(
+        make_wildcard_address(AddressFamily::kIpv4, config.addresses.front().get_port()));
+  }
+  return result;
+}
+
+std::optional<SocketAddress> OpenLink::find_address(AddressFamily family) const {
+  const auto address = std::ranges::find(config.addresses, family, &SocketAddress::get_family);
+  return address == config.addresses.end() ? std::nullopt : std::optional(*address);
+}
 
 Result<std::shared_ptr<UdpSocket>> open_interface_socket(int interface_index, AddressFamily family,
                                                          std::uint16_t port) {

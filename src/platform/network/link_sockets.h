@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,11 +24,17 @@ struct LinkSockets {
 
 struct OpenLink {
   LinkConfig config;
-  /// One entry for each of `config.addresses`.
+  /// One entry for each of `config.addresses`; none if the link is relay-only.
   std::vector<LinkSockets> sockets;
   /// The interface to which the sockets are bound, or 0 for a link of the application.
   int interface_index = 0;
   std::vector<SocketAddress> gateways;
+
+  /// Returns whether the link has routable IPv6 and no IPv4, so that it tries IPv4 through NAT64.
+  [[nodiscard]] bool uses_nat64() const;
+  /// Returns `config`, with a wildcard IPv4 address added for NAT64.
+  [[nodiscard]] LinkConfig get_core_config() const;
+  [[nodiscard]] std::optional<SocketAddress> find_address(AddressFamily family) const;
 
   friend bool operator==(const OpenLink&, const OpenLink&) = default;
 };

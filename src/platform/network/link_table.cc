@@ -20,6 +20,7 @@ Result<LinkId> LinkTable::set_link(OpenLink link) {
                                   kMaxLinkCount));
   }
   slot.key = std::move(key);
+  slot.uses_nat64 = link.uses_nat64();
   slot.link.emplace(std::move(link), log_);
   return static_cast<LinkId>(&slot - slots_.data());
 }
@@ -46,7 +47,9 @@ std::vector<LinkId> LinkTable::get_link_ids() const {
 
 void LinkTable::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
   Slot& slot = slots_.at(to_underlying(route.link));
-  if (slot.link) slot.link->queue_datagram(route.remote, traffic_class, payload);
+  const std::optional<SocketAddress> remote =
+      translator_.to_wire_address(route.remote, slot.uses_nat64);
+  if (slot.link && remote) slot.link->queue_datagram(*remote, traffic_class, payload);
 }
 
 TimePoint LinkTable::flush(TimePoint now) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/network/address_translator.h"
 #include "platform/network/udp_link.h"
 
 namespace roamlink {
@@ -23,6 +24,8 @@ class LinkTable final : public DatagramSink {
   [[nodiscard]] const OpenLink* find_link(LinkId id) const;
   [[nodiscard]] std::vector<LinkId> get_link_ids() const;
 
+  void set_translator(AddressTranslator translator) { translator_ = std::move(translator); }
+
   void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
   /// Writes the queued datagrams. Returns the time at which it must run again, or `kNever`.
   TimePoint flush(TimePoint now);
@@ -32,10 +35,12 @@ class LinkTable final : public DatagramSink {
     std::optional<UdpLink> link;
     /// Identifies the current or the last link of this slot.
     std::pair<std::string, int> key;
+    bool uses_nat64 = false;
     std::uint64_t removal_sequence = 0;
   };
 
   LogFunction log_;
+  AddressTranslator translator_;
   std::array<Slot, kMaxLinkCount> slots_;
   std::uint64_t removal_count_ = 0;
 };

@@ -1,4 +1,4 @@
-#include "platform/transfer_storage/threaded_transfer_storage.h"
+#include "roamlink/threaded_transfer_storage.h"
 
 #include <pthread.h>
 

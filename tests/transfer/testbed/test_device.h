@@ -5,8 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "roamlink/transfer_manager.h"
+#include "transfer/peer_channel.h"
 #include "transfer/testbed/test_network.h"
-#include "transfer/transfer_manager.h"
 #include "virtual_storage/virtual_transfer_storage.h"
 
 namespace roamlink::test {

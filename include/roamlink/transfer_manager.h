@@ -5,13 +5,19 @@
 #include <string_view>
 #include <vector>
 
+#include "roamlink/call_types.h"
 #include "roamlink/environment.h"
 #include "roamlink/transfer_storage.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
-#include "transfer/peer_channel.h"
 
 namespace roamlink {
+
+// These appear only in the constructor and the `handle_*` methods, which EndpointCore calls.
+enum class DeviceId : std::uint64_t;
+class PeerChannel;
+class PeerConnector;
+struct TransferPacket;
 
 /// All transfers of one Endpoint. Performs no I/O and reads no clock. Not thread-safe.
 ///

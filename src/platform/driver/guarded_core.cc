@@ -1,0 +1,58 @@
+#include "platform/driver/guarded_core.h"
+
+namespace roamlink {
+
+GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
+    : timer_(media_loop, [this] { advance(); }), links_(std::move(log)) {}
+
+void GuardedCore::start(std::shared_ptr<const DeviceIdentity> identity,
+                        EndpointEnvironment environment, const EndpointSettings& settings) {
+  core_.emplace(std::move(identity), environment, settings, read_clock());
+  timer_.set_deadline(kDistantPast);
+}
+
+void GuardedCore::close() {
+  const std::scoped_lock lock(mutex_);
+  if (!core_) return;
+  const TimePoint now = read_clock();
+  core_->close_connections(now);
+  advance_core(*core_, now);
+  core_.reset();
+  for (const LinkId id : links_.get_link_ids()) links_.remove_link(id);
+  has_call_activity_.notify_all();
+  events_.close();
+}
+
+void GuardedCore::advance() {
+  update_core([](EndpointCore& /*core*/, TimePoint /*now*/) {});
+}
+
+void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
+  core.advance(now);
+  const TimePoint retry_time = links_.flush(now);
+  while (std::optional<Event> event = core.poll_event()) {
+    if (std::holds_alternative<FrameReadyEvent>(*event) ||
+        std::holds_alternative<CallClosedEvent>(*event)) {
+      has_call_activity_.notify_all();
+    }
+    events_.push_event(std::move(*event));
+  }
+  timer_.set_deadline(std::min(retry_time, core.get_next_timeout()));
+}
+
+std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
+  std::optional<Frame> frame;
+  std::unique_lock lock(mutex_);
+  wait_with_timeout(has_call_activity_, lock, timeout, [&] {
+    if (!core_) return true;
+    if (const std::optional<ReceivedFrame> received = core_->receive_frame(call, read_clock())) {
+      frame = {received->sequence, received->age,
+               Bytes(received->payload.begin(), received->payload.end())};
+      return true;
+    }
+    return !core_->get_call_stats(call).has_value();
+  });
+  return frame;
+}
+
+}  // namespace roamlink

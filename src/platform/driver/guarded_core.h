@@ -1,0 +1,75 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <type_traits>
+
+#include "platform/driver/event_queue.h"
+#include "platform/driver/fair_mutex.h"
+#include "platform/io/clock.h"
+#include "platform/network/link_table.h"
+#include "roamlink/call.h"
+#include "roamlink/endpoint_core.h"
+
+namespace roamlink {
+
+/// An EndpointCore and its send queues behind one mutex, with its timer and its events.
+/// Thread-safe. No blocking call runs under the mutex.
+///
+/// Whichever thread passes input to the core also writes the resulting datagrams.
+class GuardedCore {
+ public:
+  /// `log` must not block.
+  GuardedCore(EventLoop& media_loop, LogFunction log);
+
+  /// `environment.sink` must lead to `get_links()`. Precedes all other use.
+  void start(std::shared_ptr<const DeviceIdentity> identity, EndpointEnvironment environment,
+             const EndpointSettings& settings);
+  /// Closes the connections, destroys the core and ends all waits.
+  void close();
+
+  /// Returns the Result of `function(core, now)` after sending what it made ready, or kClosed.
+  template <typename Function>
+  auto update_core(Function function) {
+    return read_core([&](EndpointCore& core, TimePoint now) {
+      if constexpr (std::is_void_v<decltype(function(core, now))>) {
+        function(core, now);
+        advance_core(core, now);
+        return Result<void>();
+      } else {
+        auto result = function(core, now);
+        advance_core(core, now);
+        return result;
+      }
+    });
+  }
+
+  /// Returns the Result of `function(core, now)`, which must not produce output, or kClosed.
+  template <typename Function>
+  auto read_core(Function function) -> std::invoke_result_t<Function, EndpointCore&, TimePoint> {
+    const std::scoped_lock lock(mutex_);
+    if (!core_) return make_error(ErrorCode::kClosed, "the Endpoint is closed");
+    return function(*core_, read_clock());
+  }
+
+  /// Runs due timers and finished storage tasks.
+  void advance();
+  [[nodiscard]] std::optional<Frame> receive_frame(CallId call, Duration timeout);
+
+  /// Only for use inside `update_core` and `read_core`.
+  [[nodiscard]] LinkTable& get_links() { return links_; }
+  [[nodiscard]] EventQueue& get_events() { return events_; }
+
+ private:
+  void advance_core(EndpointCore& core, TimePoint now);
+
+  EventQueue events_;
+  Timer timer_;
+  FairMutex mutex_;
+  std::condition_variable_any has_call_activity_;
+  LinkTable links_;
+  std::optional<EndpointCore> core_;
+};
+
+}  // namespace roamlink

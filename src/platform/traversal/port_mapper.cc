@@ -1,0 +1,159 @@
+#include "platform/traversal/port_mapper.h"
+
+#include <fmt/format.h>
+#include <miniupnpc/miniupnpc.h>
+#include <miniupnpc/upnpcommands.h>
+#include <natpmp.h>
+#include <poll.h>
+
+#include <algorithm>
+
+#include "base/time_util.h"
+#include "platform/io/clock.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::chrono::seconds kRequestedLifetime = 20min;
+constexpr Duration kMinRenewalInterval = 30s;
+constexpr Duration kRetryInterval = 30min;
+// Covers three transmissions (RFC 6886, section 3.1).
+constexpr Duration kNatPmpTimeout = 1500ms;
+constexpr int kNatPmpPollIntervalMs = 50;
+constexpr int kSsdpTimeoutMs = 1000;
+constexpr unsigned char kSsdpHopLimit = 1;
+
+struct Mapping {
+  SocketAddress address;
+  Duration lifetime{};
+};
+
+std::string format_ip(const SocketAddress& address) {
+  const std::string text = address.to_string();
+  return text.substr(0, text.rfind(':'));
+}
+
+std::optional<natpmpresp_t> wait_for_response(natpmp_t& client, std::uint16_t type) {
+  for (const TimePoint deadline = read_clock() + kNatPmpTimeout; read_clock() < deadline;) {
+    pollfd entry{.fd = client.s, .events = POLLIN};
+    poll(&entry, 1, kNatPmpPollIntervalMs);
+    natpmpresp_t response{};
+    const int status = readnatpmpresponseorretry(&client, &response);
+    if (status == 0 && response.type == type) return response;
+    if (status != NATPMP_TRYAGAIN) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<Mapping> request_nat_pmp_mapping(const SocketAddress& local,
+                                               const SocketAddress& gateway) {
+  natpmp_t client{};
+  const in_addr gateway_ip = to_native_address(gateway, AddressFamily::kIpv4).ipv4.sin_addr;
+  const int status = initnatpmp(&client, /*forcegw=*/1, gateway_ip.s_addr);
+  const FileDescriptor socket(client.s);
+  // Two links may have the same subnet, and the routing table may have chosen the other.
+  const Result<SocketAddress> source = read_local_address(client.s);
+  if (status != 0 || !source || !source->has_same_ip(local)) return std::nullopt;
+
+  sendpublicaddressrequest(&client);
+  const auto address = wait_for_response(client, NATPMP_RESPTYPE_PUBLICADDRESS);
+  if (!address) return std::nullopt;
+  sendnewportmappingrequest(&client, NATPMP_PROTOCOL_UDP, local.get_port(), local.get_port(),
+                            kRequestedLifetime.count());
+  const auto response = wait_for_response(client, NATPMP_RESPTYPE_UDPPORTMAPPING);
+  if (!response) return std::nullopt;
+  const auto& mapping = response->pnu.newportmapping;
+  return Mapping{to_socket_address(address->pnu.publicaddress.addr, mapping.mappedpublicport),
+                 std::chrono::seconds(mapping.lifetime)};
+}
+
+bool is_url_of_host(const char* url, const SocketAddress& host) {
+  const std::string prefix = "http://" + format_ip(host);
+  const std::string_view text = url == nullptr ? "" : url;
+  return text.starts_with(prefix + ":") || text.starts_with(prefix + "/");
+}
+
+std::optional<Mapping> add_upnp_mapping(const char* control_url, const char* service_type,
+                                        const SocketAddress& local) {
+  std::array<char, INET6_ADDRSTRLEN> public_ip{};
+  const std::string port = std::to_string(local.get_port());
+  const std::string lifetime = std::to_string(kRequestedLifetime.count());
+  if (UPNP_GetExternalIPAddress(control_url, service_type, public_ip.data()) != 0 ||
+      UPNP_AddPortMapping(control_url, service_type, port.c_str(), port.c_str(),
+                          format_ip(local).c_str(), "Roamlink", "UDP", nullptr,
+                          lifetime.c_str()) != 0) {
+    return std::nullopt;
+  }
+  const auto address = SocketAddress::parse(fmt::format("{}:{}", public_ip.data(), port));
+  return address ? std::optional(Mapping{*address, kRequestedLifetime}) : std::nullopt;
+}
+
+std::optional<Mapping> request_upnp_mapping(const SocketAddress& local,
+                                            const SocketAddress& gateway) {
+  const std::unique_ptr<UPNPDev, decltype(&freeUPNPDevlist)> devices(
+      upnpDiscover(kSsdpTimeoutMs, format_ip(local).c_str(), /*minissdpdsock=*/"",
+                   UPNP_LOCAL_PORT_ANY, /*ipv6=*/0, kSsdpHopLimit, nullptr),
+      freeUPNPDevlist);
+  for (const UPNPDev* device = devices.get(); device != nullptr; device = device->pNext) {
+    // Any host of the subnet can answer SSDP, so only URLs on the gateway are followed.
+    UPNPUrls urls{};
+    IGDdatas description{};
+    if (!is_url_of_host(device->descURL, gateway) ||
+        UPNP_GetIGDFromUrl(device->descURL, &urls, &description, nullptr, 0) != 1) {
+      continue;
+    }
+    const std::unique_ptr<UPNPUrls, decltype(&FreeUPNPUrls)> url_owner(&urls, FreeUPNPUrls);
+    if (!is_url_of_host(urls.controlURL, gateway)) continue;
+    if (auto mapping = add_upnp_mapping(urls.controlURL, description.first.servicetype, local)) {
+      return mapping;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Mapping> request_mapping(const SocketAddress& local, const SocketAddress& gateway) {
+  std::optional<Mapping> mapping = request_nat_pmp_mapping(local, gateway);
+  if (!mapping) mapping = request_upnp_mapping(local, gateway);
+  // Behind a second NAT, the router's own address is private and of no use to peers.
+  const bool is_public = mapping && mapping->address.get_scope() == AddressScope::kGlobal &&
+                         !is_wildcard_address(mapping->address) && mapping->address.get_port() != 0;
+  return is_public ? mapping : std::nullopt;
+}
+
+}  // namespace
+
+PortMapper::PortMapper(EventLoop& loop, const OpenLink& link, Listener listener)
+    : local_address_(link.find_address(AddressFamily::kIpv4)),
+      listener_(std::move(listener)),
+      runner_(loop),
+      timer_(loop, [this] { start_request(); }) {
+  const auto gateway = std::ranges::find_if(link.gateways, [](const SocketAddress& address) {
+    return address.get_family() == AddressFamily::kIpv4 && !is_wildcard_address(address);
+  });
+  const bool has_own_router = !link.config.is_tunnel && (link.config.kind == LinkKind::kWifi ||
+                                                         link.config.kind == LinkKind::kWired);
+  if (has_own_router && gateway != link.gateways.end()) gateway_ = *gateway;
+}
+
+void PortMapper::handle_observed_address(const SocketAddress& address) {
+  if (!local_address_ || !gateway_ || address.get_family() != AddressFamily::kIpv4 ||
+      address.has_same_ip(*local_address_)) {
+    return;
+  }
+  if (!std::exchange(is_started_, true)) start_request();
+}
+
+void PortMapper::start_request() {
+  timer_.set_deadline(read_clock() + kRetryInterval);
+  runner_.start_task([this, local = local_address_.value(), gateway = gateway_.value()] {
+    return [this, mapping = request_mapping(local, gateway)] {
+      if (mapping) {
+        timer_.set_deadline(read_clock() + std::max(mapping->lifetime / 2, kMinRenewalInterval));
+      }
+      const auto address = mapping ? std::optional(mapping->address) : std::nullopt;
+      if (std::exchange(mapped_address_, address) != address) listener_(address);
+    };
+  });
+}
+
+}  // namespace roamlink

@@ -1,0 +1,61 @@
+#include "platform/driver/file_state_cache.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "support/temporary_directory.h"
+
+namespace roamlink::test {
+namespace {
+
+class FileStateCacheTest : public testing::Test {
+ protected:
+  FileStateCache open_cache() {
+    return {path_, loop_,
+            [this](LogLevel, std::string_view line) { log_lines_.emplace_back(line); }};
+  }
+
+  void finish_writes() {
+    loop_.stop();
+    loop_.run();
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "cache";
+  EventLoop loop_;
+  std::vector<std::string> log_lines_;
+};
+
+TEST_F(FileStateCacheTest, AnswersFromMemoryAndPersistsNewestValuePrivately) {
+  FileStateCache cache = open_cache();
+  cache.store_value("pool-key", Bytes{1});
+  cache.store_value("pool-key", Bytes{2});
+  EXPECT_EQ(cache.load_value("pool-key"), Bytes{2});
+  EXPECT_FALSE(std::filesystem::exists(path_));
+  finish_writes();
+  EXPECT_EQ(open_cache().load_value("pool-key"), Bytes{2});
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(path_ / "pool-key").permissions(),
+            perms::owner_read | perms::owner_write);
+}
+
+TEST_F(FileStateCacheTest, IgnoresKeyThatIsNotAPlainFileName) {
+  FileStateCache cache = open_cache();
+  cache.store_value("../identity", Bytes{1});
+  finish_writes();
+  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
+}
+
+TEST_F(FileStateCacheTest, WorksWithoutDiskAndWarnsOnce) {
+  std::ofstream(path_) << "not a directory";
+  FileStateCache cache = open_cache();
+  cache.store_value("a", Bytes{1});
+  cache.store_value("b", Bytes{2});
+  finish_writes();
+  EXPECT_EQ(cache.load_value("b"), Bytes{2});
+  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr(path_.string())));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,80 @@
+#include <linux/capability.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "local_pool_test.h"
+
+namespace roamlink::test {
+namespace {
+
+constexpr std::uint32_t get_argument_offset(std::size_t index) {
+  return offsetof(seccomp_data, args) + index * sizeof(std::uint64_t);  // The low half.
+}
+
+/// Restricts the calling thread and its future threads as a phone restricts an application: no
+/// capabilities, no netlink socket and no device binding.
+bool enter_application_sandbox() {
+  std::array<sock_filter, 12> instructions{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, get_argument_offset(0)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_NETLINK, 6, 7),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_setsockopt, 0, 6),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, get_argument_offset(1)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SOL_SOCKET, 0, 4),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, get_argument_offset(2)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SO_BINDTODEVICE, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SO_BINDTOIFINDEX, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EACCES),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  const std::array<__user_cap_data_struct, 2> no_capabilities{};
+  return syscall(SYS_capset, &header, no_capabilities.data()) == 0 &&
+         prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+class ApplicationLinkTest : public LocalPoolTest {
+ protected:
+  void move_call_between_supplied_sockets() {
+    ASSERT_TRUE(enter_application_sandbox());
+    EXPECT_THAT(Endpoint::open({.state_directory = get_path("alice")}),
+                IsError(ErrorCode::kPermissionDenied, "netlink"));
+    EXPECT_THAT(UdpSocket::open({.interface_index = 1}), IsError(ErrorCode::kPermissionDenied, ""));
+
+    Endpoint alice = open_endpoint("alice", {.discovers_links = false});
+    Endpoint bob = open_endpoint("bob", {.discovers_links = false});
+    const auto add_socket = [&](const LinkConfig& config, std::string_view address) {
+      const UdpSocket socket = UdpSocket::open({parse_address(address)}).value();
+      return alice.add_link(config, std::array{socket.get_descriptor()}).value();
+    };
+    const LinkId wifi = add_socket({.name = "wifi", .kind = LinkKind::kWifi}, "127.0.0.2:0");
+    ASSERT_THAT(bob.add_link({.name = "wired", .addresses = {parse_address("127.0.0.4:0")}}),
+                IsOk());
+    wait_for_event<RegisteredEvent>(bob);
+    const Call caller = alice.open_call("bob").value();
+    const Call callee = bob.get_call(wait_for_event<IncomingCallEvent>(bob).call);
+    EXPECT_TRUE(carry_frame(caller, callee, {1}));
+
+    ASSERT_THAT(alice.remove_link(wifi), IsOk());
+    add_socket({.name = "lte", .kind = LinkKind::kCellular}, "0.0.0.0:0");
+    EXPECT_TRUE(carry_frame(caller, callee, {2}));
+    EXPECT_TRUE(carry_frame(callee, caller, {3}));
+    EXPECT_TRUE(carry_file(alice, bob));
+    EXPECT_EQ(alice.get_peer_status("bob").value().handshake_count, 1U);
+  }
+};
+
+TEST_F(ApplicationLinkTest, CallMovesBetweenSuppliedSocketsWithoutPrivileges) {
+  start_pool();
+  std::thread([this] { move_call_between_supplied_sockets(); }).join();
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,144 @@
+#include "platform/stream/stream_gateway.h"
+
+#include <gmock/gmock.h>
+
+#include "namespace_test.h"
+#include "platform/io/clock.h"
+#include "platform/socket_helpers.h"
+#include "platform/stream/tcp_socket.h"
+#include "support/result_matchers.h"
+
+namespace roamlink::test {
+namespace {
+
+constexpr std::uint16_t kRegistryPort = 7400;
+constexpr std::uint16_t kTlsPort = 7443;
+
+SocketAddress make_address(std::uint16_t port) {
+  return parse_address("127.0.0.1:0").with_port(port);
+}
+
+Bytes make_preface(std::uint8_t key_byte = 1) { return encode_stream_preface(Bytes(32, key_byte)); }
+
+/// A device's end of a connection.
+struct Client {
+  explicit Client(bool uses_tls, Bytes preface = make_preface()) {
+    connection.emplace(
+        loop,
+        connect_tcp_socket(make_address(uses_tls ? kTlsPort : kRegistryPort), make_address(0), 0)
+            .value(),
+        uses_tls ? std::optional(
+                       TlsSession::create_client(create_tls_client_context().value(), "a.test"))
+                 : std::nullopt,
+        std::move(preface),
+        StreamConnection::Listener{.on_frames =
+                                       [this](std::span<const StreamFrame> frames) {
+                                         for (const auto& [channel, payload] : frames) {
+                                           received.emplace_back(
+                                               channel, Bytes(payload.begin(), payload.end()));
+                                         }
+                                       },
+                                   .on_close = [this] { connection.reset(); }});
+  }
+
+  /// Runs the loop until `is_done` or the timeout, and returns `is_done()`.
+  bool run_until(const std::function<bool()>& is_done) {
+    Timer timer(loop, [this] { loop.stop(); });
+    for (const TimePoint end = read_clock() + kWaitTimeout; !is_done() && read_clock() < end;) {
+      timer.set_deadline(read_clock() + 1ms);
+      loop.run();
+    }
+    return is_done();
+  }
+
+  /// Returns whether the connection became established, as opposed to closed.
+  bool wait_for_outcome() {
+    EXPECT_TRUE(run_until([this] { return !connection || connection->is_established(); }));
+    return connection.has_value();
+  }
+
+  void send_payload(StreamChannel channel, const Bytes& payload) {
+    connection->queue_frame(channel, FramePriority::kControl, payload, read_clock());
+    connection->flush();
+  }
+
+  EventLoop loop;
+  std::optional<StreamConnection> connection;
+  std::vector<std::pair<StreamChannel, Bytes>> received;
+};
+
+class StreamGatewayTest : public NamespaceTest, public testing::WithParamInterface<bool> {
+ protected:
+  static Result<std::unique_ptr<StreamGateway>> start_gateway() {
+    return StreamGateway::start({.bind_addresses = {parse_address("0.0.0.0:0")},
+                                 .registry_port = kRegistryPort,
+                                 .relay_port = kRegistryPort + 1,
+                                 .tls_port = kTlsPort,
+                                 .host = "a.test",
+                                 .preface = make_preface(),
+                                 .max_connection_count = 2});
+  }
+};
+
+TEST_P(StreamGatewayTest, CarriesDatagramsOfBothServicesAndNoOthers) {
+  const auto gateway = start_gateway().value();
+  Client client(GetParam());
+  ASSERT_TRUE(client.wait_for_outcome());
+  for (const StreamChannel channel : {StreamChannel::kRegistry, StreamChannel::kRelay}) {
+    UdpSocket service =
+        UdpSocket::open({make_address(kRegistryPort + static_cast<int>(channel))}).value();
+    client.send_payload(channel, Bytes(kMaxDatagramSize, 1));
+    ASSERT_TRUE(client.run_until([&] { return is_readable(service.get_descriptor()); }));
+    const CopiedDatagram request = receive_datagrams(service, 1).at(0);
+    EXPECT_EQ(request.payload, Bytes(kMaxDatagramSize, 1));
+
+    open_loopback_socket().send_datagram(request.remote, Bytes{2});
+    service.send_datagram(request.remote, Bytes{3});
+    ASSERT_TRUE(client.run_until([&] { return !client.received.empty(); }));
+    EXPECT_THAT(std::exchange(client.received, {}),
+                testing::ElementsAre(std::pair(channel, Bytes{3})));
+  }
+}
+
+TEST_P(StreamGatewayTest, ClosesConnectionMeantForAnotherServer) {
+  const auto gateway = start_gateway().value();
+  EXPECT_FALSE(Client(GetParam(), make_preface(2)).wait_for_outcome());
+}
+
+TEST_P(StreamGatewayTest, RefusesConnectionsBeyondLimitUntilOneEnds) {
+  const auto gateway = start_gateway().value();
+  Client first(GetParam());
+  Client second(GetParam());
+  ASSERT_TRUE(first.wait_for_outcome() && second.wait_for_outcome());
+  EXPECT_FALSE(Client(GetParam()).wait_for_outcome());
+  second.connection.reset();
+  ASSERT_TRUE(first.run_until([&] { return gateway->get_connection_count() == 1; }));
+  EXPECT_TRUE(Client(GetParam()).wait_for_outcome());
+}
+
+TEST_P(StreamGatewayTest, SurvivesClientOfAnotherProtocol) {
+  const auto gateway = start_gateway().value();
+  const FileDescriptor socket =
+      connect_tcp_socket(make_address(GetParam() ? kTlsPort : kRegistryPort), make_address(0), 0)
+          .value();
+  const std::string_view request = "GET / HTTP/1.1\r\nHost: a.test\r\n\r\n";
+  ASSERT_EQ(send(socket.get(), request.data(), request.size(), 0), std::ssize(request));
+  std::array<char, 256> buffer{};
+  ssize_t size = 1;
+  while (size > 0 && is_readable(socket.get(), kWaitTimeout)) {
+    size = recv(socket.get(), buffer.data(), buffer.size(), 0);
+  }
+  EXPECT_LE(size, 0) << "the gateway did not close the connection";
+  EXPECT_TRUE(Client(GetParam()).wait_for_outcome());
+}
+
+TEST_P(StreamGatewayTest, ReportsPortInUse) {
+  const std::uint16_t port = GetParam() ? kTlsPort : kRegistryPort;
+  const FileDescriptor other = listen_on_tcp_address(make_address(port)).value();
+  EXPECT_THAT(start_gateway(), IsError(ErrorCode::kAlreadyExists, std::to_string(port)));
+}
+
+INSTANTIATE_TEST_SUITE_P(UsesTls, StreamGatewayTest, testing::Bool());
+
+}  // namespace
+}  // namespace roamlink::test
