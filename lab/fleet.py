@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -199,18 +200,31 @@ class Phone(Device):
 class Fleet:
     """A fleet whose servers are on the lab's Internet. `start_servers` starts them."""
 
-    def __init__(self, lab: Lab, server_count: int = 3, *, use_ipv6: bool = False) -> None:
+    def __init__(
+        self,
+        lab: Lab,
+        server_count: int = 3,
+        *,
+        use_ipv6: bool = False,
+        tls_port: int | None = None,
+        get_hosts: Callable[[list[Server]], list[str]] | None = None,
+    ) -> None:
+        """`get_hosts` returns host names for the servers, in place of their addresses."""
         self.lab = lab
         self.directory = lab.output_directory / "fleet"
         self.servers: list[Server] = []
-        options = []
         for index in range(server_count):
             name = f"server{index + 1}"
             server = Server(lab.sandbox, name, self.directory / "servers" / name)
-            link = server.add_link("eth0", lab.internet)
-            address = f"[{link.ipv6}]" if use_ipv6 else link.ipv4
-            options += ["--server", f"{name}={address}:{SERVER_PORT},zone=zone{index % ZONE_COUNT}"]
+            server.add_link("eth0", lab.internet)
             self.servers.append(server)
+        hosts = [f"[{each.wired.ipv6}]" if use_ipv6 else each.wired.ipv4 for each in self.servers]
+        tls_option = f",tls_port={tls_port}" if tls_port else ""
+        options = [
+            f"--server={self.servers[index].name}={host}:{SERVER_PORT}"
+            f",zone=zone{index % ZONE_COUNT}{tls_option}"
+            for index, host in enumerate(get_hosts(self.servers) if get_hosts else hosts)
+        ]
         self.run_command("init", *options)
 
     def run_command(self, command: str, *arguments: object) -> Process:

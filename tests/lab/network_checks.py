@@ -1,0 +1,32 @@
+"""Steps shared by the tests of restrictive networks."""
+
+import filecmp
+import random
+
+from call_checks import assert_call_continues
+
+from lab import Nat
+
+
+def assert_file_arrives(sender, receiver, size_bytes=300_000):
+    directory = sender.sandbox.output_directory
+    path = directory / f"file{len(list(directory.glob('file*.bin')))}.bin"
+    path.write_bytes(random.Random(path.name).randbytes(size_bytes))
+    sender.start_transfer(receiver, path).wait_for_success(timeout_s=60)
+    assert filecmp.cmp(path, receiver.receive_directory / path.name, shallow=False)
+
+
+def assert_call_and_files_continue(call):
+    """A file crosses in each direction beside the call."""
+    for stream in call.streams:
+        assert_file_arrives(stream.sender.host, stream.receiver.host)
+    assert_call_continues(call)
+
+
+def add_remote_peer(fleet):
+    """Add bob, on an IPv4 cellular network that has no direct path to any NAT."""
+    return fleet.add_phone("bob", lte=fleet.lab.add_lte(Nat.SYMMETRIC))
+
+
+def get_link_names(phone):
+    return sorted(link["name"] for link in phone.run_command("status")["links"])

@@ -1,0 +1,113 @@
+"""IPv6-only networks, NAT64 and servers with host names."""
+
+import os
+import shutil
+from ipaddress import IPv4Address, IPv6Network
+
+import pytest
+from call_checks import assert_call_continues
+from network_checks import add_remote_peer, assert_call_and_files_continue
+
+from lab import Fleet, wait_until
+from lab.services import NameServer, start_nat64_gateway
+
+NAT64_PREFIX = IPv6Network("2001:db8:64::/96")
+DISCOVERY_ADDRESS = IPv4Address("192.0.0.170")
+
+needs_tayga = pytest.mark.skipif(
+    not (shutil.which("tayga", path="/usr/sbin") and os.access("/dev/net/tun", os.W_OK)),
+    reason="needs the package tayga and access to /dev/net/tun",
+)
+
+
+def create_named_fleet(lab, name_server):
+    """Start dual-stack servers with the host names server1.test and so on."""
+
+    def publish_names(servers):
+        name_server.serve(
+            {f"{server.name}.test": [server.wired.ipv4, server.wired.ipv6] for server in servers}
+        )
+        return [f"{server.name}.test" for server in servers]
+
+    fleet = Fleet(lab, get_hosts=publish_names)
+    fleet.start_servers()
+    return fleet
+
+
+def start_nat64_with_dns64(lab):
+    start_nat64_gateway(lab, NAT64_PREFIX)
+    NameServer(lab).serve({"ipv4only.arpa": [str(NAT64_PREFIX[int(DISCOVERY_ADDRESS)])]})
+
+
+def test_call_moves_to_ipv6_only_network_through_dual_stack_servers(lab):
+    name_server = NameServer(lab)
+    fleet = create_named_fleet(lab, name_server)
+    name_server.stop()
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    call = alice.start_call(bob)
+    call.wait_for_audio()
+    move_time = alice.wifi.attach(lab.add_wifi(ipv4=False, ipv6=True))
+    assert_call_and_files_continue(call)
+    print("gaps:", [stream.get_report(move_time).gap_ms for stream in call.streams])
+
+
+@needs_tayga
+def test_call_moves_between_ipv4_and_nat64_with_ipv4_only_servers(lab, fleet):
+    start_nat64_with_dns64(lab)
+    bob = add_remote_peer(fleet)
+    ipv4_network = lab.add_wifi()
+    alice = fleet.add_phone("alice", wifi=ipv4_network)
+    call = alice.start_call(bob)
+    for network in (lab.add_wifi(ipv4=False, ipv6=True), ipv4_network):
+        call.wait_for_audio()
+        move_time = alice.wifi.attach(network)
+        assert_call_and_files_continue(call)
+        print("gaps:", [stream.get_report(move_time).gap_ms for stream in call.streams])
+
+
+@needs_tayga
+def test_first_start_behind_nat64_without_udp(lab, fleet):
+    start_nat64_with_dns64(lab)
+    bob = add_remote_peer(fleet)
+    network = lab.add_wifi(ipv4=False, ipv6=True)
+    network.router.run_script(
+        "nft insert rule inet router forward iifname lan udp dport != 53 drop"
+    )
+    alice = fleet.add_phone("alice", wifi=network)
+    assert_call_and_files_continue(alice.start_call(bob))
+
+
+def test_phones_follow_moved_servers_and_remember_them_without_dns(lab):
+    name_server = NameServer(lab)
+    fleet = create_named_fleet(lab, name_server)
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    for server in fleet.servers:
+        server.process.kill()
+        server.wired.attach(lab.internet)
+        server.start()
+    name_server.serve({f"{server.name}.test": [server.wired.ipv4] for server in fleet.servers})
+
+    for has_dns in (True, False):
+        for phone in (alice, bob):
+            phone.process.terminate()
+            phone.start(wait_for="ready")
+        assert_call_and_files_continue(call := alice.start_call(bob, timeout_s=45))
+        call.hang_up()
+        if has_dns:
+            name_server.stop()
+
+
+def test_captive_portal_that_resolves_every_name_to_itself_is_ignored(lab):
+    name_server = NameServer(lab)
+    fleet = create_named_fleet(lab, name_server)
+    portal = lab.add_host("portal", wired=lab.internet)
+    portal.wired.start_capture()
+    name_server.serve({f"{server.name}.test": [portal.wired.ipv4] for server in fleet.servers})
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    call = alice.start_call(bob)
+    wait_until(portal.wired.read_capture, "a phone to try the portal's address")
+    assert_call_continues(call)
+    assert not any(packet.payload for packet in portal.wired.read_capture())

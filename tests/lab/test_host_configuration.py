@@ -1,0 +1,126 @@
+"""Routing set-ups, local firewalls, bridges and tunnels on the phone itself."""
+
+import time
+
+import pytest
+from call_checks import add_pair, assert_call_continues, print_gaps
+from network_checks import add_remote_peer, assert_call_and_files_continue, get_link_names
+
+BRIDGE_COUNT = 20
+
+
+def add_unstarted_phone(fleet):
+    lab = fleet.lab
+    return fleet.add_phone("alice", wifi=lab.add_wifi(), lte=lab.add_lte(), start=False)
+
+
+def assert_lte_takes_over(alice, bob, call):
+    alice.wait_for_path(bob, link="lte0")
+    failure_time = alice.wifi.fail()
+    alice.wait_for_path(bob, link="lte0", role="active")
+    assert_call_and_files_continue(call)
+    print_gaps(call, failure_time)
+
+
+def test_policy_routing_by_source_address(fleet):
+    bob = add_remote_peer(fleet)
+    alice = add_unstarted_phone(fleet)
+    # A packet that misses its rule fails, instead of leaving by the bound device regardless.
+    alice.run_script(f"""
+        ip route del default dev lte0
+        ip route add default via {alice.lte.network.gateways[0]} dev lte0 realm 7 table 7
+        ip rule add from {alice.lte.ipv4} table 7
+        echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter
+        nft 'add table ip audit
+             add chain ip audit output {{ type filter hook output priority 0; }}
+             add rule ip audit output oifname lte0 rt classid != 7 drop'
+    """)
+    alice.start()
+    assert_lte_takes_over(alice, bob, alice.start_call(bob))
+
+
+def test_local_firewall_fails_only_its_link_and_is_logged_once(fleet):
+    alice, bob = add_pair(fleet)
+    call = alice.start_call(bob)
+    alice.wait_for_path(bob, link="lte0")
+    alice.run_script("""nft 'add table ip firewall
+        add chain ip firewall output { type filter hook output priority 0; }
+        add rule ip firewall output oifname wlan0 drop'""")
+    assert_call_and_files_continue(call)
+    lines = [line for line in alice.process.stderr_path.read_text().splitlines() if "errno" in line]
+    assert len(lines) == 1
+    assert "wlan0" in lines[0]
+    assert "not permitted" in lines[0]
+
+    alice.run_script("nft delete table ip firewall")
+    alice.lte.fail()
+    assert_call_continues(call)
+
+
+def test_container_bridges_do_not_become_links(fleet):
+    bob = add_remote_peer(fleet)
+    alice = add_unstarted_phone(fleet)
+    alice.start()
+    call = alice.start_call(bob)
+    alice.run_script(f"""
+        for index in $(seq {BRIDGE_COUNT}); do
+            ip link add br-$index up type bridge
+            ip link add veth$index master br-$index up type veth peer name inner$index
+            ip link set inner$index up
+            ip address add 172.17.$index.1/24 dev br-$index
+        done
+    """)
+    assert_lte_takes_over(alice, bob, call)
+    assert get_link_names(alice) == ["lte0", "wlan0"]
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
+    bob = add_remote_peer(fleet)
+    alice = add_unstarted_phone(fleet)
+    concentrator = lab.add_host("concentrator", wired=lab.internet)
+    tunnel = "ip link add office up address 02:00:00:00:00:01 arp off type vxlan id 1 dstport 4789"
+    public_address = alice.wifi.network.public_address
+    alice.wifi.network.router.run_script(f"""nft '
+        insert rule inet router forward ct status dnat accept
+        add chain inet router prerouting {{ type nat hook prerouting priority dstnat; }}
+        add rule inet router prerouting iifname wan udp dport 4789 dnat ip to {alice.wifi.ipv4}'""")
+    concentrator.run_script(f"""
+        {tunnel} remote {public_address} dev eth0
+        ip address add 10.200.0.1/24 dev office
+        echo 1 > /proc/sys/net/ipv4/ip_forward
+        nft 'add table ip vpn
+             add chain ip vpn output {{ type nat hook postrouting priority srcnat; }}
+             add rule ip vpn output ip saddr 10.200.0.0/24 oifname eth0 masquerade'
+    """)
+    alice.run_script(f"""
+        {tunnel} remote {concentrator.wired.ipv4} dev wlan0
+        ip address add 10.200.0.2/24 dev office
+        ip route add default via 10.200.0.1 dev office metric 500
+    """)
+    alice.start(*(["--exclude-link", "off*"] if is_excluded else []))
+    call = alice.start_call(bob)
+    if is_excluded:
+        call.wait_for_audio()
+        assert get_link_names(alice) == ["lte0", "wlan0"]
+        assert alice.run_script("cat /proc/net/dev | awk '/office/ {print $11}'").strip() == "0"
+        assert "10.200.0.2" not in str(bob.run_command("lookup", "alice"))
+    else:
+        alice.wait_for_path(bob, link="office")
+        alice.wait_for_path(bob, link="lte0", role="standby")
+    assert_lte_takes_over(alice, bob, call)
+
+
+def test_captive_portal_is_only_a_dead_link(fleet):
+    bob = add_remote_peer(fleet)
+    alice = add_unstarted_phone(fleet)
+    alice.wifi.network.fail_backhaul()
+    alice.start()
+    call = alice.start_call(bob)
+    assert_call_and_files_continue(call)
+    time.sleep(1)
+    assert get_link_names(alice) == ["lte0", "wlan0"]
+
+    alice.wifi.network.restore_backhaul()
+    alice.wait_for_path(bob, link="wlan0", role="active")
+    assert_call_continues(call)

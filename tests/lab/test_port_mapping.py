@@ -1,0 +1,39 @@
+"""NAT-PMP and UPnP, against miniupnpd."""
+
+import pytest
+from call_checks import wait_for_direct_path
+from network_checks import add_remote_peer, assert_call_and_files_continue
+
+from lab import Nat
+from lab.services import NAT_PMP_PORT, SSDP_PORT, start_port_mapping
+
+
+@pytest.mark.parametrize("protocol", ["nat_pmp", "upnp"])
+def test_mapped_port_gives_a_direct_path_between_symmetric_nats(lab, fleet, protocol):
+    network = lab.add_wifi(Nat.SYMMETRIC)
+    start_port_mapping(network, nat_pmp=protocol == "nat_pmp", upnp=protocol == "upnp")
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=network)
+    call = alice.start_call(bob)
+    wait_for_direct_path(call)
+    for server in fleet.servers:
+        server.process.kill()
+    assert_call_and_files_continue(call)
+
+
+@pytest.mark.parametrize(
+    ("nat", "options", "has_requests"),
+    [
+        (Nat.SYMMETRIC, [], True),
+        (Nat.SYMMETRIC, ["--no-port-mapping"], False),
+        (Nat.NONE, [], False),
+    ],
+)
+def test_requests_are_sent_only_when_needed_and_allowed(lab, fleet, nat, options, has_requests):
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(nat), start=False)
+    alice.wifi.start_capture()
+    alice.start(*options)
+    alice.start_call(bob).wait_for_audio()
+    ports = {packet.destination[1] for packet in alice.wifi.read_capture()}
+    assert bool(ports & {NAT_PMP_PORT, SSDP_PORT}) == has_requests
