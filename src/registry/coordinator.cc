@@ -25,12 +25,13 @@ RegistryReply make_record_reply(RegistryReplyStatus status, const RecordView& re
 }  // namespace
 
 void Coordinator::start_update(const Requester& requester, const RecordEntry& entry,
-                               TimePoint now) {
+                               bool omits_certificate, TimePoint now) {
   start_operation({.requester = requester,
                    .kind = RegistryRequestKind::kUpdate,
-                   .device = entry.record->get_view().device,
+                   .device = entry.device,
                    .placement = entry.placement,
-                   .record = entry.record},
+                   .record = entry.record,
+                   .omits_certificate = omits_certificate},
                   now);
 }
 
@@ -89,6 +90,7 @@ void Coordinator::send_forwards(std::uint64_t request_id, const Operation& opera
   const RecordEntry* entry = context_.table.find_entry(operation.device);
   if (entry != nullptr && entry->record == operation.record)
     forward.record.age = entry->get_age(now);
+  if (operation.omits_certificate && operation.tick_count == 0) forward.record.certificate = {};
   for (const ServerId replica : operation.placement.get_replicas()) {
     if (absl::c_linear_search(operation.durable_voters, replica)) continue;
     if (replica == context_.pool.get_own_id()) {
@@ -109,7 +111,7 @@ void Coordinator::handle_message(ServerId voter, const replication::Confirmation
     return finish_operation(found->first, operation, {.status = RegistryReplyStatus::kSuperseded});
   }
   insert_server(operation.durable_voters, voter);
-  if (operation.placement.is_quorum(operation.durable_voters)) {
+  if (is_durable(operation)) {
     finish_operation(found->first, operation, build_success_reply(operation));
   }
 }
@@ -135,12 +137,20 @@ void Coordinator::evaluate_reads(std::uint64_t request_id, Operation& operation,
     operation.record = entry->record;
     // A vote counts only for a version that was applied here before the vote was requested: a
     // voter that loses its disk recovers that version from this server.
-    if (entry->get_version() != operation.known_version) operation.durable_voters.clear();
-    if (!operation.placement.is_quorum(operation.durable_voters)) {
+    if (entry->version != operation.known_version) operation.durable_voters.clear();
+    if (!is_durable(operation)) {
       return send_forwards(request_id, operation, now);
     }
   }
   finish_operation(request_id, operation, build_success_reply(operation));
+}
+
+bool Coordinator::is_durable(const Operation& operation) const {
+  // A voter that loses its disk may merge from this server only after this server has crashed. The
+  // recovery of this server restores the second copy, but not if it is leaving.
+  return operation.placement.is_quorum(operation.durable_voters) &&
+         (!context_.pool.is_membership_changing() ||
+          absl::c_linear_search(operation.durable_voters, context_.pool.get_own_id()));
 }
 
 void Coordinator::advance(TimePoint now) {

@@ -21,8 +21,10 @@ class Coordinator {
               ReplySender& replies)
       : context_(context), synchronizer_(synchronizer), voter_(voter), replies_(replies) {}
 
-  /// Precondition: `entry` is in the table, and has the version of the update.
-  void start_update(const Requester& requester, const RecordEntry& entry, TimePoint now);
+  /// Precondition: `entry` is in the table, and has the version of the update. With
+  /// `omits_certificate`, only repeated forwards carry the certificate.
+  void start_update(const Requester& requester, const RecordEntry& entry, bool omits_certificate,
+                    TimePoint now);
   /// Preconditions: `kind` is kLookup or kReadVersion, and this server may coordinate for `device`.
   void start_read(const Requester& requester, RegistryRequestKind kind, DeviceId device,
                   TimePoint now);
@@ -43,6 +45,7 @@ class Coordinator {
     Placement placement;
     /// The record that a quorum must store. Null during the read phase.
     std::shared_ptr<const StoredRecord> record;
+    bool omits_certificate = false;
     TimePoint start_time;             ///< Of a read.
     std::uint64_t known_version = 0;  ///< The version in the table when the read phase began.
     ServerSet readers;
@@ -62,6 +65,8 @@ class Coordinator {
                          TimePoint now);
   /// Ends the read phase if a quorum has answered. May erase `operation`.
   void evaluate_reads(std::uint64_t request_id, Operation& operation, TimePoint now);
+  /// Needs a quorum, which during a membership change must include this server.
+  [[nodiscard]] bool is_durable(const Operation& operation) const;
   [[nodiscard]] RegistryReply build_success_reply(const Operation& operation);
   [[nodiscard]] RegistryReply build_timeout_reply(const Operation& operation);
   void finish_operation(std::uint64_t request_id, const Operation& operation,

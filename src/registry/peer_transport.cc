@@ -30,14 +30,24 @@ void PeerTransport::queue_message(ServerId recipient, const ReplicationMessage& 
     peer.route = find_route(recipient);
   } else if (peer.datagram->get_writer().get_size() + encoded.get_size() + kAeadTagSize >
              kMaxReplicationDatagramSize) {
-    send_datagram(peer);
+    seal_full_datagram(peer);
   }
   if (!peer.datagram) begin_datagram(peer.datagram.emplace(), recipient);
   peer.datagram->get_writer().write_bytes(encoded.get_written());
 }
 
 void PeerTransport::flush_messages() {
-  for (Peer* peer : queued_peers_) send_datagram(*peer);
+  for (Peer* peer : queued_peers_) {
+    ByteReader full_datagrams(peer->full_datagrams);
+    while (full_datagrams.get_remaining_size() > 0) {
+      sink_.send_datagram(peer->route, TrafficClass::kRegistration,
+                          full_datagrams.read_bytes(kMaxReplicationDatagramSize));
+    }
+    sink_.send_datagram(peer->route, TrafficClass::kRegistration,
+                        peer->datagram->seal_datagram(key_));
+    peer->full_datagrams.clear();
+    peer->datagram.reset();
+  }
   queued_peers_.clear();
 }
 
@@ -66,11 +76,8 @@ std::optional<ReplicationHeader> PeerTransport::open_datagram(
   if (!get_peer(header->sender).received_nonces.accept_nonce(*nonce)) {
     return drop_datagram(drop_counters_.replayed_count);
   }
-  messages.clear();
-  for (ByteReader reader(*plaintext); reader.get_remaining_size() > 0;) {
-    std::optional<ReplicationMessage> message = decode_replication_message(reader);
-    if (!message) return drop_datagram(drop_counters_.malformed_count);
-    messages.push_back(*std::move(message));
+  if (!decode_replication_messages(*plaintext, messages)) {
+    return drop_datagram(drop_counters_.malformed_count);
   }
   return header;
 }
@@ -97,8 +104,13 @@ Route PeerTransport::find_route(ServerId recipient) const {
   return {.remote = server.get_address(ServerPort::kReplication)};
 }
 
-void PeerTransport::send_datagram(Peer& peer) {
-  sink_.send_datagram(peer.route, TrafficClass::kRegistration, peer.datagram->seal_datagram(key_));
+void PeerTransport::seal_full_datagram(Peer& peer) {
+  ByteWriter& writer = peer.datagram->get_writer();
+  std::ranges::fill(
+      writer.reserve_bytes(kMaxReplicationDatagramSize - kAeadTagSize - writer.get_size()),
+      kReplicationPadding);
+  const ByteView datagram = peer.datagram->seal_datagram(key_);
+  peer.full_datagrams.insert(peer.full_datagrams.end(), datagram.begin(), datagram.end());
   peer.datagram.reset();
 }
 

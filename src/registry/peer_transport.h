@@ -21,7 +21,7 @@ class PeerTransport {
   PeerTransport(const PoolView& pool, ServerId sender, DatagramSink& sink, RandomSource& random,
                 DropCounters& drop_counters);
 
-  /// Queues `message` until its datagram is full or `flush_messages` is called. The datagram
+  /// Queues `message` until `flush_messages` is called. The datagram
   /// carries the epoch at the time of this call. Precondition: the map has `recipient`.
   void queue_message(ServerId recipient, const ReplicationMessage& message);
   void flush_messages();
@@ -40,13 +40,16 @@ class PeerTransport {
     NonceSequence nonces;
     NonceWindow received_nonces;
     Route route;
+    Bytes full_datagrams;
     std::optional<SealedDatagramWriter> datagram;
   };
 
   Peer& get_peer(ServerId id);
   void begin_datagram(SealedDatagramWriter& datagram, ServerId recipient);
   [[nodiscard]] Route find_route(ServerId recipient) const;
-  void send_datagram(Peer& peer);
+  /// Pads the datagram to the maximum size, so that the kernel can segment all of a peer's from one
+  /// buffer (UDP GSO).
+  void seal_full_datagram(Peer& peer);
 
   const PoolView& pool_;
   ServerId sender_;

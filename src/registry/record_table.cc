@@ -37,17 +37,20 @@ RecordView RecordEntry::get_view(TimePoint now) const {
   return view;
 }
 
-const RecordEntry* RecordTable::apply_record(const RecordView& record, TimePoint now) {
+const RecordEntry* RecordTable::apply_record(RecordView record, TimePoint now) {
   const auto index = indices_.find(record.device);
   const bool is_new_device = index == indices_.end();
-  RecordEntry entry;
+  RecordEntry entry{.device = record.device, .version = record.version};
   if (is_new_device) {
     entry.placement = pool_.compute_placement(record.device);
     if (!entry.placement.has_replica(pool_.get_own_id())) return nullptr;
-  } else if (entries_[index->second].get_version() >= record.version) {
-    return &entries_[index->second];
+  } else if (const RecordEntry& stored = entries_[index->second];
+             stored.version >= record.version) {
+    return &stored;
+  } else if (record.certificate.empty() && stored.record->get_view().serial == record.serial) {
+    record.certificate = stored.record->get_view().certificate;
   }
-  // `record` may point into the entry that it replaces, so it is copied first.
+  if (record.certificate.empty()) return nullptr;
   entry.record = std::make_shared<const StoredRecord>(record);
   entry.sequence = ++last_sequence_;
   if (record.age) entry.arrival_time = now - *record.age;
@@ -68,19 +71,18 @@ bool RecordTable::merge_listed_version(const replication::ListEntry& listed, Tim
   const auto index = indices_.find(listed.device);
   if (index == indices_.end()) return false;
   RecordEntry& entry = entries_[index->second];
-  if (!entry.arrival_time && listed.age && entry.get_version() == listed.version) {
+  if (!entry.arrival_time && listed.age && entry.version == listed.version) {
     entry.arrival_time = now - *listed.age;
   }
-  return entry.get_version() >= listed.version;
+  return entry.version >= listed.version;
 }
 
 void RecordTable::update_placements() {
   for (RecordEntry& entry : entries_) {
     if (!entry.record) continue;
-    const DeviceId device = entry.record->get_view().device;
-    entry.placement = pool_.compute_placement(device);
+    entry.placement = pool_.compute_placement(entry.device);
     if (entry.placement.has_replica(pool_.get_own_id())) continue;
-    indices_.erase(device);
+    indices_.erase(entry.device);
     release_record(entry);
   }
   remove_replaced_entries();
@@ -93,7 +95,7 @@ const RecordEntry* RecordTable::find_entry(DeviceId device) const {
 
 std::uint64_t RecordTable::get_version(DeviceId device) const {
   const RecordEntry* entry = find_entry(device);
-  return entry == nullptr ? 0 : entry->get_version();
+  return entry == nullptr ? 0 : entry->version;
 }
 
 std::span<const RecordEntry> RecordTable::get_changes(std::uint64_t cursor) const {
@@ -108,7 +110,7 @@ void RecordTable::release_record(RecordEntry& entry) {
 void RecordTable::remove_replaced_entries() {
   std::erase_if(entries_, [](const RecordEntry& entry) { return !entry.record; });
   for (std::size_t index = 0; index < entries_.size(); ++index) {
-    indices_[entries_[index].record->get_view().device] = index;
+    indices_[entries_[index].device] = index;
   }
 }
 

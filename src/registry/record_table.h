@@ -32,11 +32,13 @@ class StoredRecord {
 struct RecordEntry {
   /// The position of this change among all changes since the server's start, from 1.
   std::uint64_t sequence = 0;
+  /// Copied from `record`, which a scan would otherwise fetch from memory.
+  DeviceId device{};
+  std::uint64_t version = 0;
   std::shared_ptr<const StoredRecord> record;  ///< Null after a later entry replaced this one.
   std::optional<TimePoint> arrival_time;       ///< When the pool first received this version.
   Placement placement;
 
-  [[nodiscard]] std::uint64_t get_version() const { return record->get_view().version; }
   [[nodiscard]] std::optional<Duration> get_age(TimePoint now) const;
   /// Returns the record with its age.
   [[nodiscard]] RecordView get_view(TimePoint now) const;
@@ -49,9 +51,10 @@ class RecordTable {
  public:
   explicit RecordTable(const PoolView& pool) : pool_(pool) {}
 
-  /// Stores `record` if it is newer and this server is one of its replicas. Returns the device's
-  /// entry, or null if it has none.
-  const RecordEntry* apply_record(const RecordView& record, TimePoint now);
+  /// Stores `record` if it is newer and this server is one of its replicas. An empty certificate
+  /// stands for the stored one with the same serial. Returns the device's entry if it now has this
+  /// version or a newer one, and null otherwise.
+  const RecordEntry* apply_record(RecordView record, TimePoint now);
   /// Sets the age if the table has `listed.version` with an unknown age. Returns whether the table
   /// has that version or a newer one.
   bool merge_listed_version(const replication::ListEntry& listed, TimePoint now);

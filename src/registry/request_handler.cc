@@ -125,15 +125,14 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
     return replies_.send_reply(requester, {.status = RegistryReplyStatus::kCertificateRequired});
   }
   // The certificate is not verified here: only its owner can write it, and readers verify it.
-  entry = context_.table.apply_record(
-      {.device = header.device,
-       .serial = header.serial,
-       .version = request.version,
-       .age = Duration::zero(),
-       .certificate = request.certificate.empty() ? stored.certificate : request.certificate,
-       .content = request.content},
-      now);
-  coordinator_.start_update(requester, *entry, now);
+  entry = context_.table.apply_record({.device = header.device,
+                                       .serial = header.serial,
+                                       .version = request.version,
+                                       .age = Duration::zero(),
+                                       .certificate = request.certificate,
+                                       .content = request.content},
+                                      now);
+  coordinator_.start_update(requester, *entry, request.certificate.empty(), now);
 }
 
 bool RequestHandler::may_coordinate(DeviceId device) const {

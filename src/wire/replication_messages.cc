@@ -134,12 +134,11 @@ struct FieldReader {
   void code_value(auto& structure) { visit_fields(structure, *this); }
 };
 
+/// Appends a message of `type` with default fields. Returns false if there is no such type.
 template <std::size_t... Index>
-std::optional<ReplicationMessage> create_message(std::size_t type,
-                                                 std::index_sequence<Index...> /*indices*/) {
-  std::optional<ReplicationMessage> message;
-  ((type == Index ? void(message.emplace(std::in_place_index<Index>)) : void()), ...);
-  return message;
+bool append_message(std::vector<ReplicationMessage>& messages, std::size_t type,
+                    std::index_sequence<Index...> /*indices*/) {
+  return ((type == Index && (messages.emplace_back(std::in_place_index<Index>), true)) || ...);
 }
 
 }  // namespace
@@ -179,17 +178,19 @@ void encode_replication_message(const ReplicationMessage& message, ByteWriter& w
   std::visit([&](const auto& fields) { FieldWriter{writer}.code_value(fields); }, message);
 }
 
-std::optional<ReplicationMessage> decode_replication_message(ByteReader& reader) {
-  std::optional<ReplicationMessage> message =
-      create_message(reader.read<std::uint8_t>(),
-                     std::make_index_sequence<std::variant_size_v<ReplicationMessage>>());
-  if (message) {
-    std::visit([&](auto& fields) { FieldReader{reader}.code_value(fields); }, *message);
-  } else {
-    reader.invalidate();
+bool decode_replication_messages(ByteView plaintext, std::vector<ReplicationMessage>& messages) {
+  messages.clear();
+  ByteReader reader(plaintext);
+  while (reader.get_remaining_size() > 0) {
+    const auto type = reader.read<std::uint8_t>();
+    if (type == kReplicationPadding) break;
+    if (!append_message(messages, type,
+                        std::make_index_sequence<std::variant_size_v<ReplicationMessage>>())) {
+      return false;
+    }
+    std::visit([&](auto& fields) { FieldReader{reader}.code_value(fields); }, messages.back());
   }
-  if (!reader.is_valid()) message.reset();
-  return message;
+  return reader.is_valid();
 }
 
 }  // namespace roamlink

@@ -123,6 +123,9 @@ using ReplicationMessage =
                  replication::EpochNotice, replication::MapRequest, replication::MapReply,
                  replication::StatusRequest, replication::StatusReply>;
 
+/// In the position of a message type, this ends the messages.
+inline constexpr std::uint8_t kReplicationPadding = 0xff;
+
 /// Limits that make a message fit in one datagram whatever its values are.
 inline constexpr std::size_t kMaxListEntryCount = 52;
 inline constexpr std::size_t kMaxFetchDeviceCount = 128;
@@ -135,7 +138,8 @@ void encode_record(const RecordView& record, ByteWriter& writer);
 [[nodiscard]] RecordView decode_record(ByteReader& reader);
 
 void encode_replication_message(const ReplicationMessage& message, ByteWriter& writer);
-/// Decodes the next message. A failure invalidates `reader`.
-[[nodiscard]] std::optional<ReplicationMessage> decode_replication_message(ByteReader& reader);
+/// Replaces `messages` with those of `plaintext`. Returns false if any is malformed.
+[[nodiscard]] bool decode_replication_messages(ByteView plaintext,
+                                               std::vector<ReplicationMessage>& messages);
 
 }  // namespace roamlink

@@ -71,6 +71,16 @@ TEST_F(MembershipTest, NewHomeDoesNotCoordinateDuringHandoff) {
   EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(device); }, 4s));
 }
 
+TEST_F(MembershipTest, CoordinatorNeedsItsOwnDiskDuringHandoff) {
+  pool.run_update(writer);
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.get_server(first).disk.set_is_full(true);
+  const std::uint64_t update_count = pool.get_status(first).counters.update_count;
+  EXPECT_NE(pool.run_update(writer), 0);
+  EXPECT_EQ(pool.get_status(first).counters.update_count, update_count);
+}
+
 TEST_F(MembershipTest, HandoffWaitsUntilOldServersHaveStoredNewEpoch) {
   pool.get_server(second).disk.set_is_full(true);
   begin_replacement();

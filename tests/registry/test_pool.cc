@@ -210,11 +210,11 @@ std::vector<std::size_t> TestPool::list_message_types(const Packet& packet) cons
   if (!packet.is_replication()) return {};
   Bytes datagram = packet.payload;
   const SymmetricKey key = derive_key(servers_.at(0).identity->pool_secret, "replication");
-  ByteReader reader(open_sealed_datagram(key, datagram, kReplicationHeaderSize).value());
-  std::vector<std::size_t> types;
-  while (reader.get_remaining_size() > 0) {
-    types.push_back(decode_replication_message(reader).value().index());
-  }
+  const ByteView plaintext = open_sealed_datagram(key, datagram, kReplicationHeaderSize).value();
+  std::vector<ReplicationMessage> messages;
+  if (!decode_replication_messages(plaintext, messages)) throw std::logic_error("malformed packet");
+  std::vector<std::size_t> types(messages.size());
+  std::ranges::transform(messages, types.begin(), &ReplicationMessage::index);
   return types;
 }
 

@@ -64,6 +64,12 @@
 #else
 #define may_coordinate(s) (has(members(epoch[s]), s) && (epoch[s] != JOINT || has(OLD_HOMES, s)))
 #endif
+#ifdef WEAK_NO_COORDINATOR_VOTE
+#define may_acknowledge is_quorum(write_votes, write_epoch)
+#else
+#define may_acknowledge \
+  (is_quorum(write_votes, write_epoch) && (write_epoch != JOINT || has(write_votes, coordinator)))
+#endif
 #define has_merged_from_all(s) (((merged[s] | bit_of(s)) & members(epoch[s])) == members(epoch[s]))
 #define is_synchronized(s) (stored_epoch[s] == epoch[s] && has(stored, s) == has(applied, s))
 
@@ -136,8 +142,8 @@ end:
   :: d_step { write_epoch != NONE && accepts(s, write_epoch) && is_caught_up(s) && has(stored, s) ->
        write_votes = write_votes | bit_of(s) }
   :: d_step { write_epoch != NONE && coordinator == s &&
-              (epoch[s] != write_epoch || is_quorum(write_votes, write_epoch)) ->
-       is_acknowledged = is_quorum(write_votes, write_epoch);
+              (epoch[s] != write_epoch || may_acknowledge) ->
+       is_acknowledged = may_acknowledge;
        write_epoch = NONE; write_votes = 0; coordinator = 0 }
 
   /* Only the votes of servers that lack the update can lead to a wrong answer. */
