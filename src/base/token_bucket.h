@@ -13,7 +13,9 @@ class TokenBucket {
   TokenBucket(double tokens_per_second, double capacity)
       : tokens_per_second_(tokens_per_second), capacity_(capacity), tokens_(capacity) {}
 
-  void set_limits(double tokens_per_second, double capacity, TimePoint now) {
+  [[nodiscard]] double get_capacity() const { return capacity_; }
+
+void set_limits(double tokens_per_second, double capacity, TimePoint now) {
     refill(now);
     tokens_per_second_ = tokens_per_second;
     capacity_ = capacity;

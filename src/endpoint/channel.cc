@@ -29,7 +29,6 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
     paths_.add_hint(handshake.direct_route->remote,
                     context.links.find_link(handshake.direct_route->link));
   }
-  record_voice_activity(now);
 }
 
 void Channel::record_voice_activity(TimePoint now) {
@@ -47,11 +46,13 @@ PathDemand Channel::get_demand(TimePoint now) const {
   for (const CallState& call : calls_.get_calls()) {
     deadline = std::min(deadline, call.entry.options.deadline);
   }
-  const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
+  const bool is_connecting = std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting) || !paths_.get_selector().has_confirmed_path_before();
+const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
   return {.has_sessions = has_transfers_ || !calls_.is_empty(),
           .has_transfers = has_transfers_,
           .is_talking = is_talking(),
-          .has_voice = now < voice_end_time_,
+          .needs_path = is_talking() || is_connecting,
+.has_voice = is_connecting || now < voice_end_time_,
           .delay_limit = std::chrono::floor<std::chrono::milliseconds>(delay_limit)};
 }
 

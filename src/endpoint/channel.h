@@ -51,7 +51,7 @@ class Channel {
 
   /// Precondition: `packet` is in PacketSpace::kRealtime.
   [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
-  /// Notes that a call was opened or a frame submitted, which speeds up checks for a while.
+  /// Notes that a frame was submitted or received, which speeds up checks for a while.
   void record_voice_activity(TimePoint now);
   void set_has_transfers(bool has_transfers) { has_transfers_ = has_transfers; }
   /// Tells the peer that the connection ends.

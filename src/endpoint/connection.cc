@@ -46,7 +46,6 @@ PeerStatus Connection::get_status(TimePoint now) const {
 }
 
 Result<CallId> Connection::open_call(const CallOptions& options, TimePoint now) {
-  if (channel_) channel_->record_voice_activity(now);
   return calls_.open_call(options, now);
 }
 

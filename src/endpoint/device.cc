@@ -100,8 +100,9 @@ bool Device::process_directory_events(TimePoint now) {
   const Overloaded visitor{
       [&](const ReachabilityChanged&) { links_.handle_reachability_change(); },
       [&](const RecordAcknowledged& event) {
-        events_.emplace_back(RegisteredEvent{event.version});
-      },
+publisher_.handle_acknowledgement();
+events_.emplace_back(RegisteredEvent{event.version});
+},
       [&](const LookupCompleted& event) {
         peers_.handle_lookup(event);
         update_connection(event.peer, [&](Connection& connection) {

@@ -35,8 +35,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   path.challenge_time = path.remote->challenge_time = now;
   if (path.challenge_timeout != kNever) return;
   path.awaited_challenge_time = now;
-  path.challenge_timeout = now + get_response_timeout(path.estimate) +
-                           (payload.allows_deferral ? kMaxDeferral : Duration{});
+  path.challenge_timeout = now + get_response_timeout(path.estimate) + (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
   timeout_ = std::min(timeout_, path.challenge_timeout);
 }
 
@@ -50,7 +49,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return false;
 
   PathEstimate& estimate = path->estimate;
-  const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay);
+  const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay, estimate.get_pool_delay());
   const bool is_sparse = estimate.is_stale(now);
   estimate.add_delay_sample(delay, is_sparse, now);
   if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, is_sparse);
@@ -67,14 +66,14 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   return true;
 }
 
-bool ChallengeTracker::handle_timeouts(bool fails_fast, TimePoint now) {
+bool ChallengeTracker::handle_timeouts(TimePoint now) {
   if (now < timeout_) return false;
   for (Path& path : table_.get_paths()) {
     if (now < path.challenge_timeout) continue;
     path.challenge_timeout = kNever;
     increment_count(path.unanswered_challenge_count);
     increment_count(path.remote->unanswered_challenge_count);
-    if (fails_fast || path.unanswered_challenge_count > 1) {
+    if (fails_fast_ || path.unanswered_challenge_count > 1) {
       path.record_timeout(path.awaited_challenge_time, now);
     }
     if (path.unanswered_challenge_count >= kMaxUnansweredCount) path.direct_lease.revoke();

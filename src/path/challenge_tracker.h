@@ -22,9 +22,10 @@ class ChallengeTracker {
   /// Grants the lease of the path that `response` answers, whichever path it arrived on.
   /// `send_time` is the timestamp of its packet. Returns false if no such challenge is pending.
   bool handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);
-  /// Counts overdue responses. `fails_fast` makes a path overdue after one instead of two.
-  /// Returns whether any response was overdue.
-  bool handle_timeouts(bool fails_fast, TimePoint now);
+  /// With `fails_fast`, timeouts are short, and one of them instead of two makes a path overdue.
+void set_fails_fast(bool fails_fast) { fails_fast_ = fails_fast; }
+/// Counts overdue responses, and returns whether there were any.
+bool handle_timeouts(TimePoint now);
 
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
   /// Returns whether the response to the renewal of a selected path is awaited.
@@ -44,6 +45,7 @@ class ChallengeTracker {
   RandomSource& random_;
   std::vector<PendingChallenge> pending_;
   TimePoint timeout_ = kNever;
+bool fails_fast_ = false;
 };
 
 }  // namespace roamlink

@@ -13,9 +13,9 @@ constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
 constexpr Duration kRelayReplacementInterval = 10s;
 
-// The delay after each number of unanswered challenges. The first three attempts punch holes in
+// The delay after each number of unanswered challenges. The first attempts punch holes in
 // NATs. The delays have no jitter, so that both ends keep trying at about the same times.
-constexpr std::array<Duration, 7> kExplorationBackoff{0ms, 300ms, 900ms, 5s, 20s, 60s, 120s};
+constexpr std::array<Duration, 6> kExplorationBackoff{0ms, 700ms, 5s, 20s, 60s, 120s};
 constexpr std::array<Duration, 6> kValidationBackoff{200ms, 200ms, 400ms, 1s, 3s, 8s};
 
 template <std::size_t Size>
@@ -34,7 +34,7 @@ TimePoint plan_retry(const Path& path) {
 
 PlannedCheck CheckPolicy::plan_check(const Path& path) const {
   if (path.is_check_requested) {
-    return {now_, demand_.has_voice ? CheckPurpose::kUrgent : CheckPurpose::kValidation};
+    return {now_, demand_.needs_path ? CheckPurpose::kUrgent : CheckPurpose::kValidation};
   }
   const bool is_selected =
       path.role != PathRole::kOther || now_ - path.file_time < kFileUseDuration;
@@ -52,7 +52,7 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
   const bool is_exposed =
       selector_.get_recovery_time() != kNever || selector_.get_standbys().empty();
-  return demand_.has_voice && is_exposed ? CheckPurpose::kUrgent : purpose;
+  return demand_.needs_path && is_exposed ? CheckPurpose::kUrgent : purpose;
 }
 
 PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
@@ -83,9 +83,11 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_)) return {path.is_overdue() ? plan_retry(path) : kNever};
   const RemoteCandidate& binding = *path.remote;
-  return {
-      binding.challenge_time + get_backoff(kValidationBackoff, binding.unanswered_challenge_count),
-      escalate_purpose(CheckPurpose::kValidation)};
+  const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
+return other.is_relayed() && other.remote->link == binding.link && (other.has_lease(now_) || other.challenge_timeout != kNever);
+});
+const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
+return {binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff), escalate_purpose(is_spare ? CheckPurpose::kExploration : CheckPurpose::kValidation)};
 }
 
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {

@@ -40,16 +40,19 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   return time;
 }
 
-Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time) {
+Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time, std::optional<Duration> base_delay) {
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (bound > upper_bound_) upper_bound_ = bound + (upper_bound_ - lower_bound_);
-  lower_bound_ = std::max(lower_bound_, bound);
+  if (bound > lower_bound_ || !base_delay_) base_delay_ = base_delay;
+lower_bound_ = std::max(lower_bound_, bound);
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
 Duration ClockOffset::get_deadline_margin() const {
   const Duration error = update_time_ ? (upper_bound_ - lower_bound_) / 2 : kMaxErrorMargin;
-  return std::min(error, kMaxErrorMargin) + kDeliveryMargin;
+  // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
+const Duration queue_error = std::max(error - base_delay_.value_or(error), Duration{});
+return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 
 }  // namespace roamlink

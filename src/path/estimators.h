@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time_util.h"
 
@@ -65,18 +66,23 @@ class PathEstimate {
   [[nodiscard]] Duration get_queue_delay() const {
     return is_measured() ? std::max(get_delay() - base_delay_, Duration{}) : Duration{};
   }
-  [[nodiscard]] Duration get_rtt() const {
+  /// Returns whether optional traffic should stay off the path, because it may cause the queue.
+[[nodiscard]] bool is_congested() const { return get_queue_delay() > 12ms; }
+/// Returns the delay of the route through the pool, if both links have measured their part.
+[[nodiscard]] std::optional<Duration> get_pool_delay() const { return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt; }
+[[nodiscard]] Duration get_rtt() const {
     return rtt_.has_sample() ? rtt_.get_mean() : 2 * get_delay();
   }
   /// Returns the RTT without queues.
-  [[nodiscard]] Duration get_base_rtt() const { return std::min(get_rtt(), 2 * base_delay_); }
+  [[nodiscard]] Duration get_base_rtt() const { return std::min({get_rtt(), 2 * base_delay_, 2 * get_pool_delay().value_or(base_delay_)}); }
   /// Returns the time after which an immediate reply is overdue.
   [[nodiscard]] Duration get_reply_timeout() const {
     return get_rtt() + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
   }
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
 
-  void set_initial_delay(Duration delay) {
+  void set_initial_delay(Duration delay, bool is_pool_delay_known) {
+is_pool_delay_known_ = is_pool_delay_known;
     initial_delay_ = delay;
     delay_.set_initial_mean(delay);
   }
@@ -107,6 +113,7 @@ class PathEstimate {
   Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;
+bool is_pool_delay_known_ = false;
 };
 
 }  // namespace roamlink

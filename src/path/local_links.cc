@@ -6,15 +6,21 @@ namespace roamlink {
 namespace {
 
 // A link's budget for exploration, in bytes per second, and the seconds of it that can be saved.
-constexpr double kBaseCheckRate = 400;
-constexpr double kCheckRatePerConnection = 60;
-constexpr double kCheckBurstSeconds = 0.75;
+constexpr double kBaseCheckRate = 180;
+constexpr double kCheckRatePerConnection = 25;
+constexpr double kCheckBurstSeconds = 2;
+// The bytes that one check costs its link: the packet and a share of the replies.
+constexpr double kCheckCost = 110;
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
+// A link that is heard can have lost only its NAT mappings, which is rare.
+constexpr Duration kRecentReceptionAge = 50ms;
+constexpr Duration kHeardProbeInterval = 3s;
 // Covers jitter, a loss burst and one repetition of the proof.
 constexpr Duration kProbeMargin = 120ms;
 // A smaller change of the delay to the pool is not worth a new version of the candidate set.
 constexpr Duration kPoolDelayTolerance = 8ms;
+constexpr Duration kMaxPoolQueueDelay = 200ms;
 // A link on which a peer was heard this recently works, even if no server answers on it.
 constexpr Duration kPeerEvidenceDuration = 5s;
 
@@ -47,6 +53,13 @@ CandidateChange classify_change(const LinkCandidates& before, const LinkCandidat
 }
 
 }  // namespace
+
+TimePoint LocalLink::reserve_check(bool is_optional, TimePoint now) {
+const double reserve = is_optional ? check_budget.get_capacity() / 2 : 0;
+const TimePoint time = check_budget.get_available_time(kCheckCost + reserve, now);
+if (time <= now) check_budget.consume(kCheckCost, now);
+return time;
+}
 
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   // A new link often replaces one that has failed silently.
@@ -82,7 +95,8 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 }
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
-  if (now - link.probe_time < kMinProbeInterval) return;
+  const bool is_heard = now - link.receive_time < kRecentReceptionAge;
+if (now - link.probe_time < (is_heard ? kHeardProbeInterval : kMinProbeInterval)) return;
   link.probe_time = now;
   directory_.refresh_bindings(link.get_id(), now);
   const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
@@ -118,8 +132,8 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
     candidates.has_symmetric_nat = false;
   }
   const Duration known_delay = link.candidates.pool_delay;
-  if (known_delay != Duration{} &&
-      std::chrono::abs(candidates.pool_delay - known_delay) < kPoolDelayTolerance) {
+  // A higher value is a queue, unless it is far higher.
+if (known_delay != Duration{} && candidates.pool_delay > known_delay - kPoolDelayTolerance && candidates.pool_delay < known_delay + kMaxPoolQueueDelay) {
     candidates.pool_delay = known_delay;
   }
   return candidates;
@@ -137,7 +151,10 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     if (has_only_new_bindings(link->candidates, candidates)) {
       link->binding_version = candidate_set_.version + 1;
     }
-    if (candidates.is_silent && !link->is_silent()) {
+    LinkCandidates previous = link->candidates;
+previous.is_silent = candidates.is_silent;
+if (previous != candidates || link->address_version == 0) link->address_version = candidate_set_.version + 1;
+if (candidates.is_silent && !link->is_silent()) {
       link->probe_time = now;
       link->probe_timeout = kNever;
     }

@@ -22,7 +22,9 @@ struct LocalLink {
   std::uint32_t generation = 0;
   /// The first candidate set version from which peers know a current binding of the link.
   std::uint32_t binding_version = 0;
-  TimePoint receive_time = kDistantPast;
+  /// The first version with the link's current addresses, bindings and delay.
+std::uint32_t address_version = 0;
+TimePoint receive_time = kDistantPast;
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
@@ -32,6 +34,10 @@ struct LocalLink {
   [[nodiscard]] LinkId get_id() const { return candidates.id; }
   [[nodiscard]] bool is_silent() const { return candidates.is_silent; }
   [[nodiscard]] bool reaches_pool() const { return !candidates.bindings.empty(); }
+
+/// Charges one packet and its replies to the budget and returns `now`, or returns when to try
+/// again. Optional packets leave half of the budget to the others.
+[[nodiscard]] TimePoint reserve_check(bool is_optional, TimePoint now);
 };
 
 /// How soon peers need a new version of the candidate set.

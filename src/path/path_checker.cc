@@ -3,22 +3,26 @@
 #include <algorithm>
 #include <array>
 #include <tuple>
+#include <utility>
 
 namespace roamlink {
 namespace {
 
-// The bytes that one check costs its link: the challenge and its share of the replies.
-constexpr double kCheckCost = 120;
+
 // Renewals that are due this soon join one that is due now, so that the radio wakes once.
 constexpr Duration kRenewalAlignment = 1500ms;
 constexpr Duration kAllPairsInterval = 2500ms;
 
+// A new connection may send this many challenges outside the budget.
+constexpr std::uint32_t kInitialChallengeCount = 8;
+
 // The time from the start of a recovery to the search, if there is a path to try first.
 constexpr Duration kVoiceSearchDelay = 50ms;
-constexpr Duration kSilentSearchDelay = 500ms;
-// The delay after each round of a search for voice. The last is also that of a silent connection.
-constexpr std::array<Duration, 5> kSearchIntervals{45ms, 110ms, 150ms, 250ms, 450ms};
-constexpr std::uint32_t kRoundsPerProbe = 5;
+// The delay after each round. Even the fastest rate is far below that of the voice that it replaces.
+constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
+constexpr Duration kBackgroundSearchInterval = 450ms;
+constexpr Duration kFinalSearchAge = 22s;
+constexpr std::uint32_t kRoundsPerProbe = 4;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
@@ -73,12 +77,8 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     // A challenge of the same binding from another link may have been sent in this loop.
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
-    TokenBucket& budget = due.path->local->check_budget;
-    if (check.time <= now && check.purpose >= CheckPurpose::kValidation &&
-        !budget.try_consume(kCheckCost, now)) {
-      // Exploration waits for a fuller bucket, so that validations of other connections pass it.
-      const double reserve = check.purpose == CheckPurpose::kExploration ? 2 : 1;
-      check.time = budget.get_available_time(reserve * kCheckCost, now);
+    if (check.time <= now && check.purpose >= CheckPurpose::kValidation && !is_exempt(demand)) {
+      check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
     if (check.time <= now) {
       send_challenge(*due.path, false, now);
@@ -88,48 +88,77 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
   }
 }
 
+bool PathChecker::is_exempt(const PathDemand& demand) const {
+  const Path* active = selector_.get_active();
+  if (active != nullptr && active->estimate.is_congested()) return false;
+  return demand.has_voice || challenge_count_ < kInitialChallengeCount;
+}
+
 TimePoint PathChecker::get_search_start_time(const PathDemand& demand) const {
   const TimePoint recovery_time = selector_.get_recovery_time();
-  const Path* active = selector_.get_active();
-  if (recovery_time == kNever || active == nullptr) return recovery_time;
-  if (demand.has_voice) return recovery_time + kVoiceSearchDelay;
-  return active->is_overdue() ? recovery_time : recovery_time + kSilentSearchDelay;
+  if (recovery_time == kNever) return kNever;
+  if (!demand.needs_path) return recovery_time + kBackgroundSearchInterval;
+  return selector_.get_active() == nullptr ? recovery_time : recovery_time + kVoiceSearchDelay;
 }
 
 void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   const TimePoint start_time = get_search_start_time(demand);
-  if (start_time == kNever) search_round_count_ = 0;
-  if (search_round_count_ == 0) search_time_ = start_time;
+  if (start_time == kNever || std::exchange(is_voice_search_, demand.needs_path) != demand.needs_path) {
+    search_round_count_ = 0;
+  }
+  if (search_round_count_ == 0) search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
+  // The proofs show whether a link has failed or its NAT mapping has changed.
+  const bool is_listening = start_time != kNever && demand.has_voice && !demand.needs_path;
+  if (is_listening && std::exchange(probed_recovery_time_, start_time) != start_time) probe_links(now);
   if (now < search_time_) return;
 
+  if (search_round_count_ % kRoundsPerProbe == 0) probe_links(now);
+  if (demand.needs_path) {
+    search_for_voice(now);
+    search_time_ = now + kVoiceSearchIntervals.at(std::min<std::size_t>(search_round_count_, kVoiceSearchIntervals.size() - 1));
+  } else {
+    search_in_background(now);
+    search_time_ = background_search_time_ = now + kBackgroundSearchInterval;
+  }
+  ++search_round_count_;
+}
+
+void PathChecker::probe_links(TimePoint now) {
+  if (!selector_.has_confirmed_path_before()) return;
+  for (LocalLink* link : context_.links.get_links()) context_.links.probe_link(*link, now);
+}
+
+void PathChecker::search_for_voice(TimePoint now) {
   const auto& links = context_.links.get_links();
   const bool has_heard_link = !std::ranges::all_of(links, &LocalLink::is_silent);
   for (LocalLink* link : links) {
-    if (!link->is_silent() || !has_heard_link || search_round_count_ % 2 == 1) {
-      search_link(*link, demand, now);
-    }
+    if (link->is_silent() && has_heard_link && search_round_count_ % 2 == 0) continue;
+    if (Path* path = select_search_path(*link, false, now)) send_challenge(*path, true, now);
+    Path* relay_path = select_search_path(*link, true, now);
+    if (relay_path != nullptr) send_challenge(*relay_path, true, now);
+    const bool has_moved = relay_path == nullptr && selector_.has_confirmed_path_before();
+    if (search_round_count_ > 0 || has_moved) request_challenge(*link, now);
   }
-  const std::size_t last_index = kSearchIntervals.size() - 1;
-  const std::size_t index = std::min<std::size_t>(search_round_count_++, last_index);
-  search_time_ = now + kSearchIntervals.at(demand.has_voice ? index : last_index);
 }
 
-void PathChecker::search_link(LocalLink& link, const PathDemand& demand, TimePoint now) {
-  // The proof shows whether the link has failed or its NAT mapping has changed.
-  const bool is_probe_due = search_round_count_ % kRoundsPerProbe == 0;
-  if (is_probe_due && selector_.has_confirmed_path_before()) context_.links.probe_link(link, now);
-  if (Path* path = select_search_path(link, false, now)) send_challenge(*path, true, now);
-  Path* relay_path = select_search_path(link, true, now);
-  const bool is_first_round = search_round_count_ == 0;
-  if (relay_path != nullptr && (is_first_round || demand.has_voice)) {
-    send_challenge(*relay_path, true, now);
+void PathChecker::search_in_background(TimePoint now) {
+  // Late in the hold, every route must be tried before the connection closes.
+  const bool is_final = now - selector_.get_recovery_time() > kFinalSearchAge;
+  const bool prefers_direct = search_round_count_ % 2 == 1;
+  for (LocalLink* link : context_.links.get_links()) {
+    Path* path = select_search_path(*link, false, now);
+    if ((path == nullptr && !link->reaches_pool()) || (!is_final && link->reserve_check(false, now) > now)) continue;
+    const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
+    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, false, now);
+    if (!is_direct || is_final) request_challenge(*link, now);
   }
-  if (link.reaches_pool() && (search_round_count_ > (demand.has_voice ? 1 : 0) ||
-                              (relay_path == nullptr && selector_.has_confirmed_path_before()))) {
-    RealtimePayload payload{.requests_challenge = true};
-    announcer_.attach_state(payload, now);
-    sender_.send_addressed_realtime(link, payload, now);
-  }
+}
+
+void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
+  if (!link.reaches_pool()) return;
+  RealtimePayload payload{.is_urgent = is_voice_search_, .requests_challenge = true};
+  announcer_.attach_state(payload, now);
+  sender_.send_addressed_realtime(link, payload, now);
 }
 
 Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, TimePoint now) const {
@@ -156,6 +185,7 @@ Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, Ti
 
 void PathChecker::send_challenge(Path& path, bool is_urgent, TimePoint now) {
   RealtimePayload payload{.is_urgent = is_urgent};
+  ++challenge_count_;
   challenges_.attach_challenge(path, payload, now);
   // An unproven direct path would probably lose the state.
   if (path.is_relayed() || path.was_answered() || !path.local->reaches_pool()) {

@@ -35,9 +35,15 @@ class PathChecker {
  private:
   void send_planned_checks(const PathDemand& demand, TimePoint now);
   [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
-  void advance_search(const PathDemand& demand, TimePoint now);
+  /// Returns whether validation and exploration need no budget.
+[[nodiscard]] bool is_exempt(const PathDemand& demand) const;
+void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
-  void search_link(LocalLink& link, const PathDemand& demand, TimePoint now);
+  void probe_links(TimePoint now);
+void search_for_voice(TimePoint now);
+void search_in_background(TimePoint now);
+/// Asks the peer, wherever it is bound now, to challenge `link`.
+void request_challenge(const LocalLink& link, TimePoint now);
   [[nodiscard]] Path* select_search_path(const LocalLink& link, bool is_relayed,
                                          TimePoint now) const;
   void send_challenge(Path& path, bool is_urgent, TimePoint now);
@@ -49,7 +55,11 @@ class PathChecker {
   StateAnnouncer& announcer_;
   PacketSender& sender_;
   bool follows_peer_;
-  std::uint32_t search_round_count_ = 0;
+  bool is_voice_search_ = false;
+std::uint32_t challenge_count_ = 0;
+std::uint32_t search_round_count_ = 0;
+TimePoint probed_recovery_time_ = kNever;
+TimePoint background_search_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
 };

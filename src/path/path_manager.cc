@@ -150,7 +150,7 @@ void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payl
       !payload.requests_challenge) {
     return;
   }
-  if (payload.challenge && payload.is_urgent && !arrival.direct_path && demand_.has_voice) {
+  if (payload.challenge && payload.is_urgent && !arrival.direct_path) {
     // Voice is waiting for this response, so it also takes the other relay.
     RealtimePayload copy{.responses = reply.responses};
     send_on_route(select_return_path(arrival, true), arrival.link, copy, now);
@@ -214,7 +214,8 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
     announcer_.handle_candidate_change(CandidateChange::kReachability, now);
   }
   demand_ = demand;
-  if (challenges_.handle_timeouts(demand.has_voice, now)) selector_.invalidate_selection();
+  challenges_.set_fails_fast(demand.needs_path);
+if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();
   if (context_.tuning.skips_leases) {
     for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
   }

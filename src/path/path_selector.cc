@@ -158,10 +158,12 @@ void PathSelector::restart_recovery(TimePoint now) {
 void PathSelector::select_active(TimePoint now) {
   if (!recovery_ && (active_ == nullptr || !active_->is_healthy(now))) {
     const bool is_overdue = active_ != nullptr && active_->is_overdue();
-    recovery_ = Recovery{now, is_overdue ? active_->overdue_send_time : now};
+    // In silence, a path whose renewal is not due yet needs no further confirmation.
+const TimePoint failure_time = is_overdue ? active_->overdue_send_time : now;
+recovery_ = Recovery{now, is_overdue || demand_.has_voice ? failure_time : now - kMaxAnswerAge};
   }
   if (recovery_) {
-    recover_active(now);
+recover_active(now);
   } else {
     improve_active(now);
   }

@@ -15,8 +15,10 @@ struct PathDemand {
   bool has_transfers = false;
   /// This device submitted a frame within the last moments.
   bool is_talking = false;
-  /// Either end talks, or a call is being set up.
-  bool has_voice = false;
+  /// This device talks or is setting up a call, so that every moment without a path costs audio.
+bool needs_path = false;
+/// Either end talks, or did a moment ago.
+bool has_voice = false;
   /// The longest one-way delay with which the frames of every call are delivered.
   Duration delay_limit = 95ms;
 

@@ -14,8 +14,9 @@ constexpr std::ptrdiff_t kMaxLearnedCandidateCount = 12;
 // The assumed delay to the pool of a link that has not measured it yet.
 constexpr Duration kDefaultPoolDelay = 28ms;
 
-Duration get_pool_delay(const LinkCandidates* link) {
-  return link == nullptr || link->pool_delay == Duration{} ? kDefaultPoolDelay : link->pool_delay;
+std::optional<Duration> get_pool_delay(const LinkCandidates* link) {
+if (link == nullptr || link->pool_delay == Duration{}) return std::nullopt;
+return link->pool_delay;
 }
 
 template <typename List, typename Item>
@@ -60,6 +61,13 @@ void PathTable::remove_candidates(const Predicate& should_remove) {
 }
 
 void PathTable::set_remote_candidates(CandidateSet set) {
+for (LinkCandidates& link : set.links) {
+const LinkCandidates* known = link.is_unchanged ? remote_set_.find_link(link.id) : nullptr;
+if (known == nullptr) continue;
+const bool is_silent = link.is_silent;
+link = *known;
+link.is_silent = is_silent;
+}
   remove_candidates([&](const RemoteCandidate& candidate) {
     if (!candidate.has_known_link) return false;
     const LinkCandidates* link = set.find_link(candidate.link);
@@ -121,10 +129,15 @@ void PathTable::update_pairs() {
   for (Path& path : get_paths()) {
     if (path.was_local_link_silent && !path.local->is_silent()) restart_checks(path);
     path.was_local_link_silent = path.local->is_silent();
-    path.estimate.set_initial_delay(get_pool_delay(&path.local->candidates) +
-                                    get_pool_delay(remote_set_.find_link(path.remote->link)));
+    set_initial_delay(path);
   }
   ++revision_;
+}
+
+void PathTable::set_initial_delay(Path& path) const {
+const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
+const std::optional<Duration> remote_delay = get_pool_delay(remote_set_.find_link(path.remote->link));
+path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay), local_delay && remote_delay);
 }
 
 void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {
@@ -183,11 +196,13 @@ Path& PathTable::ensure_direct_path(LocalLink& link, const SocketAddress& addres
       candidate = std::prev(candidates_.end());
     }
     path = &add_path(link, **candidate);
+set_initial_delay(*path);
   }
   if (remote_link && !path->remote->has_known_link) {
     path->remote->link = *remote_link;
     path->remote->has_known_link = true;
     describe_remote_link(*path->remote);
+set_initial_delay(*path);
   }
   return *path;
 }

@@ -42,7 +42,8 @@ class PathTable {
  private:
   void announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate);
   void describe_remote_link(RemoteCandidate& candidate);
-  void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
+  void set_initial_delay(Path& path) const;
+void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
   Path& add_path(LocalLink& link, RemoteCandidate& candidate);
   void evict_learned_candidate();
   template <typename Predicate>

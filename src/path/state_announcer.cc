@@ -10,6 +10,7 @@ constexpr Duration kAdditionDelay = 150ms;
 // Longer than a loss burst, so that two copies are lost independently.
 constexpr Duration kHedgeDelay = 45ms;
 constexpr Duration kRetryInterval = 220ms;
+constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
 // With no session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
@@ -21,18 +22,27 @@ bool StateAnnouncer::has_new_candidates() const {
          !context_.tuning.waits_for_registry;
 }
 
+ByteView StateAnnouncer::encode_candidate_update() {
+CandidateSet set = context_.links.get_candidate_set();
+for (LinkCandidates& link : set.links) {
+const LocalLink* local = context_.links.find_link(link.id);
+link.is_unchanged = local != nullptr && local->address_version <= acknowledged_.candidate_version;
+}
+candidate_update_ = encode_candidate_set(set);
+return candidate_update_;
+}
+
 void StateAnnouncer::schedule_announcement(TimePoint time) {
   announce_time_ = std::min(announce_time_, time);
   attempt_count_ = 0;
 }
 
 void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint now) {
-  // A removal travels with the next check.
-  if (change == CandidateChange::kAddition) schedule_announcement(now + kAdditionDelay);
-  if (change == CandidateChange::kReachability) {
-    schedule_announcement(now);
-    candidate_send_time_ = kDistantPast;
-  }
+  // Other changes travel with the next check, or when voice makes them worth a packet.
+  if (change == CandidateChange::kAddition) has_deferred_addition_ = true;
+  if (change != CandidateChange::kReachability) return;
+  schedule_announcement(now);
+  candidate_send_time_ = kDistantPast;
 }
 
 void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoint now) {
@@ -57,9 +67,9 @@ void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
 
 void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
   attach_call_list(payload);
-  const ByteView candidate_set = context_.links.get_encoded_candidate_set();
-  if (has_new_candidates() && now - candidate_send_time_ >= kRetryInterval / 2 &&
-      estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
+  if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval / 2) return;
+const ByteView candidate_set = encode_candidate_update();
+if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
     payload.candidate_set = candidate_set;
     candidate_send_time_ = now;
   }
@@ -74,29 +84,30 @@ const LocalLink* StateAnnouncer::find_unannounced_link() const {
   return link == links.end() ? nullptr : *link;
 }
 
-void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
-                             TimePoint now) {
+void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand, TimePoint now) {
+  if (has_deferred_addition_ && (demand.has_voice || demand.has_transfers)) {
+    has_deferred_addition_ = false;
+    announce_time_ = std::min(announce_time_, now + kAdditionDelay);
+  }
   if (now < announce_time_) return;
-  const bool is_needed = demand.has_sessions
-                             ? has_new_candidates() || has_new_calls()
+  const bool is_needed = demand.has_sessions ? has_new_candidates() || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
   if (!is_needed) {
     announce_time_ = kNever;
     return;
   }
-  const bool is_hedged =
-      attempt_count_ == 0 && (demand.has_voice || find_unannounced_link() != nullptr);
-  send_announcement(selector, now);
-  ++attempt_count_;
-  announce_time_ =
-      now + (is_hedged ? kHedgeDelay
-                       : std::min(kRetryInterval * (1 + attempt_count_ / 3), kMaxRetryInterval));
+  const bool is_urgent = demand.has_voice || has_new_calls();
+  // While paths are searched, those packets carry the state.
+  if (attempt_count_ == 0 || is_urgent || selector.get_recovery_time() == kNever) send_announcement(selector, now);
+  const Duration interval = is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
+  const bool is_hedged = attempt_count_++ == 0 && demand.has_voice;
+  announce_time_ = now + (is_hedged ? kHedgeDelay : std::min(interval, kMaxRetryInterval));
 }
 
 void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint now) {
   RealtimePayload payload;
   if (has_new_candidates()) {
-    payload.candidate_set = context_.links.get_encoded_candidate_set();
+    payload.candidate_set = encode_candidate_update();
     candidate_send_time_ = now;
   }
   attach_call_list(payload);

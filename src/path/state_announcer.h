@@ -34,7 +34,9 @@ class StateAnnouncer {
   [[nodiscard]] bool has_new_candidates() const;
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
   [[nodiscard]] const LocalLink* find_unannounced_link() const;
-  void schedule_announcement(TimePoint time);
+  /// Encodes the candidate set, without the addresses that the peer has acknowledged.
+[[nodiscard]] ByteView encode_candidate_update();
+void schedule_announcement(TimePoint time);
   void send_announcement(const PathSelector& selector, TimePoint now);
 
   const PathContext& context_;
@@ -45,6 +47,8 @@ class StateAnnouncer {
   TimePoint candidate_send_time_ = kDistantPast;
   TimePoint announce_time_ = kNever;
   std::uint32_t attempt_count_ = 0;
+bool has_deferred_addition_ = false;
+Bytes candidate_update_;  ///< What the last payload's `candidate_set` points to.
 };
 
 }  // namespace roamlink

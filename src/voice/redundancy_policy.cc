@@ -15,13 +15,16 @@ constexpr std::uint32_t kSlowFeedbackPeriod = 4;
 constexpr Duration kConfirmationSlack = 120ms;
 // If the first standby has not answered after this long, frames fan out over all pairs of links.
 constexpr Duration kFanOutDelay = 50ms;
-// Optional copies stop while a path's queue is longer than this, because they may be its cause.
-constexpr Duration kCongestedQueueDelay = 12ms;
+// A recovery that outlasts this many frames is more likely an overload, which copies would worsen.
+constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
 
-bool is_congested(const Path& path) {
-  return path.estimate.get_queue_delay() > kCongestedQueueDelay;
+/// Returns whether `standby` avoids a radio link of `primary`. Only then does a copy guard against
+/// a likely failure, and add no load to the link that carries the original.
+bool avoids_radio_link(const Path& primary, const Path& standby) {
+  return (standby.local != primary.local && primary.local->config.kind != LinkKind::kWired) ||
+         (standby.remote->link != primary.remote->link && primary.remote->link_kind != LinkKind::kWired);
 }
 
 /// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
@@ -73,9 +76,14 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
 }
 
 void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
-  if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.front()});
+  const std::uint32_t index = unconfirmed_frame_count_;
+const bool is_overloaded = index >= kFullRecoveryFrameCount || choice.primary->estimate.is_congested();
+const bool has_other_radio = !choice.alternatives.empty() && avoids_radio_link(*choice.primary, *choice.alternatives.front());
+const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
+if (index % copy_period != 0) return;
+if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.front()});
   const TimePoint recovery_time = selector_.get_recovery_time();
-  if (recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
+  if (has_other_radio && recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
     PathSelector::Paths others = selector_.get_link_pair_paths(now);
     others.insert(others.end(), choice.alternatives.begin(), choice.alternatives.end());
     const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
@@ -83,7 +91,7 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
              std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
     });
     others.erase(unusable.begin(), unusable.end());
-    if (!others.empty()) plan.copies.push_back({others[unconfirmed_frame_count_ % others.size()]});
+    if (!others.empty()) plan.copies.push_back({others[index / copy_period % others.size()]});
   }
   for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
 }
@@ -97,7 +105,8 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
       tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
-  // The first standby may have failed during the silence too, so the second takes turns with it.
+  if (!avoids_radio_link(*choice.primary, *choice.alternatives.front()) && index % 3 != 2) return;
+// The first standby may have failed during the silence too, so the second takes turns with it.
   const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
   plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],
                          .requests_feedback = index % 3 == 2 || index == 0});
@@ -106,11 +115,11 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
 void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
   const Path& primary = *choice.primary;
   Path* standby = choice.alternatives.empty() ? nullptr : choice.alternatives.front();
-  const bool is_independent = standby != nullptr && !standby->has_same_links(primary);
+  const bool is_independent = standby != nullptr && avoids_radio_link(primary, *standby);
   const std::int64_t gap_frames =
       standby == nullptr ? 0 : predict_gap_frames(primary, *standby, choice.time_left);
   const bool is_adaptive = tuning_.redundancy_mode == RedundancyMode::kAdaptive;
-  const bool can_copy = is_adaptive && is_independent && !is_congested(*standby);
+  const bool can_copy = is_adaptive && is_independent && !standby->estimate.is_congested();
   const bool needs_copies = can_copy && gap_frames > tuning_.max_gap_frames;
 
   const Duration timeout_rescue_time = primary.estimate.get_rtt() + primary.estimate.get_delay();
@@ -122,7 +131,7 @@ void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
   // The copy precedes the request, so that the same feedback answers both.
   const bool is_copy_due = needs_copies && frames_since_request_ + 2 >= period &&
                            (period == 1 || !plan.copies.front().requests_feedback);
-  const bool is_lossy = is_adaptive && !is_timeout_useful && !is_congested(primary) &&
+  const bool is_lossy = is_adaptive && !is_timeout_useful && !primary.estimate.is_congested() &&
                         primary.estimate.get_loss_ratio() > kMaxUnprotectedLoss;
   const bool always_copies = tuning_.redundancy_mode == RedundancyMode::kAlwaysDuplicate;
   if (standby != nullptr && (is_copy_due || (is_lossy && can_copy) || always_copies)) {

@@ -29,7 +29,7 @@ void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
                                   const ArrivalReport& arrival, PeerTime report_time,
                                   TimePoint now) {
   const Duration delay =
-      paths_.get_clock().record_outbound(packet.send_time, report_time - arrival.age);
+      paths_.get_clock().record_outbound(packet.send_time, report_time - arrival.age, path.estimate.get_pool_delay());
   const bool is_sparse = path.estimate.is_stale(now);
   path.estimate.add_delay_sample(delay, is_sparse, now);
   if (packet.requests_feedback) {

@@ -19,6 +19,8 @@ constexpr unsigned kSilentBit = 0x80;
 // Second byte: three 2-bit list sizes and two flags.
 constexpr unsigned kSymmetricNatBit = 0x40;
 constexpr unsigned kDependentBit = 0x80;
+// Replaces the second byte and all that follows it.
+constexpr std::uint8_t kUnchangedMarker = 0xff;
 // Replaces a reflexive address that equals the host address with the index in the low bit.
 constexpr std::uint8_t kHostReference = 0x80;
 
@@ -26,7 +28,11 @@ void encode_link(const LinkCandidates& link, ByteWriter& writer) {
   writer.write(to_underlying(link.id) | to_underlying(link.kind) << kKindShift |
                    (link.is_metered ? kMeteredBit : 0) | (link.is_silent ? kSilentBit : 0),
                1);
-  writer.write(link.host_addresses.size() | link.reflexive_addresses.size() << 2 |
+  if (link.is_unchanged) {
+writer.write(kUnchangedMarker);
+return;
+}
+writer.write(link.host_addresses.size() | link.reflexive_addresses.size() << 2 |
                    link.bindings.size() << 4 | (link.has_symmetric_nat ? kSymmetricNatBit : 0) |
                    (link.is_dependent ? kDependentBit : 0),
                1);
@@ -57,8 +63,9 @@ SocketAddress decode_reflexive_address(const LinkCandidates& link, ByteReader& r
 LinkCandidates decode_link(ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
   const unsigned sizes = reader.read<std::uint8_t>();
-  LinkCandidates link{
-      .id = static_cast<LinkId>(flags % kMaxLinkCount),
+  const auto id = static_cast<LinkId>(flags % kMaxLinkCount);
+if (sizes == kUnchangedMarker) return {.id = id, .is_silent = (flags & kSilentBit) != 0, .is_unchanged = true};
+LinkCandidates link{ .id = id,
       .kind = static_cast<LinkKind>(flags >> kKindShift & 3),
       .is_metered = (flags & kMeteredBit) != 0,
       .is_dependent = (sizes & kDependentBit) != 0,
