@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFollowerDelay = 250ms;
 // While this device talks, a standby that carries no copies is checked this often.
 constexpr Duration kTalkingStandbyInterval = 1s;
+// New addresses come in storms. A silent connection stays on its relay until that has passed.
+constexpr Duration kSilentExplorationDelay = 8s;
 constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
 constexpr Duration kRelayReplacementInterval = 10s;
@@ -24,10 +26,10 @@ Duration get_backoff(const std::array<Duration, Size>& delays, std::size_t attem
 }
 
 /// Returns when a path that has stopped answering is tried again: after a quarter of its outage.
-TimePoint plan_retry(const Path& path) {
+TimePoint plan_retry(const Path& path, const PathDemand& demand) {
   const TimePoint failure_time = path.was_answered() ? path.answered_send_time : path.overdue_time;
   const Duration outage = path.challenge_time - std::min(failure_time, path.challenge_time);
-  return path.challenge_time + std::clamp<Duration>(outage / 4, 400ms, 30s);
+  return path.challenge_time + std::clamp<Duration>(outage / 4, demand.is_talking ? 500ms : 3s, 30s);
 }
 
 }  // namespace
@@ -60,8 +62,10 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   const TimePoint recovery_time = selector_.get_recovery_time();
   const bool needs_confirmation = is_active && recovery_time != kNever && !demand_.is_talking &&
                                   path.challenge_time < recovery_time;
-  if (path.unanswered_challenge_count > 0 || needs_confirmation)
-    return {now_, CheckPurpose::kUrgent};
+  if (path.unanswered_challenge_count > 0 || needs_confirmation) {
+// A relay lease does not expire meanwhile, so its check can wait for the budget.
+return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidation : CheckPurpose::kUrgent};
+}
 
   const Duration interval = kRenewalInterval + (follows_peer_ ? kFollowerDelay : Duration{});
   PlannedCheck check{kNever, CheckPurpose::kRenewal};
@@ -71,8 +75,8 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
     check.time = path.answered_send_time + interval;
   }
   const PathSelector::Paths& standbys = selector_.get_standbys();
-  if (demand_.is_talking && !standbys.empty() && &path == standbys.front()) {
-    const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
+  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() && path.local != selector_.get_active()->local) {
+const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
   check.time = std::max(check.time, path.challenge_time + 200ms);
@@ -81,7 +85,7 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
 
 PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
-  if (path.has_lease(now_)) return {path.is_overdue() ? plan_retry(path) : kNever};
+  if (path.has_lease(now_)) return {path.is_overdue() ? plan_retry(path, demand_) : kNever};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
 return other.is_relayed() && other.remote->link == binding.link && (other.has_lease(now_) || other.challenge_timeout != kNever);
@@ -93,7 +97,7 @@ return {binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff), e
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
   const std::size_t attempt_count = path.unanswered_challenge_count;
   if (path.has_silent_link()) {
-    return path.was_answered() ? std::max(plan_retry(path), path.challenge_time + 10s) : kNever;
+    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + 10s) : kNever;
   }
   bool has_direct_sibling = false;
   bool has_relay_substitute = false;
@@ -109,12 +113,15 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
       (!has_direct_sibling &&
        (path.priority == PairPriority::kNormal || has_relay_substitute || demand_.has_transfers));
   if (!path.was_answered()) {
-    if (is_preferred) return path.challenge_time + get_backoff(kExplorationBackoff, attempt_count);
+    if (is_preferred) {
+const bool can_wait = !demand_.has_voice && !demand_.has_transfers && path.priority != PairPriority::kHigh && path.local->reaches_pool();
+return std::max(path.challenge_time + get_backoff(kExplorationBackoff, attempt_count), path.creation_time + (can_wait ? kSilentExplorationDelay : Duration{}));
+}
     return std::max(path.challenge_time, path.creation_time) + kIdleExplorationInterval;
   }
   if (has_direct_sibling) return path.challenge_time + kIdleExplorationInterval;
   if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media()) {
-    return plan_retry(path);
+    return plan_retry(path, demand_);
   }
   const bool is_needed =
       has_relay_substitute || demand_.has_transfers || selector_.get_standbys().empty();

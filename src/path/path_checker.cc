@@ -22,7 +22,7 @@ constexpr Duration kVoiceSearchDelay = 50ms;
 constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
 constexpr Duration kBackgroundSearchInterval = 450ms;
 constexpr Duration kFinalSearchAge = 22s;
-constexpr std::uint32_t kRoundsPerProbe = 4;
+constexpr std::uint32_t kRoundsPerProbe = 8;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
@@ -112,7 +112,7 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   if (is_listening && std::exchange(probed_recovery_time_, start_time) != start_time) probe_links(now);
   if (now < search_time_) return;
 
-  if (search_round_count_ % kRoundsPerProbe == 0) probe_links(now);
+  if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0)) probe_links(now);
   if (demand.needs_path) {
     search_for_voice(now);
     search_time_ = now + kVoiceSearchIntervals.at(std::min<std::size_t>(search_round_count_, kVoiceSearchIntervals.size() - 1));
@@ -125,7 +125,9 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
 
 void PathChecker::probe_links(TimePoint now) {
   if (!selector_.has_confirmed_path_before()) return;
-  for (LocalLink* link : context_.links.get_links()) context_.links.probe_link(*link, now);
+  for (LocalLink* link : context_.links.get_links()) {
+if (selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
+}
 }
 
 void PathChecker::search_for_voice(TimePoint now) {

@@ -112,10 +112,11 @@ bool PathManager::should_challenge_back(const Path& path, const RealtimePayload&
                                         TimePoint now) const {
   const Duration idle_time = now - path.challenge_time;
   const bool is_recovering = selector_.get_recovery_time() != kNever;
-  if (payload.requests_challenge) return true;
-  if (!path.has_lease(now) || path.is_overdue() || is_recovering) {
-    // A check from the peer may just have opened its NAT, so an earlier challenge does not count.
-    return idle_time > (payload.challenge ? 0ms : path.estimate.get_reply_timeout());
+  if (!path.has_lease(now) || path.is_overdue() || is_recovering || payload.requests_challenge) {
+    // The peer's own check may just have opened its NAT, or may have come from where it has just
+    // moved to, so an earlier challenge does not count. A reply must not start an endless exchange.
+    const bool is_new_route = payload.responses.empty() && (payload.requests_challenge || (payload.challenge && !path.has_lease(now)));
+    return is_new_route || path.challenge_timeout == kNever;
   }
   if (payload.is_urgent && path.is_relayed()) {
     return now - std::max(path.challenge_time, path.answered_send_time) > kUrgentReturnChallengeAge;
@@ -150,11 +151,7 @@ void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payl
       !payload.requests_challenge) {
     return;
   }
-  if (payload.challenge && payload.is_urgent && !arrival.direct_path) {
-    // Voice is waiting for this response, so it also takes the other relay.
-    RealtimePayload copy{.responses = reply.responses};
-    send_on_route(select_return_path(arrival, true), arrival.link, copy, now);
-  }
+  
   Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);
   attach_deferred_responses(reply, now);
   if (path != nullptr && should_challenge_back(*path, payload, now)) {

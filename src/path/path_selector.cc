@@ -150,6 +150,12 @@ bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
   return true;
 }
 
+bool PathSelector::is_suspect_link(const LocalLink& link) const {
+return std::ranges::any_of(table_.get_paths(), [&](const Path& path) {
+return path.local == &link && path.is_overdue() && path.was_answered() && path.overdue_time >= get_recovery_time();
+});
+}
+
 void PathSelector::restart_recovery(TimePoint now) {
   recovery_ = Recovery{now, now};
   invalidate_selection();
@@ -160,7 +166,7 @@ void PathSelector::select_active(TimePoint now) {
     const bool is_overdue = active_ != nullptr && active_->is_overdue();
     // In silence, a path whose renewal is not due yet needs no further confirmation.
 const TimePoint failure_time = is_overdue ? active_->overdue_send_time : now;
-recovery_ = Recovery{now, is_overdue || demand_.has_voice ? failure_time : now - kMaxAnswerAge};
+recovery_ = Recovery{now, demand_.has_voice ? failure_time : now - kMaxAnswerAge};
   }
   if (recovery_) {
 recover_active(now);

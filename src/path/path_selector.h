@@ -71,7 +71,9 @@ class PathSelector {
   [[nodiscard]] bool has_confirmed_path_before() const {
     return !recovery_ || recovery_->failure_time != kDistantPast;
   }
-  /// Returns when the selection changes if nothing is answered, or `kNever`.
+  /// Returns whether a path on `link` has failed during the current recovery.
+[[nodiscard]] bool is_suspect_link(const LocalLink& link) const;
+/// Returns when the selection changes if nothing is answered, or `kNever`.
   [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
 
   /// Returns the cost of using `path`, as a delay. Includes its health, but not its lease.
