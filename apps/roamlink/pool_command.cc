@@ -6,14 +6,7 @@ namespace roamlink {
 
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
                               std::function<Result<void>(const PoolOptions&)> action) {
-  const auto options = std::make_shared<PoolOptions>();
-  CLI::App& command = add_command(pool, help);
-  command.add_option("--fleet-dir", options->fleet_directory, "The fleet directory")
-      ->type_name("DIR")
-      ->required();
-  add_json_flag(command, options->is_json);
-  set_action(command, [options, run_action = std::move(action)] { return run_action(*options); });
-  return command;
+  return add_fleet_subcommand(pool, help, std::make_shared<PoolOptions>(), std::move(action));
 }
 
 void add_pool_command(CLI::App& app) {

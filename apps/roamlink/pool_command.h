@@ -4,21 +4,18 @@
 #include <memory>
 #include <string>
 
-#include "common/program.h"
+#include "fleet_command.h"
 
 namespace roamlink {
 
 /// The options of every subcommand of `roamlink pool`.
-struct PoolOptions {
-  std::string fleet_directory;
-  bool is_json = false;
-};
+using PoolOptions = FleetOptions;
 
 /// Adds a subcommand with `--fleet-dir` and `--json`.
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
                               std::function<Result<void>(const PoolOptions&)> action);
 
-/// Adds `add`, `remove` and `finish`.
+/// Adds `add`, `remove`, `finish` and `publish`.
 void add_membership_subcommands(CLI::App& pool);
 
 /// Runs every server of the pool until a termination signal, or until none is left.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/time_util.h"
 #include "common/output.h"
@@ -16,6 +17,8 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kQueryTimeout = 500ms;
+/// A server downloads a new map within a few round trips.
+constexpr Duration kPublishTimeout = 5s;
 constexpr auto kPollInterval = 100ms;
 
 struct MembershipOptions {
@@ -149,6 +152,34 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
       .and_then([&] { return finish_change(options, membership); });
 }
 
+Result<void> run_pool_publish(const PoolOptions& options) {
+  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  const PoolMap& map = *authority->get_pool_map();
+  std::vector<std::string> names;  // Of the servers that do not have the map.
+  for (const TimePoint deadline = read_clock() + kPublishTimeout; read_clock() < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
+    const auto statuses = distribute_map(*authority);
+    if (!statuses) return tl::unexpected(statuses.error());
+    names.clear();
+    for (std::size_t index = 0; index < statuses->size(); ++index) {
+      const ServerInfo& server = map.get_servers()[index];
+      const std::optional<RegistryStatus>& status = (*statuses)[index];
+      const bool has_map = status && status->epoch == map.get_epoch();
+      if (!has_map && server.state != ServerState::kLost) names.push_back(server.name);
+    }
+    if (!names.empty()) continue;
+    print_record(options.is_json, {{"event", "map_published"}, {"epoch", map.get_epoch()}},
+                 fmt::format("Every server has pool map epoch {}.", map.get_epoch()));
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      fmt::format("pool map epoch {} was not confirmed by {}; 'roamlink pool status' shows why. A "
+                  "stopped server gets the map from the others when it starts",
+                  map.get_epoch(), fmt::join(names, ", ")));
+}
+
 }  // namespace
 
 void add_membership_subcommands(CLI::App& pool) {
@@ -180,6 +211,11 @@ void add_membership_subcommands(CLI::App& pool) {
   add_subcommand({"finish", "Complete a 'pool add' or 'pool remove' that was left waiting.",
                   "roamlink pool finish --fleet-dir fleet"},
                  finish_change);
+  add_pool_subcommand(
+      pool,
+      {"publish", "Give the current pool map, with its revocations, to every server.",
+       "roamlink pool publish --fleet-dir fleet"},
+      run_pool_publish);
 }
 
 }  // namespace roamlink

@@ -1,0 +1,64 @@
+"""Revokes and replaces a phone in a running pool, as docs/operations.md describes."""
+
+import shutil
+
+import pytest
+
+from lab.loopback import Device
+from lab.process import wait_until
+
+
+@pytest.fixture
+def run_operator(loopback_pool, run_roamlink):
+    def run(*arguments, **options):
+        return run_roamlink(*arguments, f"--fleet-dir={loopback_pool.fleet_directory}", **options)
+
+    return run
+
+
+def move_to_phone(device, directory):
+    device.state_directory = shutil.move(device.state_directory, directory)
+
+
+def test_revocation_ends_a_call_and_refuses_the_phone(alice, bob, run_operator):
+    alice.start_up()
+    bob.start_up()
+    call = alice.start_call("bob", "--silent")
+    run_operator("fleet", "revoke", "bob")
+    run_operator("pool", "publish")
+
+    assert call.wait_for_event("call_closed", timeout_s=60)["reason"] == "revoked"
+    assert "revoked" in alice.run_command("lookup", "bob", expected_status=1).read_stderr()
+    assert "revoked" in bob.run_command("lookup", "alice", expected_status=1).read_stderr()
+
+
+@pytest.mark.parametrize("is_caller_up", [False, True])
+def test_calls_reach_the_replacement_and_not_the_lost_phone(
+    loopback_pool, alice, bob, run_operator, run_roamlink, tmp_path, is_caller_up
+):
+    near, lost_bridge, new_bridge = (loopback_pool.create_bridge() for _ in range(3))
+    move_to_phone(bob, tmp_path / "lost")
+    bob.start_up(lost_bridge.option)
+    if is_caller_up:
+        alice.start_up()
+    alice.start_call("bob", "--silent").terminate()  # Alice caches the old certificate.
+
+    replacement = Device(loopback_pool, "bob")
+    key = run_roamlink("fleet", "keygen", "--state-dir", tmp_path / "new").stdout.strip()
+    run_operator("fleet", "enroll", "--replace", "bob", "--public-key", key)
+    run_operator("pool", "publish")
+    shutil.copy(replacement.state_directory / "identity", tmp_path / "new")
+    replacement.state_directory = tmp_path / "new"
+    replacement.start_up(new_bridge.option)
+    if is_caller_up:
+        wait_until(lambda: not alice.get_status()["peers"], "the old connection to close", 60)
+
+    alice.start_call("bob", near.option)
+    near.wait_for_delivery(new_bridge, b"for the new phone")
+    assert lost_bridge.receive_frames() == []
+
+
+def test_publish_names_a_stopped_server(loopback_pool, run_operator):
+    loopback_pool.servers[1].kill()
+    errors = run_operator("pool", "publish", expected_status=1).stderr
+    assert "not confirmed by server1;" in errors
