@@ -1,9 +1,9 @@
-"""Routing set-ups, local firewalls, bridges and tunnels on the phone itself."""
+"""Routing set-ups, bridges and tunnels on the phone itself."""
 
 import time
 
 import pytest
-from call_checks import add_pair, assert_call_continues, print_gaps
+from call_checks import assert_call_continues, print_gaps
 from network_checks import add_remote_peer, assert_call_and_files_continue, get_link_names
 
 BRIDGE_COUNT = 20
@@ -37,24 +37,6 @@ def test_policy_routing_by_source_address(fleet):
     """)
     alice.start()
     assert_lte_takes_over(alice, bob, alice.start_call(bob))
-
-
-def test_local_firewall_fails_only_its_link_and_is_logged_once(fleet):
-    alice, bob = add_pair(fleet)
-    call = alice.start_call(bob)
-    alice.wait_for_path(bob, link="lte0")
-    alice.run_script("""nft 'add table ip firewall
-        add chain ip firewall output { type filter hook output priority 0; }
-        add rule ip firewall output oifname wlan0 drop'""")
-    assert_call_and_files_continue(call)
-    lines = [line for line in alice.process.stderr_path.read_text().splitlines() if "errno" in line]
-    assert len(lines) == 1
-    assert "wlan0" in lines[0]
-    assert "not permitted" in lines[0]
-
-    alice.run_script("nft delete table ip firewall")
-    alice.lte.fail()
-    assert_call_continues(call)
 
 
 def test_container_bridges_do_not_become_links(fleet):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "wire/datagram_type.h"
 #include "wire/relay_messages.h"
@@ -87,7 +88,7 @@ void DeviceNetwork::handle_links_changed(const LinkManager::LinkMap& links) {
   }
 }
 
-void DeviceNetwork::start_traversal(LinkId id, const OpenLink& link) {
+void DeviceNetwork::start_traversal(LinkId id, const OpenLink& link) try {
   Traversal& traversal = traversals_[id];
   traversal.config = link.config;
   traversal.gateways = link.gateways;
@@ -101,6 +102,10 @@ void DeviceNetwork::start_traversal(LinkId id, const OpenLink& link) {
         traversal.mapped_address = address;
         refresh_link(id, traversal);
       });
+} catch (const std::system_error& error) {
+  traversals_.erase(id);
+  log_(LogLevel::kWarning, fmt::format("link {:?} has no TCP fallback and no port mapping: {}",
+                                       link.config.name, error.what()));
 }
 
 void DeviceNetwork::refresh_link(LinkId id, const Traversal& traversal) {

@@ -1,0 +1,1 @@
+roamlink_add_benchmark(platform roamlink_platform_io)
