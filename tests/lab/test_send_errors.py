@@ -94,7 +94,7 @@ def test_buffer_shortage_is_retried_without_a_busy_loop(lab, fleet, faults):
         thread.join()
     assert_call_continues(call)
     print_gaps(call, start_time)
-    # Each attempt follows a packet or a timer. A busy loop makes over 50,000 per second.
+    # Each attempt follows a packet or a timer. The limit is 20 times the rate of the timer.
     assert 0 < faults.get_failure_count() < 5000 * sum(durations_s)
 
 
