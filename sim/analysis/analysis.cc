@@ -4,15 +4,35 @@
 
 namespace roamlink::sim {
 
+namespace {
+
+void add_observer_counts(const World& world, const ObserverRecord& observer, Summary& summary) {
+  const MeasurementSettings& measurement = world.scenario.measurement;
+  const std::array phase_ends = {measurement.steady_start, measurement.fault_time,
+                                 measurement.fault_time + measurement.window};
+  for (std::size_t bucket = 0; bucket < observer.sent_traffic.size(); ++bucket) {
+    const RunTime time = static_cast<int>(bucket) * kBucketLength;
+    ClassBytes& bytes =
+        summary.sent_bytes[std::ranges::upper_bound(phase_ends, time) - phase_ends.begin()];
+    std::ranges::transform(bytes, observer.sent_traffic[bucket], bytes.begin(), std::plus<>());
+  }
+  add_counts(summary.drop_counts, observer.drop_counts);
+  summary.violations.merge(observer.violations);
+}
+
+}  // namespace
+
 Summary analyze_run(const World& world, const RunRecord& record) {
-  Summary summary;
+  Summary summary{.run_count = 1};
+  summary.ratios["file_link_utilization"];
   for (const char* name :
        {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "lost_frame_count",
         "resume_ms", "gap_recovery_ms", "reattach_ms", "check_link_share", "registration_ms",
         "redundancy_ms", "call_setup_ms"}) {
     summary.distributions[name];
   }
-  for (const RegionRecord& region : record.regions) summary.violations.merge(region.violations);
+  for (const ObserverRecord& observer : record.observers)
+    add_observer_counts(world, observer, summary);
 
   const ConnectionDirectory connections(record);
   const AnalysisContext context{world, record, connections, summary};

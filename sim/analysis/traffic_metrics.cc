@@ -143,13 +143,12 @@ void measure_shared_links(const AnalysisContext& context) {
   const std::size_t first_bucket = get_bucket(context.get_steady_window().start);
   for (Index index = 0; index < context.world.shared_links.size(); ++index) {
     const SharedLink& link = context.world.shared_links[index];
-    const LinkModel::SharedTraffic& traffic = context.record.regions[link.region].shared_traffic;
-    const auto entry = traffic.find(index);
-    if (entry == traffic.end()) continue;
+    const std::array<TrafficSeries, 2>& traffic = context.record.shared_traffic[index];
+    if (traffic[0].empty() && traffic[1].empty()) continue;
     const auto add_sample = [&](const std::string& name,
                                 std::initializer_list<TrafficClass> classes) {
       double worst_bits = 0;
-      for (const TrafficSeries& series : entry->second) {
+      for (const TrafficSeries& series : traffic) {
         worst_bits = std::max(worst_bits,
                               find_worst_second(series, first_bucket, [&](const ClassBytes& bytes) {
                                 return get_bits(bytes, classes);
@@ -173,10 +172,10 @@ void measure_resources(const AnalysisContext& context) {
   }
   double relayed_count = 0;
   double arrived_count = 0;
-  for (const RegionRecord& region : context.record.regions) {
-    relayed_count += static_cast<double>(region.relayed_media_count);
-    arrived_count += static_cast<double>(region.arrived_media_count);
-    summary.counts["sent_datagrams"] += region.sent_datagram_count;
+  for (const ObserverRecord& observer : context.record.observers) {
+    relayed_count += static_cast<double>(observer.relayed_media_count);
+    arrived_count += static_cast<double>(observer.arrived_media_count);
+    summary.counts["sent_datagrams"] += observer.sent_datagram_count;
   }
   summary.set_ratio("relayed_media_share", relayed_count, arrived_count);
 

@@ -56,10 +56,9 @@ class CapacityMeter {
                                              std::size_t bucket) const {
     const SharedLink& link = context_.world.shared_links[index];
     double bits = link.bits_per_second * to_seconds(kBucketLength);
-    const LinkModel::SharedTraffic& traffic = context_.record.regions[link.region].shared_traffic;
-    const auto entry = traffic.find(index);
-    if (entry != traffic.end() && bucket < entry->second[to_underlying(direction)].size()) {
-      const ClassBytes& bytes = entry->second[to_underlying(direction)][bucket];
+    const TrafficSeries& series = context_.record.shared_traffic[index][to_underlying(direction)];
+    if (bucket < series.size()) {
+      const ClassBytes& bytes = series[bucket];
       bits -= 8.0 * static_cast<double>(std::reduce(bytes.begin(), bytes.end()) -
                                         bytes[to_underlying(TrafficClass::kFile)]);
     }

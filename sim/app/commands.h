@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "common/program.h"
@@ -16,6 +17,27 @@ inline void add_threads_option(CLI::App& command, std::size_t& thread_count) {
   thread_count = std::max(1U, std::thread::hardware_concurrency());
   command.add_option("--threads", thread_count, "Threads to use; the result does not depend on it")
       ->check(CLI::Range(1, kMaxThreadCount));
+}
+
+/// Calls `run_task` for each index below `task_count`. A thread stops at its first error. Returns
+/// one of the errors, if there was any.
+inline Result<void> run_in_parallel(std::uint64_t task_count, std::size_t thread_count,
+                                    const std::function<Result<void>(std::uint64_t)>& run_task) {
+  std::atomic<std::uint64_t> next_index = 0;
+  std::vector<Result<void>> outcomes(std::min<std::uint64_t>(thread_count, task_count));
+  {
+    std::vector<std::jthread> threads;
+    for (Result<void>& outcome : outcomes) {
+      threads.emplace_back([&] {
+        for (std::uint64_t index = next_index++; index < task_count && outcome;
+             index = next_index++) {
+          outcome = run_task(index);
+        }
+      });
+    }
+  }
+  const auto failure = std::ranges::find(outcomes, false, &Result<void>::has_value);
+  return failure == outcomes.end() ? Result<void>() : *failure;
 }
 
 }  // namespace roamlink::sim

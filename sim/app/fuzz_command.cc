@@ -2,7 +2,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -55,8 +54,7 @@ class FuzzTotals {
     for (const Violation& violation : result.summary.violations.get_examples()) {
       if (!printed_checks.insert(violation.check).second) continue;
       const Json json = format_violation_json(result.world, violation);
-      print_record(is_json_, json,
-                   fmt::format("seed {}: {}", result.world.seed, format_violation_text(json)));
+      print_record(is_json_, json, format_violation_text(json));
     }
   }
 
@@ -88,23 +86,12 @@ Result<void> run_fuzzer(const FuzzArguments& arguments) {
     return {};
   }
   FuzzTotals totals(arguments.is_json);
-  std::atomic<std::uint64_t> next_seed = seeds->low;
-  std::vector<Result<void>> outcomes(arguments.thread_count);
-  {
-    std::vector<std::jthread> threads;
-    for (Result<void>& outcome : outcomes) {
-      threads.emplace_back([&] {
-        for (std::uint64_t seed = next_seed++; seed <= seeds->high && outcome; seed = next_seed++) {
-          outcome = run_fuzz_case(seed, arguments.overrides).map([&](const FuzzResult& result) {
-            totals.add_result(result);
-          });
-        }
+  Result<void> outcome = run_in_parallel(
+      seeds->high - seeds->low + 1, arguments.thread_count, [&](std::uint64_t index) {
+        return run_fuzz_case(seeds->low + index, arguments.overrides)
+            .map([&](const FuzzResult& result) { totals.add_result(result); });
       });
-    }
-  }
-  for (const Result<void>& outcome : outcomes) {
-    if (!outcome) return outcome;
-  }
+  if (!outcome) return outcome;
   return totals.print_summary();
 }
 

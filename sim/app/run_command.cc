@@ -18,6 +18,7 @@ namespace {
 struct RunArguments {
   std::string scenario_path;
   std::uint64_t seed = 1;
+  std::size_t run_count = 1;
   LoadOptions load_options;
   bool is_json = false;
   std::string report_path;
@@ -50,68 +51,88 @@ void print_lines(const std::vector<std::string>& lines, const RunArguments& argu
   }
 }
 
-Result<void> print_results(const World& world, const RunRecord& record,
-                           const RunArguments& arguments, const Json& run_facts) {
-  const Summary summary = analyze_run(world, record);
-  print_lines(format_worst_samples(world, summary, arguments.worst_count), arguments, "worst");
-  for (const Violation& violation : summary.violations.get_examples()) {
-    const Json json = format_violation_json(world, violation);
-    print_record(arguments.is_json, json, format_violation_text(json));
+/// Runs `world`, prints its trace and writes its report.
+Result<Summary> run_world(const World& world, const RunArguments& arguments) {
+  const Result<TraceOptions> trace_options = resolve_trace_options(world, arguments);
+  if (!trace_options) return tl::unexpected(trace_options.error());
+  const bool is_only_run = arguments.run_count == 1;
+  SimulationOptions options{
+      .thread_count = std::max<std::size_t>(1, arguments.thread_count / arguments.run_count),
+      .trace = *trace_options,
+      .measures_memory = is_only_run};
+  const bool shows_progress = is_only_run && !arguments.is_json && isatty(STDERR_FILENO) == 1;
+  if (shows_progress) {
+    options.report_progress = [&](RunTime time) {
+      fmt::print(stderr, "\rsimulated {:.0f} of {:.0f} s", to_seconds(time),
+                 to_seconds(world.scenario.duration));
+    };
   }
-  Json summary_json = format_summary_json(world, record, summary);
-  summary_json["run"] = run_facts;
-  if (arguments.is_json) {
-    print_line(format_json(summary_json));
-  } else {
-    for (const std::string& line : format_summary_text(summary_json)) print_line(escape_text(line));
+  SimulationResult result = run_simulation(world, options);
+  if (shows_progress) fmt::print(stderr, "\n");
+  if (!options.trace.phones.empty()) {
+    print_lines(format_trace(world, result.record, options.trace, std::move(result.trace)),
+                arguments, "trace");
   }
+  Summary summary = analyze_run(world, result.record);
+  summary.counts["events"] = result.event_count;
   if (!arguments.report_path.empty()) {
-    const std::string page = format_html_report(world, record, summary, summary_json);
-    const Bytes content(page.begin(), page.end());
-    if (auto result = write_file_atomically(arguments.report_path, content, kPublicFileMode);
-        !result) {
-      return make_error(ErrorCode::kIo, result.error().message);
+    const std::string page =
+        format_html_report(world, result.record, summary, format_summary_json(world, summary));
+    const Result<void> outcome = write_file_atomically(
+        arguments.report_path, Bytes(page.begin(), page.end()), kPublicFileMode);
+    if (!outcome) return make_error(ErrorCode::kIo, outcome.error().message);
+  }
+  return summary;
+}
+
+Result<void> print_results(std::span<const World> worlds, std::span<const Summary> summaries,
+                           const RunArguments& arguments, Duration wall_time) {
+  Summary summary;
+  for (const Summary& run_summary : summaries) summary.merge(run_summary);
+  print_lines(format_worst_samples(worlds, summary, arguments.worst_count), arguments, "worst");
+  for (std::size_t run = 0; run < worlds.size(); ++run) {
+    for (const Violation& violation : summaries[run].violations.get_examples()) {
+      const Json json = format_violation_json(worlds[run], violation);
+      print_record(arguments.is_json, json, format_violation_text(json));
     }
   }
-  if (const std::uint64_t count = summary.violations.get_total_count(); count > 0) {
-    return make_error(ErrorCode::kCorruptData,
-                      fmt::format("{} violations; repeat the run with --trace PHONE,PHONE to see "
-                                  "the datagrams around one",
-                                  count));
+  Json json = format_summary_json(worlds.front(), summary);
+  json["run"] = {{"scale", arguments.load_options.scale},
+                 {"run_count", summary.run_count},
+                 {"wall_time_s", to_seconds(wall_time)}};
+  if (arguments.is_json) {
+    print_line(format_json(json));
+  } else {
+    for (const std::string& line : format_summary_text(json)) print_line(escape_text(line));
   }
-  return {};
+  const std::uint64_t violation_count = summary.violations.get_total_count();
+  if (violation_count == 0) return {};
+  return make_error(
+      ErrorCode::kCorruptData,
+      fmt::format(
+          "{} violations; repeat the run with --trace PHONE,PHONE to see the datagrams around one",
+          violation_count));
 }
 
 Result<void> run_scenario(const RunArguments& arguments) {
   const auto start_time = std::chrono::steady_clock::now();
-  const Result<World> world = load_scenario(arguments.scenario_path, arguments.load_options)
-                                  .and_then([&](const Scenario& scenario) {
-                                    return build_world(scenario, arguments.seed);
-                                  });
-  if (!world) return tl::unexpected(world.error());
-  const Result<TraceOptions> trace_options = resolve_trace_options(*world, arguments);
-  if (!trace_options) return tl::unexpected(trace_options.error());
-
-  SimulationOptions options{
-      .thread_count = arguments.thread_count, .trace = *trace_options, .measures_memory = true};
-  const bool shows_progress = !arguments.is_json && isatty(STDERR_FILENO) == 1;
-  if (shows_progress) {
-    options.report_progress = [&](RunTime time) {
-      fmt::print(stderr, "\rsimulated {:.0f} of {:.0f} s", to_seconds(time),
-                 to_seconds(world->scenario.duration));
-    };
-  }
-  SimulationResult result = run_simulation(*world, options);
-  if (shows_progress) fmt::print(stderr, "\n");
-  if (!options.trace.phones.empty()) {
-    print_lines(format_trace(*world, result.record, options.trace, std::move(result.trace)),
-                arguments, "trace");
-  }
-  return print_results(
-      *world, result.record, arguments,
-      {{"scale", arguments.load_options.scale},
-       {"events", result.event_count},
-       {"wall_time_s", to_seconds(std::chrono::steady_clock::now() - start_time)}});
+  const Result<Scenario> scenario = load_scenario(arguments.scenario_path, arguments.load_options);
+  if (!scenario) return tl::unexpected(scenario.error());
+  std::vector<World> worlds(arguments.run_count);
+  std::vector<Summary> summaries(arguments.run_count);
+  return run_in_parallel(arguments.run_count, arguments.thread_count,
+                         [&](std::uint64_t run) {
+                           return build_world(*scenario, arguments.seed + run)
+                               .and_then([&](World world) {
+                                 worlds[run] = std::move(world);
+                                 return run_world(worlds[run], arguments);
+                               })
+                               .map([&](Summary summary) { summaries[run] = std::move(summary); });
+                         })
+      .and_then([&] {
+        return print_results(worlds, summaries, arguments,
+                             std::chrono::steady_clock::now() - start_time);
+      });
 }
 
 }  // namespace
@@ -155,6 +176,11 @@ void add_run_command(CLI::App& program) {
   command
       .add_option("--trace-end", arguments->trace_end_seconds, "The end of the trace, in seconds")
       ->check(CLI::Range(0.0, 1e6));
+  command
+      .add_option("--runs", arguments->run_count,
+                  "Runs this many consecutive seeds side by side and pools their samples")
+      ->check(CLI::Range(1, 1000))
+      ->excludes("--report", "--trace");
   set_action(command, [arguments] { return run_scenario(*arguments); });
 }
 

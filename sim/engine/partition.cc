@@ -9,58 +9,93 @@ constexpr auto kIsLater = [](const SimulationEvent& first, const SimulationEvent
   return first.time != second.time ? first.time > second.time : first.order > second.order;
 };
 
+/// Another core usually wrote the datagram.
+void prefetch_datagram(const SimulationEvent& event) {
+  constexpr std::size_t kCacheLineSize = 64;
+  if (!event.datagram) return;
+  const auto* bytes = reinterpret_cast<const char*>(event.datagram.get());
+  for (std::size_t offset = 0; offset < sizeof(Datagram); offset += kCacheLineSize) {
+    __builtin_prefetch(bytes + offset, 1);
+  }
+}
+
 }  // namespace
 
-Partition::Partition(const World& world, Index index, const PartitionList& partitions,
-                     RunRecord& record, const TraceOptions& trace_options)
-    : world_(world),
-      partitions_(partitions),
-      trace_(world, trace_options),
-      observer_(world, index, record),
-      next_order_(std::uint64_t{index} << kEventCountBits) {}
+Partition::Partition(const PartitionContext& context, Duration lag)
+    : context_(context),
+      lag_(lag),
+      next_order_(std::uint64_t{context.record.observers.size()} << kEventCountBits),
+      observer_record_(context.record.observers.emplace_back()),
+      trace_(context.world, context.trace_options) {}
 
-std::size_t Partition::run_until(RunTime end) {
-  {
-    const std::scoped_lock lock(inbox_mutex_);
-    inbox_.swap(received_events_);
-  }
-  for (SimulationEvent& event : received_events_) push_event(std::move(event));
-  received_events_.clear();
-
-  std::size_t event_count = 0;
-  for (; !heap_.empty() && heap_.front().time < end; ++event_count) {
+RunTime Partition::run_until(RunTime end) {
+  if (has_inbox_events_) receive_events();
+  for (; !heap_.empty() && heap_.front().time + lag_ < end; ++event_count_) {
     std::pop_heap(heap_.begin(), heap_.end(), kIsLater);
     SimulationEvent event = std::move(heap_.back());
     heap_.pop_back();
+    if (!heap_.empty()) prefetch_datagram(heap_.front());
     handle_event(std::move(event));
   }
-  return event_count;
+  return std::min(flush_outbox(), heap_.empty() ? kEndOfTime : heap_.front().time + lag_);
 }
 
-void Partition::schedule_event(EventKind kind, Index index, RunTime time,
-                               DatagramPointer datagram) {
-  if (time >= world_.scenario.duration) return;
-  push_event({time, next_order_++, kind, index, std::move(datagram)});
+void Partition::schedule_event(EventKind kind, Index index, RunTime time) {
+  if (time < get_world().scenario.duration) push_event({time, next_order_++, kind, index, nullptr});
+}
+
+void Partition::post_event(Partition& target, EventKind kind, Index index, RunTime time,
+                           DatagramPointer datagram) {
+  if (time >= get_world().scenario.duration) return;
+  outbox_.emplace_back(&target,
+                       SimulationEvent{time, next_order_++, kind, index, std::move(datagram)});
 }
 
 void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time) {
+  const World& world = get_world();
   const bool is_server = owner.kind == OwnerKind::kServer;
-  Partition& target = *partitions_[is_server ? world_.region_count + owner.index
-                                             : world_.gateways[owner.index].region];
-  const RunTime time = core_time + (is_server ? world_.scenario.pool.core_delay : kMinCoreDelay);
-  const std::scoped_lock lock(target.inbox_mutex_);
-  target.inbox_.push_back(
-      {time, next_order_++, EventKind::kCoreArrival, owner.index, std::move(datagram)});
+  post_event(is_server ? *context_.by_server[owner.index]
+                       : *context_.by_region[world.gateways[owner.index].region],
+             EventKind::kCoreArrival, owner.index,
+             is_server ? core_time + world.scenario.pool.core_delay : core_time,
+             std::move(datagram));
 }
 
-void Partition::record_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) {
-  observer_.observe_drop(datagram, cause, side, now);
+void Partition::record_drop(const Datagram& datagram, DropCause cause, RunTime now) {
+  ++observer_record_
+        .drop_counts[to_underlying(cause)][to_underlying(datagram.origin.traffic_class)];
   trace_.add_datagram(datagram, cause, now);
 }
 
 void Partition::push_event(SimulationEvent event) {
   heap_.push_back(std::move(event));
   std::push_heap(heap_.begin(), heap_.end(), kIsLater);
+}
+
+void Partition::receive_events() {
+  {
+    const std::scoped_lock lock(inbox_mutex_);
+    inbox_.swap(received_events_);
+    has_inbox_events_ = false;
+  }
+  for (SimulationEvent& event : received_events_) push_event(std::move(event));
+  received_events_.clear();
+}
+
+RunTime Partition::flush_outbox() {
+  RunTime earliest_time = kEndOfTime;
+  std::ranges::sort(outbox_, {}, [](const auto& entry) { return entry.first; });
+  for (auto entry = outbox_.begin(); entry != outbox_.end();) {
+    Partition& target = *entry->first;
+    const std::scoped_lock lock(target.inbox_mutex_);
+    for (; entry != outbox_.end() && entry->first == &target; ++entry) {
+      earliest_time = std::min(earliest_time, entry->second.time + target.lag_);
+      target.inbox_.push_back(std::move(entry->second));
+    }
+    target.has_inbox_events_ = true;
+  }
+  outbox_.clear();
+  return earliest_time;
 }
 
 }  // namespace roamlink::sim

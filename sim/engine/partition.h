@@ -1,19 +1,17 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "sim/network/region_network.h"
+#include "sim/record/run_record.h"
 #include "sim/record/trace_log.h"
-#include "sim/record/wire_observer.h"
 
 namespace roamlink::sim {
 
-/// No datagram takes less than this from one partition to another.
-inline constexpr Duration kLookahead = 2 * kMinCoreDelay;
-
-enum class EventKind : std::uint8_t { kTimer, kWorldChange, kCoreArrival, kDelivery };
+enum class EventKind : std::uint8_t { kTimer, kWorldChange, kSend, kCoreArrival, kDelivery };
 
 struct SimulationEvent {
   RunTime time{};
@@ -26,49 +24,70 @@ struct SimulationEvent {
 };
 
 class Partition;
-using PartitionList = std::vector<std::unique_ptr<Partition>>;
 
-/// A region or a server, with its own queue of events. Partitions may run on different threads
-/// within one window of `kLookahead`.
+/// What all partitions of a run share. It is complete before the first event runs.
+struct PartitionContext {
+  const World& world;
+  RunRecord& record;
+  const TraceOptions& trace_options;
+  Duration lookahead{};
+  std::vector<Partition*> by_region;
+  std::vector<Partition*> by_phone;
+  std::vector<Partition*> by_server;
+};
+
+/// A part of the world with its own queue of events: a region's network, a group of phones or a
+/// server. It runs an event when the engine's time is the event's time plus the partition's `lag`.
+///
+/// Invariant: an event that it posts to another partition runs there at least `lookahead` of engine
+/// time later. So all partitions can run one window of that length in parallel.
 class Partition {
  public:
-  /// `partitions` holds the regions and then the servers.
-  Partition(const World& world, Index index, const PartitionList& partitions, RunRecord& record,
-            const TraceOptions& trace_options);
+  Partition(const PartitionContext& context, Duration lag);
   virtual ~Partition() = default;
 
-  /// Runs the events before `end`. Returns their number.
-  std::size_t run_until(RunTime end);
+  /// Runs the events before the engine time `end`. Returns the engine time of the earliest event
+  /// that it still holds or has just posted.
+  RunTime run_until(RunTime end);
   /// Completes the record after the last window.
   virtual void finish() {}
   /// Destroys the Endpoints, so that the caller can measure their memory.
   virtual void release_endpoints() {}
 
-  void schedule_event(EventKind kind, Index index, RunTime time,
-                      DatagramPointer datagram = nullptr);
-  /// Passes a datagram that reaches the core at `core_time` to the partition of `owner`.
-  void send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time);
-  void record_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now);
-
-  [[nodiscard]] const World& get_world() const { return world_; }
+  [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] TraceLog& get_trace() { return trace_; }
-  [[nodiscard]] WireObserver& get_observer() { return observer_; }
 
  protected:
   virtual void handle_event(SimulationEvent event) = 0;
 
+  void schedule_event(EventKind kind, Index index, RunTime time);
+  void post_event(Partition& target, EventKind kind, Index index, RunTime time,
+                  DatagramPointer datagram);
+  /// Passes a datagram that reaches the core at `core_time` to the partition of `owner`.
+  void send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time);
+  void record_drop(const Datagram& datagram, DropCause cause, RunTime now);
+
+  [[nodiscard]] const PartitionContext& get_context() const { return context_; }
+  [[nodiscard]] const World& get_world() const { return context_.world; }
+  [[nodiscard]] ObserverRecord& get_observer_record() { return observer_record_; }
+
  private:
   void push_event(SimulationEvent event);
+  void receive_events();
+  RunTime flush_outbox();
 
-  const World& world_;
-  const PartitionList& partitions_;
-  TraceLog trace_;
-  WireObserver observer_;
+  const PartitionContext& context_;
+  Duration lag_;
   std::uint64_t next_order_;
+  ObserverRecord& observer_record_;
+  TraceLog trace_;
+  std::uint64_t event_count_ = 0;
   std::vector<SimulationEvent> heap_;
   std::vector<SimulationEvent> received_events_;
+  std::vector<std::pair<Partition*, SimulationEvent>> outbox_;
 
   alignas(64) std::mutex inbox_mutex_;  // On its own cache line, because other threads write it.
+  std::atomic<bool> has_inbox_events_ = false;
   std::vector<SimulationEvent> inbox_;
 };
 

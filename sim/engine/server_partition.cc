@@ -39,17 +39,15 @@ RunTime get_backup_time(const ServerOutage& crash) { return crash.interval.start
 
 }  // namespace
 
-ServerPartition::ServerPartition(const World& world, Index server,
-                                 std::shared_ptr<const ServerIdentity> identity,
-                                 const PartitionList& partitions, RunRecord& record,
-                                 const TraceOptions& trace_options)
-    : Partition(world, world.region_count + server, partitions, record, trace_options),
+ServerPartition::ServerPartition(const PartitionContext& context, Index server,
+                                 std::shared_ptr<const ServerIdentity> identity)
+    : Partition(context, Duration::zero()),
       index_(server),
-      server_(world.servers[server]),
-      pool_(world.scenario.pool),
-      record_(record.servers[server]),
+      server_(context.world.servers[server]),
+      pool_(context.world.scenario.pool),
+      record_(context.record.servers[server]),
       identity_(std::move(identity)),
-      random_(derive_seed(world.seed, SeedPurpose::kServer, server)),
+      random_(derive_seed(context.world.seed, SeedPurpose::kServer, server)),
       relay_idle_times_(pool_.core_count - 1) {
   schedule_event(EventKind::kWorldChange, 0, RunTime::zero());
   for (const ServerOutage& outage : server_.outages) {
@@ -113,7 +111,7 @@ void ServerPartition::accept_datagram(DatagramPointer datagram) {
   if (is_cut_off(datagram->source, Direction::kDownlink)) drop_cause = DropCause::kPartition;
   if (!registry_) drop_cause = DropCause::kServerDown;
   if (drop_cause) {
-    record_drop(*datagram, *drop_cause, DropSide::kSource, now_);
+    record_drop(*datagram, *drop_cause, now_);
     return;
   }
   if (datagram->origin.path_kind != PathKind::kRelayed) {
@@ -137,7 +135,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram) {
   const std::size_t thread = datagram.payload.size() < 2 ? 0 : datagram.payload[1];
   RunTime& idle_time = relay_idle_times_[thread % relay_idle_times_.size()];
   if (idle_time - now_ > static_cast<int>(kSocketBufferSize) * pool_.relay_datagram_cost) {
-    record_drop(datagram, DropCause::kServerOverloaded, DropSide::kSource, now_);
+    record_drop(datagram, DropCause::kServerOverloaded, now_);
     return;
   }
   idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
@@ -148,7 +146,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram) {
   if (drain_relay(is_forward_request ? &datagram : nullptr, idle_time) || !is_forward_request)
     return;
 
-  record_drop(datagram, DropCause::kNotForwarded, DropSide::kSource, now_);
+  record_drop(datagram, DropCause::kNotForwarded, now_);
   if (held_origins_.size() % kMaxHeldOriginCount == kMaxHeldOriginCount - 1) {
     absl::erase_if(held_origins_,
                    [&](const auto& entry) { return now_ - entry.second.send_time > kMaxHoldTime; });
@@ -238,8 +236,7 @@ void ServerPartition::send_datagram(ServerPort port, const SocketAddress& remote
   datagram->payload.assign(payload.begin(), payload.end());
   const std::optional<AddressOwner> owner = find_address_owner(get_world(), remote);
   if (!owner || is_cut_off(remote, Direction::kUplink)) {
-    record_drop(*datagram, owner ? DropCause::kPartition : DropCause::kNoRoute, DropSide::kSource,
-                now_);
+    record_drop(*datagram, owner ? DropCause::kPartition : DropCause::kNoRoute, now_);
     return;
   }
   send_through_core(std::move(datagram), *owner, send_time + pool_.core_delay);

@@ -15,9 +15,8 @@ namespace roamlink::sim {
 /// others run the relay.
 class ServerPartition final : public Partition {
  public:
-  ServerPartition(const World& world, Index server, std::shared_ptr<const ServerIdentity> identity,
-                  const PartitionList& partitions, RunRecord& record,
-                  const TraceOptions& trace_options);
+  ServerPartition(const PartitionContext& context, Index server,
+                  std::shared_ptr<const ServerIdentity> identity);
 
  private:
   class RegistrySink final : public DatagramSink {

@@ -2,55 +2,61 @@
 
 #include <malloc.h>
 
-#include <atomic>
-#include <barrier>
-#include <thread>
-
-#include "sim/engine/region_partition.h"
+#include "sim/engine/network_partition.h"
+#include "sim/engine/phone_partition.h"
 #include "sim/engine/server_partition.h"
+#include "sim/engine/window_scheduler.h"
 
 namespace roamlink::sim {
 namespace {
 
-/// Runs all partitions through consecutive windows of `kLookahead`. What one partition sends in a
-/// window arrives after that window, so the partitions of one window are independent.
-std::uint64_t run_windows(const World& world, const PartitionList& partitions,
-                          const SimulationOptions& options) {
-  const Duration duration = world.scenario.duration;
-  RunTime window_start{};
-  std::atomic<std::size_t> next_partition = 0;
-  std::atomic<std::uint64_t> total_event_count = 0;
-  const auto start_next_window = [&]() noexcept {
-    window_start += kLookahead;
-    next_partition = 0;
-    if (options.report_progress && window_start % 1s == Duration::zero()) {
-      options.report_progress(window_start);
-    }
-  };
-  const std::size_t thread_count = std::min(options.thread_count, partitions.size());
-  std::barrier barrier(static_cast<std::ptrdiff_t>(thread_count), start_next_window);
-  const auto run_worker = [&] {
-    std::uint64_t event_count = 0;
-    while (window_start < duration) {
-      const RunTime window_end = std::min(window_start + kLookahead, duration);
-      for (std::size_t index = next_partition++; index < partitions.size();
-           index = next_partition++) {
-        event_count += partitions[index]->run_until(window_end);
-      }
-      if (thread_count > 1) {
-        barrier.arrive_and_wait();
-      } else {
-        start_next_window();
+using PartitionList = std::vector<std::unique_ptr<Partition>>;
+
+/// A partition of phones holds about this many call ends and phones together, so that a region of
+/// 500 phones spreads over about 8 threads.
+constexpr std::size_t kPhonePartitionWeight = 400;
+/// With less work than this for each, threads spend more time waiting than they save.
+constexpr std::size_t kMinWeightPerThread = 200;
+
+/// A network runs one lookahead behind its phones, and what it delivers must lie one more ahead.
+Duration compute_lookahead(const World& world) {
+  Duration lookahead = 2 * world.scenario.pool.core_delay;
+  for (const Lan& lan : world.lans) lookahead = std::min(lookahead, lan.delay / 2);
+  for (const Phone& phone : world.phones) {
+    for (const Link& link : phone.links) {
+      for (const LinkEpoch& epoch : link.epochs) {
+        if (world.get_profile(epoch).has_uplink)
+          lookahead = std::min(lookahead, epoch.core_delay / 2);
       }
     }
-    total_event_count += event_count;
-  };
-  {
-    std::vector<std::jthread> threads;
-    for (std::size_t index = 1; index < thread_count; ++index) threads.emplace_back(run_worker);
-    run_worker();
   }
-  return total_event_count;
+  return lookahead;
+}
+
+/// The networks come first, because they take the longest.
+PartitionList create_partitions(PartitionContext& context, const Fleet& fleet) {
+  const World& world = context.world;
+  PartitionList partitions;
+  for (Index region = 0; region < world.region_count; ++region) {
+    context.by_region.push_back(
+        partitions.emplace_back(std::make_unique<NetworkPartition>(context, region)).get());
+  }
+  for (Index first = 0, end = 0; first < world.phones.size(); first = end) {
+    for (std::size_t weight = 0; weight < kPhonePartitionWeight && end < world.phones.size() &&
+                                 world.phones[end].region == world.phones[first].region;
+         ++end) {
+      weight += 1 + world.phones[end].calls.size();
+    }
+    partitions.push_back(std::make_unique<PhonePartition>(context, fleet, first, end));
+    context.by_phone.resize(end, partitions.back().get());
+  }
+  for (Index server = 0; server < world.servers.size(); ++server) {
+    context.by_server.push_back(
+        partitions
+            .emplace_back(std::make_unique<ServerPartition>(context, server, fleet.servers[server]))
+            .get());
+  }
+  return partitions;
 }
 
 std::uint64_t measure_endpoint_heap(const PartitionList& partitions) {
@@ -68,21 +74,24 @@ std::uint64_t measure_endpoint_heap(const PartitionList& partitions) {
 SimulationResult run_simulation(const World& world, const SimulationOptions& options) {
   SimulationResult result{RunRecord(world)};
   const Fleet fleet = create_fleet(world);
-  PartitionList partitions;
-  for (Index region = 0; region < world.region_count; ++region) {
-    partitions.push_back(std::make_unique<RegionPartition>(world, region, fleet, partitions,
-                                                           result.record, options.trace));
-  }
-  for (Index server = 0; server < world.servers.size(); ++server) {
-    partitions.push_back(std::make_unique<ServerPartition>(
-        world, server, fleet.servers[server], partitions, result.record, options.trace));
-  }
-  result.event_count = run_windows(world, partitions, options);
+  PartitionContext context{world, result.record, options.trace, compute_lookahead(world)};
+  const PartitionList partitions = create_partitions(context, fleet);
+
+  const std::size_t weight = world.phones.size() + world.get_stream_count();
+  const std::size_t thread_count = std::min(options.thread_count, 1 + weight / kMinWeightPerThread);
+  RunTime reported_time{};
+  run_windows(partitions, context.lookahead, thread_count, [&](RunTime time) {
+    if (!options.report_progress || time < reported_time + 1s || time == kEndOfTime) return;
+    reported_time = std::chrono::floor<std::chrono::seconds>(time);
+    options.report_progress(reported_time);
+  });
 
   for (const auto& partition : partitions) {
     partition->finish();
+    result.event_count += partition->get_event_count();
     std::ranges::copy(partition->get_trace().get_entries(), std::back_inserter(result.trace));
   }
+  // At equal times, a phone's events come before the datagrams that they caused.
   std::ranges::stable_sort(result.trace, {}, [](const TraceEntry& entry) {
     return std::pair(entry.time, entry.text.starts_with(' '));
   });

@@ -77,7 +77,7 @@ void RegionNetwork::send_to_lan_member(DatagramPointer datagram, const LinkEpoch
     listener_.handle_drop(*datagram, arrival_time.error(), DropSide::kDestination, now);
     return;
   }
-  deliver(std::move(datagram), profile, *arrival_time);
+  deliver(std::move(datagram), *arrival_time);
 }
 
 void RegionNetwork::send_to_core(DatagramPointer datagram, const LinkEpoch& epoch, RunTime now) {
@@ -121,20 +121,27 @@ void RegionNetwork::receive_from_core(DatagramPointer datagram, Index gateway, R
                           DropSide::kDestination, now);
     return;
   }
-  const auto arrival_time =
-      link_model_.transmit({datagram->target_phone, datagram->target_end.link, Direction::kDownlink,
-                            *epoch, epoch->core_delay - kMinCoreDelay},
-                           *datagram, now);
+  const auto arrival_time = link_model_.transmit({datagram->target_phone, datagram->target_end.link,
+                                                  Direction::kDownlink, *epoch, epoch->core_delay},
+                                                 *datagram, now);
   if (!arrival_time) {
     listener_.handle_drop(*datagram, arrival_time.error(), DropSide::kDestination, now);
     return;
   }
-  deliver(std::move(datagram), world_.get_profile(*epoch), *arrival_time);
+  deliver(std::move(datagram), *arrival_time);
 }
 
-void RegionNetwork::deliver(DatagramPointer datagram, const LinkProfile& profile, RunTime time) {
-  if (sampler_.draw_bool(profile.duplicate_share)) {
-    listener_.schedule_delivery(std::make_unique<Datagram>(*datagram), time + kDuplicateDelay);
+void RegionNetwork::deliver(DatagramPointer datagram, RunTime time) {
+  const bool is_running = world_.phones[datagram->target_phone].is_running(time);
+  if (!is_running || !can_deliver(*datagram, time)) {
+    listener_.handle_drop(*datagram, is_running ? DropCause::kLinkDown : DropCause::kPhoneOff,
+                          DropSide::kDestination, time);
+    return;
+  }
+  const LinkEpoch& epoch =
+      get_epoch(world_, datagram->target_phone, datagram->target_end.link, time);
+  if (sampler_.draw_bool(world_.get_profile(epoch).duplicate_share)) {
+    listener_.schedule_delivery(std::make_unique<Datagram>(*datagram), time);
   }
   listener_.schedule_delivery(std::move(datagram), time);
 }
@@ -156,8 +163,8 @@ const LinkEpoch* RegionNetwork::resolve_host(Datagram& datagram, Index gateway, 
   return nullptr;
 }
 
-bool RegionNetwork::can_deliver(const Datagram& datagram, RunTime now) const {
-  const LinkEpoch& epoch = get_epoch(world_, datagram.target_phone, datagram.target_end.link, now);
+bool RegionNetwork::can_deliver(const Datagram& datagram, RunTime time) const {
+  const LinkEpoch& epoch = get_epoch(world_, datagram.target_phone, datagram.target_end.link, time);
   const Index network = datagram.origin.path_kind == PathKind::kLocal
                             ? epoch.lan
                             : epoch.get_gateway(datagram.destination.get_family());

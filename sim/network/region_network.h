@@ -16,7 +16,7 @@ class NetworkListener {
   /// The datagram reaches the core at `time`, on its way to `owner`'s address.
   virtual void schedule_core_arrival(DatagramPointer datagram, AddressOwner owner,
                                      RunTime time) = 0;
-  /// The datagram reaches `datagram->target_phone` at `time`, if `can_deliver` is true by then.
+  /// The datagram reaches `datagram->target_phone` at `time`, when that phone is running.
   virtual void schedule_delivery(DatagramPointer datagram, RunTime time) = 0;
   virtual void handle_drop(const Datagram& datagram, DropCause cause, DropSide side,
                            RunTime now) = 0;
@@ -30,10 +30,8 @@ class RegionNetwork {
 
   /// Precondition: `datagram` comes from `make_phone_datagram`, for a phone of this region.
   void send_from_phone(DatagramPointer datagram, RunTime now);
-  /// Takes a datagram for `gateway`, `kMinCoreDelay` after it reached the core.
+  /// Takes a datagram for `gateway` that has reached the core.
   void receive_from_core(DatagramPointer datagram, Index gateway, RunTime now);
-  /// Returns whether the target link still passes datagrams, on the same network.
-  [[nodiscard]] bool can_deliver(const Datagram& datagram, RunTime now) const;
 
   [[nodiscard]] const LinkModel& get_link_model() const { return link_model_; }
 
@@ -43,7 +41,9 @@ class RegionNetwork {
   void send_to_lan_member(DatagramPointer datagram, const LinkEpoch& sender_epoch,
                           const LinkEpoch& target_epoch, RunTime now);
   void send_to_core(DatagramPointer datagram, const LinkEpoch& epoch, RunTime now);
-  void deliver(DatagramPointer datagram, const LinkProfile& profile, RunTime time);
+  void deliver(DatagramPointer datagram, RunTime time);
+  /// Returns whether the target link still passes datagrams, on the same network.
+  [[nodiscard]] bool can_deliver(const Datagram& datagram, RunTime time) const;
   /// Sets the target of `datagram` and returns its epoch, or returns null.
   const LinkEpoch* resolve_host(Datagram& datagram, Index gateway, std::uint8_t slot,
                                 RunTime now) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "roamlink/events.h"
@@ -7,7 +8,7 @@
 #include "sim/record/violation_log.h"
 
 // What was observed from outside during a run: what applications sent and got, and what was on the
-// wire. Only the thread of a phone's region writes the parts that belong to that phone.
+// wire. Each vector and counter has one writer, so threads need no lock.
 
 namespace roamlink::sim {
 
@@ -93,15 +94,18 @@ struct PhoneRecord {
   std::vector<TrafficSample> traffic;  ///< From the steady state to the end of the fault window.
 };
 
-struct RegionRecord {
+/// Datagrams by DropCause and TrafficClass.
+using DropCounts =
+    std::array<std::array<std::uint64_t, kTrafficClassNames.size()>, kDropCauseNames.size()>;
+
+/// The counts of one observer, which one thread writes.
+struct ObserverRecord {
   ViolationLog violations;
   TrafficSeries sent_traffic;  ///< By phones.
   std::uint64_t sent_datagram_count = 0;
   std::uint64_t relayed_media_count = 0;
   std::uint64_t arrived_media_count = 0;
-  std::array<std::array<std::uint64_t, kTrafficClassNames.size()>, kDropCauseNames.size()>
-      drop_counts{};
-  LinkModel::SharedTraffic shared_traffic;
+  DropCounts drop_counts{};
 };
 
 struct ServerRecord {
@@ -111,20 +115,21 @@ struct ServerRecord {
 };
 
 struct RunRecord {
-  /// `regions` has one more element for each server.
   explicit RunRecord(const World& world)
       : call_ends(world.get_stream_count()),
         transfers(world.transfers.size()),
         lookups(world.lookups.size()),
         phones(world.phones.size()),
-        regions(world.region_count + world.servers.size()),
+        shared_traffic(world.shared_links.size()),
         servers(world.servers.size()) {}
 
   std::vector<CallEndRecord> call_ends;
   std::vector<TransferRecord> transfers;
   std::vector<LookupRecord> lookups;
   std::vector<PhoneRecord> phones;
-  std::vector<RegionRecord> regions;
+  std::deque<ObserverRecord> observers;
+  /// The bytes offered to each shared link, by Direction.
+  std::vector<std::array<TrafficSeries, 2>> shared_traffic;
   std::vector<ServerRecord> servers;
   /// The heap memory of all Endpoints at the end of the run; 0 if it was not measured.
   std::uint64_t endpoint_heap_bytes = 0;

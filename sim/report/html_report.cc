@@ -108,9 +108,9 @@ Chart make_traffic_chart(const World& world, const RunRecord& record) {
   std::vector<ChartSeries> series;
   for (std::size_t index = 0; index < kTrafficClassNames.size(); ++index) {
     RateSeries rate(world.scenario.duration);
-    for (const RegionRecord& region : record.regions) {
-      for (std::size_t bucket = 0; bucket < region.sent_traffic.size(); ++bucket) {
-        rate.add_bucket(bucket, 8e-6 * static_cast<double>(region.sent_traffic[bucket][index]));
+    for (const ObserverRecord& observer : record.observers) {
+      for (std::size_t bucket = 0; bucket < observer.sent_traffic.size(); ++bucket) {
+        rate.add_bucket(bucket, 8e-6 * static_cast<double>(observer.sent_traffic[bucket][index]));
       }
     }
     series.push_back(rate.get_series(kTrafficClassNames[index]));
@@ -205,7 +205,7 @@ std::string format_html_report(const World& world, const RunRecord& record, cons
       escape_html(world.scenario.name), kStyle, escape_html(world.scenario.description),
       world.phones.size(), world.calls.size(), world.transfers.size(), world.servers.size(),
       world.seed, format_verdict(world, summary), charts, format_metric_table(summary_json),
-      stream_rows, format_lines(format_worst_samples(world, summary, kWorstSampleCount)));
+      stream_rows, format_lines(format_worst_samples({&world, 1}, summary, kWorstSampleCount)));
 }
 
 }  // namespace roamlink::sim

@@ -7,36 +7,13 @@ namespace {
 
 double round_value(double value) { return std::round(value * 1e4) / 1e4; }
 
-Json format_sent_bytes(const World& world, const RunRecord& record) {
-  const MeasurementSettings& measurement = world.scenario.measurement;
-  constexpr std::array<std::string_view, 4> kPhaseNames = {"warm_up", "steady", "fault", "after"};
-  const std::array phase_ends = {measurement.steady_start, measurement.fault_time,
-                                 measurement.fault_time + measurement.window};
-  std::array<ClassBytes, kPhaseNames.size()> phase_bytes{};
-  for (const RegionRecord& region : record.regions) {
-    for (std::size_t bucket = 0; bucket < region.sent_traffic.size(); ++bucket) {
-      const RunTime time = static_cast<int>(bucket) * kBucketLength;
-      ClassBytes& bytes =
-          phase_bytes[std::ranges::upper_bound(phase_ends, time) - phase_ends.begin()];
-      std::ranges::transform(bytes, region.sent_traffic[bucket], bytes.begin(), std::plus<>());
-    }
-  }
-  Json json;
-  for (std::size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
-    for (std::size_t index = 0; index < kTrafficClassNames.size(); ++index) {
-      json[kPhaseNames[phase]][kTrafficClassNames[index]] = phase_bytes[phase][index];
-    }
-  }
-  return json;
-}
-
-Json format_drops(const RunRecord& record) {
+/// Leaves out zeros.
+Json format_class_table(std::span<const std::string_view> row_names,
+                        std::span<const ClassBytes> rows) {
   Json json = Json::object();
-  for (std::size_t cause = 0; cause < kDropCauseNames.size(); ++cause) {
+  for (std::size_t row = 0; row < rows.size(); ++row) {
     for (std::size_t index = 0; index < kTrafficClassNames.size(); ++index) {
-      std::uint64_t count = 0;
-      for (const RegionRecord& region : record.regions) count += region.drop_counts[cause][index];
-      if (count > 0) json[kDropCauseNames[cause]][kTrafficClassNames[index]] = count;
+      if (rows[row][index] > 0) json[row_names[row]][kTrafficClassNames[index]] = rows[row][index];
     }
   }
   return json;
@@ -57,19 +34,18 @@ Json format_distribution(const Distribution& distribution) {
   return json;
 }
 
-Json format_summary_json(const World& world, const RunRecord& record, const Summary& summary) {
+Json format_summary_json(const World& world, const Summary& summary) {
   Json json = {{"event", "summary"}, {"scenario", world.scenario.name}, {"seed", world.seed}};
   for (const auto& [name, distribution] : summary.distributions)
     json[name] = format_distribution(distribution);
-  for (const char* name :
-       {"on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_utilization"}) {
-    json[name] = nullptr;
+  for (const auto& [name, ratio] : summary.ratios) {
+    const std::optional<double> value = summary.find_ratio(name);
+    json[name] = value ? Json(round_value(*value)) : Json();
   }
-  for (const auto& [name, value] : summary.scalars) json[name] = round_value(value);
   json["streams"] = summary.stream_counts;
   json["counts"] = summary.counts;
-  json["sent_bytes"] = format_sent_bytes(world, record);
-  json["dropped_datagrams"] = format_drops(record);
+  json["sent_bytes"] = format_class_table(kPhaseNames, summary.sent_bytes);
+  json["dropped_datagrams"] = format_class_table(kDropCauseNames, summary.drop_counts);
   json.update(format_violation_counts(summary.violations));
   return json;
 }

@@ -10,8 +10,7 @@ namespace roamlink::sim {
 [[nodiscard]] Json format_distribution(const Distribution& distribution);
 
 /// Returns the summary line: each metric by its name, the counts and the violations.
-[[nodiscard]] Json format_summary_json(const World& world, const RunRecord& record,
-                                       const Summary& summary);
+[[nodiscard]] Json format_summary_json(const World& world, const Summary& summary);
 
 /// Returns an object with the members "violations" and "violations_by_check".
 [[nodiscard]] Json format_violation_counts(const ViolationLog& violations);

@@ -127,13 +127,14 @@ std::vector<std::string> format_summary_text(const Json& summary) {
 }
 
 std::string format_violation_text(const Json& violation) {
-  return fmt::format("VIOLATION {} {} at {:.3f} s, {}: {}", format_value(violation["invariant"]),
+  return fmt::format("VIOLATION in seed {}: {} {} at {:.3f} s, {}: {}",
+                     format_value(violation["seed"]), format_value(violation["invariant"]),
                      format_value(violation["check"]), violation["time_s"].get<double>(),
                      fmt::join(violation["phones"].get<std::vector<std::string>>(), ","),
                      format_value(violation["detail"]));
 }
 
-std::vector<std::string> format_worst_samples(const World& world, const Summary& summary,
+std::vector<std::string> format_worst_samples(std::span<const World> worlds, const Summary& summary,
                                               std::size_t count) {
   std::vector<std::string> lines;
   for (const auto& [name, distribution] : summary.distributions) {
@@ -142,9 +143,10 @@ std::vector<std::string> format_worst_samples(const World& world, const Summary&
     lines.push_back(fmt::format("worst {}", name));
     for (std::size_t rank = 0; rank < std::min(count, samples.size()); ++rank) {
       const Sample& sample = samples[samples.size() - 1 - rank];
-      std::string line =
-          fmt::format("  {}{:.0f} from {:.3f} s: {}", sample.is_lower_bound ? ">= " : "",
-                      sample.value, to_seconds(sample.time), world.phones[sample.sender].name);
+      const World& world = worlds[sample.run];
+      std::string line = fmt::format(
+          "  {}{:.0f} from {:.3f} s of seed {}: {}", sample.is_lower_bound ? ">= " : "",
+          sample.value, to_seconds(sample.time), world.seed, world.phones[sample.sender].name);
       if (sample.receiver != kNoIndex) {
         line += fmt::format(",{} ({})", world.phones[sample.receiver].name,
                             describe_best_path(world, sample));

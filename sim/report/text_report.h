@@ -16,7 +16,8 @@ namespace roamlink::sim {
 [[nodiscard]] std::string format_violation_text(const Json& violation);
 
 /// Lists the worst `count` samples of each metric, with the links and faults of their phones.
-[[nodiscard]] std::vector<std::string> format_worst_samples(const World& world,
+/// `worlds` has an element for each run of `summary`.
+[[nodiscard]] std::vector<std::string> format_worst_samples(std::span<const World> worlds,
                                                             const Summary& summary,
                                                             std::size_t count);
 

@@ -22,9 +22,6 @@ using RunTime = Duration;
 /// Later than any event. Adding a duration of a scenario to it does not overflow.
 inline constexpr RunTime kEndOfTime = RunTime::max() / 4;
 
-/// The least delay between any node and the core. The engine's lookahead is twice this.
-inline constexpr Duration kMinCoreDelay = 1ms;
-
 /// A closed interval from which values are drawn uniformly.
 template <typename Value>
 struct Range {
@@ -190,7 +187,7 @@ struct PoolSettings {
   std::size_t server_count = 3;
   std::size_t zone_count = 3;
   std::size_t core_count = 4;
-  Duration core_delay = kMinCoreDelay;
+  Duration core_delay = 1ms;
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;

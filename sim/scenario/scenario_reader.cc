@@ -14,14 +14,15 @@ constexpr double kMaxServerCount = 1000;
 constexpr std::size_t kMaxPopulationNameSize = 32;
 constexpr Bounds kTimeBounds{0, kMaxDurationSeconds};
 constexpr Bounds kDelayBounds{0, 10'000};
-constexpr Bounds kCoreDelayBounds{1, 10'000};  // kMinCoreDelay.
+/// The engine's lookahead is half of the shortest delay, so that cannot be 0.
+constexpr Bounds kPathDelayBounds{0.1, 10'000};
 constexpr Bounds kRateBounds{0.001, 1e6};
 
 constexpr std::array<std::string_view, 4> kLinkKindNames = {"wifi", "cellular", "mesh", "wired"};
 constexpr std::array<std::string_view, 4> kPairingNames = {"crew", "uniform", "zipf", "in_order"};
 
 void read_impairments(TableReader& reader, LinkProfile& profile) {
-  reader.read("delay_ms", profile.delay, kCoreDelayBounds);
+  reader.read("delay_ms", profile.delay, kPathDelayBounds);
   reader.read("uplink_extra_delay_ms", profile.uplink_extra_delay, kDelayBounds);
   reader.read("jitter_ms", profile.jitter, kDelayBounds);
   reader.read("loss", profile.loss, kShareBounds);
@@ -62,7 +63,7 @@ void read_addressing(TableReader& reader, LinkProfile& profile) {
   reader.read("ipv4_share", profile.ipv4_share, kShareBounds);
   reader.read("ipv6_share", profile.ipv6_share, kShareBounds);
   reader.read("crew_lan_share", profile.crew_lan_share, kShareBounds);
-  reader.read("lan_delay_ms", profile.lan_delay, kDelayBounds);
+  reader.read("lan_delay_ms", profile.lan_delay, kPathDelayBounds);
   reader.read("isolation_share", profile.isolation_share, kShareBounds);
 }
 
@@ -170,7 +171,7 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("server_count", pool.server_count, {1, kMaxServerCount});
   reader.read("zone_count", pool.zone_count, {1, kMaxServerCount});
   reader.read("core_count", pool.core_count, {2, 256});
-  reader.read("core_delay_ms", pool.core_delay, kCoreDelayBounds);
+  reader.read("core_delay_ms", pool.core_delay, kPathDelayBounds);
   reader.read("fsync_ms", pool.fsync_time, kDelayBounds);
   reader.read("has_ipv6", pool.has_ipv6);
   reader.read("is_shedding_enabled", pool.is_shedding_enabled);

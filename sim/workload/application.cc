@@ -4,9 +4,9 @@
 
 namespace roamlink::sim {
 
-Application::Application(const World& world, Index phone, RunRecord& record, TraceLog& trace,
+Application::Application(const PhoneObservers& observers, const World& world, Index phone,
                          VirtualFileSystem& file_system)
-    : context_{world, phone, record, trace}, calls_(context_), transfers_(context_, file_system) {}
+    : context_{observers, world, phone}, calls_(context_), transfers_(context_, file_system) {}
 
 EndpointSettings Application::get_endpoint_settings(const World& world) {
   EndpointSettings settings{.tuning = world.scenario.tuning};

@@ -9,7 +9,7 @@ namespace roamlink::sim {
 /// API, reads no clock, and keeps its own state across restarts of the Endpoint.
 class Application {
  public:
-  Application(const World& world, Index phone, RunRecord& record, TraceLog& trace,
+  Application(const PhoneObservers& observers, const World& world, Index phone,
               VirtualFileSystem& file_system);
 
   [[nodiscard]] static EndpointSettings get_endpoint_settings(const World& world);

@@ -33,20 +33,24 @@ struct Action {
   friend auto operator<=>(const Action&, const Action&) = default;
 };
 
+/// Where a phone's observations go. The logs belong to the thread that runs the phone.
+struct PhoneObservers {
+  RunRecord& record;
+  ViolationLog& violations;
+  TraceLog& trace;
+};
+
 /// What the parts of one phone's application share.
-struct ApplicationContext {
+struct ApplicationContext : PhoneObservers {
   const World& world;
   Index phone;
-  RunRecord& record;
-  TraceLog& trace;
   EndpointCore* endpoint = nullptr;  ///< Null while the phone is off.
   std::priority_queue<Action, std::vector<Action>, std::greater<>> actions;
 
   [[nodiscard]] const Phone& get_phone() const { return world.phones[phone]; }
 
   void add_violation(Check check, RunTime now, Index sender, std::string detail) const {
-    record.regions[get_phone().region].violations.add(
-        {check, now, sender, phone, std::move(detail)});
+    violations.add({check, now, sender, phone, std::move(detail)});
   }
 
   template <typename... Arguments>

@@ -10,18 +10,17 @@ constexpr std::uint32_t kBusyLoopTimeoutCount = 1000;
 
 }  // namespace
 
-PhoneDriver::PhoneDriver(const World& world, Index phone,
-                         std::shared_ptr<const DeviceIdentity> identity, RunRecord& record,
-                         TraceLog& trace, SendFunction send)
+PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, Index phone,
+                         std::shared_ptr<const DeviceIdentity> identity, SendFunction send)
     : world_(world),
       index_(phone),
       phone_(world.phones[phone]),
-      record_(record),
-      trace_(trace),
+      violations_(observers.violations),
+      trace_(observers.trace),
       send_(std::move(send)),
       identity_(std::move(identity)),
       random_(derive_seed(world.seed, SeedPurpose::kPhone, phone)),
-      application_(world, phone, record, trace, storage_.get_file_system()) {}
+      application_(observers, world, phone, storage_.get_file_system()) {}
 
 void PhoneDriver::apply_world(RunTime now) {
   set_time(now);
@@ -36,6 +35,7 @@ void PhoneDriver::apply_world(RunTime now) {
 }
 
 void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
+  if (!is_running_) return;
   set_time(now);
   application_.deliver_datagram(datagram, now_);
   advance();
@@ -97,9 +97,8 @@ void PhoneDriver::advance() {
   } else {
     endpoint_timeout += kOverdueTimeoutDelay;
     if (++overdue_timeout_count_ == kBusyLoopTimeoutCount) {
-      record_.regions[phone_.region].violations.add(
-          {Check::kBusyLoop, now_.time, index_, kNoIndex,
-           "get_next_timeout() stays in the past after advance()"});
+      violations_.add({Check::kBusyLoop, now_.time, index_, kNoIndex,
+                       "get_next_timeout() stays in the past after advance()"});
     }
   }
   next_timeout_ = std::min(endpoint_timeout, application_.get_next_action_time());

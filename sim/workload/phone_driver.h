@@ -15,14 +15,13 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   /// Receives what the Endpoint sends. It must not call back into the driver.
   using SendFunction = std::function<void(DatagramPointer datagram)>;
 
-  PhoneDriver(const World& world, Index phone, std::shared_ptr<const DeviceIdentity> identity,
-              RunRecord& record, TraceLog& trace, SendFunction send);
+  PhoneDriver(const PhoneObservers& observers, const World& world, Index phone,
+              std::shared_ptr<const DeviceIdentity> identity, SendFunction send);
 
   /// Brings the power state and the reported links up to date. Call it at each of
   /// `Phone::list_change_times`.
   void apply_world(RunTime now);
-  [[nodiscard]] bool is_running() const { return is_running_; }
-  /// Precondition: `is_running()`.
+  /// Ignores the datagram unless the phone is running.
   void deliver_datagram(Datagram& datagram, RunTime now);
   /// Runs due timers and actions. Does nothing before `get_next_timeout()`.
   void handle_timeout(RunTime now);
@@ -44,7 +43,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   const World& world_;
   Index index_;
   const Phone& phone_;
-  RunRecord& record_;
+  ViolationLog& violations_;
   TraceLog& trace_;
   SendFunction send_;
   Instant now_;

@@ -1,4 +1,4 @@
-#include "sim/record/wire_observer.h"
+#include "sim/record/lease_checker.h"
 
 #include <fmt/format.h>
 
@@ -22,12 +22,9 @@ RunTime get_takeover_time(const World& world, const Datagram& datagram) {
 
 }  // namespace
 
-WireObserver::WireObserver(const World& world, Index region, RunRecord& record)
-    : world_(world),
-      record_(record),
-      region_record_(record.regions[region]),
-      sampled_interval_{world.scenario.measurement.steady_start,
-                        world.scenario.measurement.fault_time + world.scenario.measurement.window} {
+LeaseChecker::LeaseChecker(const World& world, Index region, RunRecord& record,
+                           ObserverRecord& observer_record)
+    : world_(world), record_(record), observer_record_(observer_record) {
   for (Index index = 0; index < world.phones.size(); ++index) {
     const Phone& phone = world.phones[index];
     if (phone.region != region) continue;
@@ -39,39 +36,16 @@ WireObserver::WireObserver(const World& world, Index region, RunRecord& record)
   }
 }
 
-void WireObserver::observe_send(const Datagram& datagram) {
+void LeaseChecker::observe_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  ++region_record_.sent_datagram_count;
-  add_traffic(region_record_.sent_traffic, datagram, origin.send_time);
-  if (origin.has_media && origin.is_addressed_to_device) {
-    add_violation(Check::kMediaWithoutLease, datagram, origin.send_time, "addressed to a device");
-  }
-  if (origin.traffic_class == TrafficClass::kFile ||
-      !sampled_interval_.contains(origin.send_time)) {
-    return;
-  }
-  std::vector<TrafficSample>& samples = record_.phones[origin.phone].traffic;
-  const auto bucket = static_cast<std::uint32_t>(origin.send_time / kBucketLength);
-  const auto [entry, is_new] = sample_indexes_.try_emplace({origin.phone, origin.connection_id});
-  if (is_new || samples[entry->second].bucket != bucket) {
-    entry->second = static_cast<std::uint32_t>(samples.size());
-    samples.push_back({origin.connection_id, bucket});
-  }
-  TrafficSample& sample = samples[entry->second];
-  const auto size = static_cast<std::uint32_t>(datagram.get_ip_size());
-  sample.total_bytes += size;
-  if (origin.traffic_class == TrafficClass::kCheck) sample.check_bytes += size;
-}
-
-void WireObserver::observe_arrival(const Datagram& datagram, RunTime now) {
-  const DatagramOrigin& origin = datagram.origin;
-  if (!origin.connection_id || origin.is_addressed_to_device) return;
+  // Media that is addressed to a device finds no evidence below.
+  if (!origin.connection_id || (origin.is_addressed_to_device && !origin.has_media)) return;
   const auto entry = evidence_.find(origin.lease_key);
   LeaseEvidence* evidence = entry == evidence_.end() ? nullptr : &entry->second;
   bool is_first_media = false;
   if (origin.has_media) {
-    ++region_record_.arrived_media_count;
-    if (origin.path_kind == PathKind::kRelayed) ++region_record_.relayed_media_count;
+    ++observer_record_.arrived_media_count;
+    if (origin.path_kind == PathKind::kRelayed) ++observer_record_.relayed_media_count;
     check_lease(datagram, evidence, now);
     if (evidence == nullptr) return;
     is_first_media = !std::exchange(evidence->has_carried_media, true);
@@ -95,19 +69,18 @@ void WireObserver::observe_arrival(const Datagram& datagram, RunTime now) {
          datagram.target_end, origin.has_media});
   }
   evidence->sender_network = origin.path_end.network;
-  evidence->last_arrival_time = now;
+  evidence->first_arrival_time = std::min(evidence->first_arrival_time, now);
+  evidence->last_arrival_time = std::max(evidence->last_arrival_time, now);
   evidence->first_stray_send_time = kEndOfTime;
 }
 
-void WireObserver::observe_drop(const Datagram& datagram, DropCause cause, DropSide side,
-                                RunTime now) {
-  ++region_record_.drop_counts[to_underlying(cause)][to_underlying(datagram.origin.traffic_class)];
-  if (side != DropSide::kDestination || !datagram.origin.has_media) return;
+void LeaseChecker::observe_drop(const Datagram& datagram, RunTime now) {
+  if (!datagram.origin.has_media) return;
   const auto entry = evidence_.find(datagram.origin.lease_key);
   check_lease(datagram, entry == evidence_.end() ? nullptr : &entry->second, now);
 }
 
-void WireObserver::check_lease(const Datagram& datagram, const LeaseEvidence* evidence,
+void LeaseChecker::check_lease(const Datagram& datagram, const LeaseEvidence* evidence,
                                RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
   if (evidence == nullptr || evidence->first_arrival_time > origin.send_time) {
@@ -122,7 +95,7 @@ void WireObserver::check_lease(const Datagram& datagram, const LeaseEvidence* ev
   }
 }
 
-void WireObserver::check_stray_media(const Datagram& datagram, LeaseEvidence& evidence,
+void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& evidence,
                                      RunTime now) {
   const RunTime send_time = datagram.origin.send_time;
   evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
@@ -138,11 +111,11 @@ void WireObserver::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
                   to_seconds(evidence.first_stray_send_time)));
 }
 
-void WireObserver::add_violation(Check check, const Datagram& datagram, RunTime now,
+void LeaseChecker::add_violation(Check check, const Datagram& datagram, RunTime now,
                                  std::string_view problem) {
   const DatagramOrigin& origin = datagram.origin;
   const auto entry = evidence_.find(origin.lease_key);
-  region_record_.violations.add(
+  observer_record_.violations.add(
       {check, now, origin.phone,
        entry == evidence_.end() ? datagram.target_phone : entry->second.receiver,
        fmt::format("{} sent at {:.3f} s to {}{}: {}",

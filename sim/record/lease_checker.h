@@ -3,22 +3,22 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "sim/network/region_network.h"
 #include "sim/record/run_record.h"
 
 namespace roamlink::sim {
 
-/// Counts the datagrams of one region, and checks P1 from their cleartext headers.
+/// Checks P1 from the cleartext headers of the datagrams that are addressed to one region.
 ///
 /// A lease needs an answered challenge, so media may only follow an earlier packet of the same
 /// connection that reached the peer over the same address or binding.
-class WireObserver {
+class LeaseChecker {
  public:
-  WireObserver(const World& world, Index region, RunRecord& record);
+  LeaseChecker(const World& world, Index region, RunRecord& record,
+               ObserverRecord& observer_record);
 
-  void observe_send(const Datagram& datagram);
   void observe_arrival(const Datagram& datagram, RunTime now);
-  void observe_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now);
+  /// Takes a datagram that was dropped at DropSide::kDestination.
+  void observe_drop(const Datagram& datagram, RunTime now);
 
  private:
   struct LeaseEvidence {
@@ -36,12 +36,9 @@ class WireObserver {
 
   const World& world_;
   RunRecord& record_;
-  RegionRecord& region_record_;
-  Interval sampled_interval_;
+  ObserverRecord& observer_record_;
   absl::flat_hash_set<std::pair<Index, Index>> session_pairs_;  ///< (local phone, its peer).
   absl::flat_hash_map<std::uint64_t, LeaseEvidence> evidence_;
-  /// The newest element of `PhoneRecord::traffic` for each phone and connection.
-  absl::flat_hash_map<std::pair<Index, std::optional<ConnectionId>>, std::uint32_t> sample_indexes_;
 };
 
 }  // namespace roamlink::sim

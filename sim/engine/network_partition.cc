@@ -1,0 +1,43 @@
+#include "sim/engine/network_partition.h"
+
+namespace roamlink::sim {
+
+NetworkPartition::NetworkPartition(const PartitionContext& context, Index region)
+    : Partition(context, context.lookahead),
+      network_(context.world, region, *this),
+      lease_checker_(context.world, region, context.record, get_observer_record()) {}
+
+void NetworkPartition::finish() {
+  for (const auto& [link, traffic] : network_.get_link_model().get_shared_traffic()) {
+    get_context().record.shared_traffic[link] = traffic;
+  }
+}
+
+void NetworkPartition::handle_event(SimulationEvent event) {
+  if (event.kind == EventKind::kSend) {
+    network_.send_from_phone(std::move(event.datagram), event.time);
+  } else {
+    network_.receive_from_core(std::move(event.datagram), event.index, event.time);
+  }
+}
+
+void NetworkPartition::schedule_core_arrival(DatagramPointer datagram, AddressOwner owner,
+                                             RunTime time) {
+  send_through_core(std::move(datagram), owner, time);
+}
+
+void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time) {
+  const Index phone = datagram->target_phone;
+  lease_checker_.observe_arrival(*datagram, time);
+  get_trace().add_datagram(*datagram, std::nullopt, time);
+  post_event(*get_context().by_phone[phone], EventKind::kDelivery, phone, time,
+             std::move(datagram));
+}
+
+void NetworkPartition::handle_drop(const Datagram& datagram, DropCause cause, DropSide side,
+                                   RunTime now) {
+  if (side == DropSide::kDestination) lease_checker_.observe_drop(datagram, now);
+  record_drop(datagram, cause, now);
+}
+
+}  // namespace roamlink::sim

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "sim/engine/partition.h"
+#include "sim/record/lease_checker.h"
+
+namespace roamlink::sim {
+
+/// The links, LANs and gateways of one region. It lags its phones by one lookahead, so that it has
+/// everything that they sent.
+class NetworkPartition final : public Partition, private NetworkListener {
+ public:
+  NetworkPartition(const PartitionContext& context, Index region);
+
+  void finish() override;
+
+ private:
+  void handle_event(SimulationEvent event) override;
+  void schedule_core_arrival(DatagramPointer datagram, AddressOwner owner, RunTime time) override;
+  void schedule_delivery(DatagramPointer datagram, RunTime time) override;
+  void handle_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) override;
+
+  RegionNetwork network_;
+  LeaseChecker lease_checker_;
+};
+
+}  // namespace roamlink::sim
