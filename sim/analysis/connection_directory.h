@@ -19,13 +19,8 @@ class ConnectionDirectory {
   [[nodiscard]] std::span<const PathSighting> get_sightings(Index sender, Index receiver) const;
 
  private:
-  struct Candidate {
-    Index peer = kNoIndex;
-    std::size_t weight = 0;
-  };
-
   std::vector<std::vector<PathSighting>> sightings_;  ///< By receiver, in order of sender.
-  absl::flat_hash_map<std::pair<Index, ConnectionId>, Candidate> peers_;
+  absl::flat_hash_map<std::pair<Index, ConnectionId>, Index> peers_;
 };
 
 }  // namespace roamlink::sim

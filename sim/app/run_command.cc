@@ -7,6 +7,7 @@
 #include "sim/engine/simulation.h"
 #include "sim/report/html_report.h"
 #include "sim/report/json_report.h"
+#include "sim/report/link_table.h"
 #include "sim/report/text_report.h"
 #include "sim/scenario/scenario_loader.h"
 #include "sim/world/sampler.h"
@@ -24,6 +25,7 @@ struct RunArguments {
   std::string report_path;
   std::size_t thread_count = 1;
   std::size_t worst_count = 0;
+  bool prints_link_loads = false;
   std::vector<std::string> traced_phones;
   double trace_start_seconds = 0;
   double trace_end_seconds = 1e6;
@@ -73,6 +75,8 @@ Result<Summary> run_world(const World& world, const RunArguments& arguments) {
     print_lines(format_trace(world, result.record, options.trace, std::move(result.trace)),
                 arguments, "trace");
   }
+  if (arguments.prints_link_loads)
+    print_lines(format_link_loads(world, result.record), arguments, "link_load");
   Summary summary = analyze_run(world, result.record);
   summary.counts["events"] = result.event_count;
   if (!arguments.report_path.empty()) {
@@ -176,11 +180,13 @@ void add_run_command(CLI::App& program) {
   command
       .add_option("--trace-end", arguments->trace_end_seconds, "The end of the trace, in seconds")
       ->check(CLI::Range(0.0, 1e6));
+  command.add_flag("--link-loads", arguments->prints_link_loads,
+                   "Prints the load of each shared link over time, by traffic class");
   command
       .add_option("--runs", arguments->run_count,
                   "Runs this many consecutive seeds side by side and pools their samples")
       ->check(CLI::Range(1, 1000))
-      ->excludes("--report", "--trace");
+      ->excludes("--report", "--trace", "--link-loads");
   set_action(command, [arguments] { return run_scenario(*arguments); });
 }
 

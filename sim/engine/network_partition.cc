@@ -5,7 +5,7 @@ namespace roamlink::sim {
 NetworkPartition::NetworkPartition(const PartitionContext& context, Index region)
     : Partition(context, context.lookahead),
       network_(context.world, region, *this),
-      lease_checker_(context.world, region, context.record, get_observer_record()) {}
+      lease_checker_(context.world, context.record, get_observer_record()) {}
 
 void NetworkPartition::finish() {
   for (const auto& [link, traffic] : network_.get_link_model().get_shared_traffic()) {

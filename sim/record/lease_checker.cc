@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sim/record/phone_random.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -22,67 +24,47 @@ RunTime get_takeover_time(const World& world, const Datagram& datagram) {
 
 }  // namespace
 
-LeaseChecker::LeaseChecker(const World& world, Index region, RunRecord& record,
-                           ObserverRecord& observer_record)
-    : world_(world), record_(record), observer_record_(observer_record) {
-  for (Index index = 0; index < world.phones.size(); ++index) {
-    const Phone& phone = world.phones[index];
-    if (phone.region != region) continue;
-    const auto add_pair = [&](const Session& session) {
-      session_pairs_.emplace(index, session.source == index ? session.target : session.source);
-    };
-    for (const Index call : phone.calls) add_pair(world.calls[call]);
-    for (const Index transfer : phone.transfers) add_pair(world.transfers[transfer]);
-  }
-}
-
 void LeaseChecker::observe_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  // Media that is addressed to a device finds no evidence below.
-  if (!origin.connection_id || (origin.is_addressed_to_device && !origin.has_media)) return;
-  const auto entry = evidence_.find(origin.lease_key);
-  LeaseEvidence* evidence = entry == evidence_.end() ? nullptr : &entry->second;
-  bool is_first_media = false;
+  if (!origin.connection_id) return;
+  const bool is_at_peer = PhoneRandom::is_chosen_by(*origin.connection_id, datagram.target_phone);
   if (origin.has_media) {
     ++observer_record_.arrived_media_count;
     if (origin.path_kind == PathKind::kRelayed) ++observer_record_.relayed_media_count;
-    check_lease(datagram, evidence, now);
-    if (evidence == nullptr) return;
-    is_first_media = !std::exchange(evidence->has_carried_media, true);
-    if (evidence->receiver != datagram.target_phone) check_stray_media(datagram, *evidence, now);
+    LeaseEvidence* evidence = check_lease(datagram, now);
+    if (evidence != nullptr && !is_at_peer) check_stray_media(datagram, *evidence, now);
   }
+  if (is_at_peer && !origin.is_addressed_to_device) add_evidence(datagram, now);
+}
 
-  if (evidence == nullptr || evidence->receiver != datagram.target_phone) {
-    // Until media flows, the phone that got the earlier packets may have been the wrong one.
-    if (evidence != nullptr && evidence->has_carried_media) return;
-    if (!session_pairs_.contains({datagram.target_phone, origin.phone})) return;
-    evidence = &evidence_[origin.lease_key];
-    *evidence = {.first_arrival_time = now, .receiver = datagram.target_phone};
-  }
-  const bool is_first = evidence->sender_network == kNoIndex;
+void LeaseChecker::observe_drop(const Datagram& datagram, RunTime now) {
+  if (datagram.origin.has_media) check_lease(datagram, now);
+}
+
+void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
+  const DatagramOrigin& origin = datagram.origin;
+  const auto [entry, is_new] = evidence_.try_emplace(origin.lease_key);
+  LeaseEvidence& evidence = entry->second;
+  const bool is_first_media = origin.has_media && !std::exchange(evidence.has_carried_media, true);
   const bool is_renewal = origin.path_kind == PathKind::kRelayed ||
-                          (evidence->sender_network == origin.path_end.network &&
-                           now - evidence->last_arrival_time < kDirectLeaseDuration);
-  if (is_first || is_first_media || !is_renewal) {
+                          (evidence.sender_network == origin.path_end.network &&
+                           now - evidence.last_arrival_time < kDirectLeaseDuration);
+  if (is_new || is_first_media || !is_renewal) {
     record_.phones[datagram.target_phone].sightings.push_back(
         {now, origin.phone, *origin.connection_id, origin.path_kind, origin.path_end,
          datagram.target_end, origin.has_media});
   }
-  evidence->sender_network = origin.path_end.network;
-  evidence->first_arrival_time = std::min(evidence->first_arrival_time, now);
-  evidence->last_arrival_time = std::max(evidence->last_arrival_time, now);
-  evidence->first_stray_send_time = kEndOfTime;
+  evidence.first_arrival_time = std::min(evidence.first_arrival_time, now);
+  evidence.last_arrival_time = std::max(evidence.last_arrival_time, now);
+  evidence.first_stray_send_time = kEndOfTime;
+  evidence.receiver = datagram.target_phone;
+  evidence.sender_network = origin.path_end.network;
 }
 
-void LeaseChecker::observe_drop(const Datagram& datagram, RunTime now) {
-  if (!datagram.origin.has_media) return;
-  const auto entry = evidence_.find(datagram.origin.lease_key);
-  check_lease(datagram, entry == evidence_.end() ? nullptr : &entry->second, now);
-}
-
-void LeaseChecker::check_lease(const Datagram& datagram, const LeaseEvidence* evidence,
-                               RunTime now) {
+LeaseChecker::LeaseEvidence* LeaseChecker::check_lease(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
+  const auto entry = evidence_.find(origin.lease_key);
+  LeaseEvidence* evidence = entry == evidence_.end() ? nullptr : &entry->second;
   if (evidence == nullptr || evidence->first_arrival_time > origin.send_time) {
     add_violation(Check::kMediaWithoutLease, datagram, now,
                   "no earlier packet reached the peer there");
@@ -93,6 +75,7 @@ void LeaseChecker::check_lease(const Datagram& datagram, const LeaseEvidence* ev
                   fmt::format("the last packet reached the peer there at {:.3f} s",
                               to_seconds(evidence->last_arrival_time)));
   }
+  return evidence;
 }
 
 void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& evidence,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "sim/record/run_record.h"
 
@@ -13,8 +12,8 @@ namespace roamlink::sim {
 /// connection that reached the peer over the same address or binding.
 class LeaseChecker {
  public:
-  LeaseChecker(const World& world, Index region, RunRecord& record,
-               ObserverRecord& observer_record);
+  LeaseChecker(const World& world, RunRecord& record, ObserverRecord& observer_record)
+      : world_(world), record_(record), observer_record_(observer_record) {}
 
   void observe_arrival(const Datagram& datagram, RunTime now);
   /// Takes a datagram that was dropped at DropSide::kDestination.
@@ -22,7 +21,7 @@ class LeaseChecker {
 
  private:
   struct LeaseEvidence {
-    RunTime first_arrival_time{};
+    RunTime first_arrival_time = kEndOfTime;
     RunTime last_arrival_time{};
     RunTime first_stray_send_time = kEndOfTime;
     Index receiver = kNoIndex;
@@ -30,14 +29,15 @@ class LeaseChecker {
     bool has_carried_media = false;
   };
 
-  void check_lease(const Datagram& datagram, const LeaseEvidence* evidence, RunTime now);
+  void add_evidence(const Datagram& datagram, RunTime now);
+  /// Returns the evidence for the destination of `datagram`, or null.
+  LeaseEvidence* check_lease(const Datagram& datagram, RunTime now);
   void check_stray_media(const Datagram& datagram, LeaseEvidence& evidence, RunTime now);
   void add_violation(Check check, const Datagram& datagram, RunTime now, std::string_view problem);
 
   const World& world_;
   RunRecord& record_;
   ObserverRecord& observer_record_;
-  absl::flat_hash_set<std::pair<Index, Index>> session_pairs_;  ///< (local phone, its peer).
   absl::flat_hash_map<std::uint64_t, LeaseEvidence> evidence_;
 };
 

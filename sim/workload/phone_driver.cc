@@ -1,5 +1,7 @@
 #include "sim/workload/phone_driver.h"
 
+#include "base/random.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -19,7 +21,7 @@ PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, In
       trace_(observers.trace),
       send_(std::move(send)),
       identity_(std::move(identity)),
-      random_(derive_seed(world.seed, SeedPurpose::kPhone, phone)),
+      random_(world.seed, phone),
       application_(observers, world, phone, storage_.get_file_system()) {}
 
 void PhoneDriver::apply_world(RunTime now) {
@@ -70,7 +72,7 @@ void PhoneDriver::power_on() {
 void PhoneDriver::power_off() {
   endpoint_.reset();
   storage_.discard_tasks();
-  storage_.get_file_system().lose_power(random_());
+  storage_.get_file_system().lose_power(generate_random<std::uint64_t>(random_));
   application_.stop(now_.time);
 }
 

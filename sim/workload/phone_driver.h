@@ -3,6 +3,7 @@
 #include <map>
 
 #include "crypto/identity.h"
+#include "sim/record/phone_random.h"
 #include "sim/workload/application.h"
 #include "virtual_storage/virtual_transfer_storage.h"
 
@@ -52,7 +53,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   std::uint32_t overdue_timeout_count_ = 0;
 
   std::shared_ptr<const DeviceIdentity> identity_;
-  SeededRandom random_;
+  PhoneRandom random_;
   std::map<std::string, Bytes, std::less<>> cache_;
   VirtualTransferStorage storage_;
   std::optional<EndpointCore> endpoint_;

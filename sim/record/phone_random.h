@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstring>
+
+#include "base/ids.h"
+#include "sim/world/sampler.h"
+#include "sim/world/world.h"
+
+namespace roamlink::sim {
+
+/// The random source of one phone. It puts 12 bits of the phone's index into every value of the
+/// size of a connection id. Ids are exchanged under encryption, so this is how an outside observer
+/// knows which phone a packet is meant for.
+class PhoneRandom final : public RandomSource {
+ public:
+  PhoneRandom(std::uint64_t seed, Index phone)
+      : random_(derive_seed(seed, SeedPurpose::kPhone, phone)), phone_(phone) {}
+
+  void fill_bytes(MutableByteView output) override {
+    if (output.size() != sizeof(ConnectionId)) {
+      random_.fill_bytes(output);
+      return;
+    }
+    const std::uint32_t value = (static_cast<std::uint32_t>(random_()) & ~kMask) | get_mark(phone_);
+    std::memcpy(output.data(), &value, sizeof(value));
+  }
+
+  /// Exact among any 4,096 consecutive phones.
+  [[nodiscard]] static bool is_chosen_by(ConnectionId id, Index phone) {
+    return (to_underlying(id) & kMask) == get_mark(phone);
+  }
+
+ private:
+  /// The middle bits, so that a remainder or a fraction of the value stays nearly uniform.
+  static constexpr std::uint32_t kMask = 0x003f'fc00;
+
+  static std::uint32_t get_mark(Index phone) { return (phone << 10) & kMask; }
+
+  SeededRandom random_;
+  Index phone_;
+};
+
+}  // namespace roamlink::sim
