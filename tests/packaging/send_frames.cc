@@ -1,4 +1,5 @@
-// Calls bob as the device in $ROAMLINK_STATE_DIR, and sends "hello" every 20 ms until the call ends.
+// Calls bob as the device in $ROAMLINK_STATE_DIR, and sends "hello" every 20 ms until the call
+// ends.
 
 #include <iostream>
 #include <roamlink/roamlink.hpp>

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
 #include <set>
 
 #include "platform/fleet/fleet_files.h"
@@ -50,29 +49,6 @@ Result<FleetAuthority> restore_authority(const fs::path& directory, std::uint32_
       return error;
     });
   });
-}
-
-// File creation is most of the cost of a large enrollment, and scales to a few threads.
-Result<void> create_device_directories(const fs::path& parent,
-                                       std::span<const DeviceIdentity> identities) {
-  constexpr std::size_t kThreadCount = 8;
-  const auto create_share = [&](std::size_t first_index) {
-    Result<void> result;
-    for (std::size_t index = first_index; result && index < identities.size();
-         index += kThreadCount) {
-      result =
-          create_state_directory(parent / identities[index].certificate.name, identities[index]);
-    }
-    return result;
-  };
-  std::vector<std::future<Result<void>>> shares;
-  for (std::size_t index = 0; index < std::min(kThreadCount, identities.size()); ++index) {
-    shares.push_back(std::async(std::launch::async, create_share, index));
-  }
-  for (auto& share : shares) {
-    if (Result<void> result = share.get(); !result) return result;
-  }
-  return {};
 }
 
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
@@ -223,15 +199,15 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
                                            RandomSource& random) {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (auto result = create_private_directories(staging_directory); !result) return result;
-  std::vector<DeviceIdentity> identities;
   for (const auto& [name, public_key] : enrollments) {
-    identities.push_back(public_key ? authority_.issue_device(name, *public_key)
-                                    : authority_.issue_device(name, random));
-    certificates_[name] = identities.back().certificate;
+    const DeviceIdentity identity = public_key ? authority_.issue_device(name, *public_key)
+                                               : authority_.issue_device(name, random);
+    if (auto result = create_state_directory(staging_directory / name, identity); !result) {
+      return result;
+    }
+    certificates_[name] = identity.certificate;
   }
-  return create_device_directories(staging_directory, identities).and_then([&] {
-    return sync_file_system(directory_);
-  });
+  return sync_file_system(directory_);
 }
 
 Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
