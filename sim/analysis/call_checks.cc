@@ -141,8 +141,9 @@ class CallChecker {
     const auto next = std::ranges::upper_bound(end_.connect_times, time);
     if (next == end_.connect_times.begin()) return std::nullopt;
     const Interval lifetime{*std::prev(next), time + 1ns};
-    const bool is_closed = std::ranges::any_of(
-        end_.closures, [&](const CallClosure& closure) { return lifetime.contains(closure.time); });
+    const bool is_closed = std::ranges::any_of(end_.closures, [&](const CallClosure& closure) {
+      return closure.connect_time == lifetime.start && closure.time <= time;
+    });
     if (is_closed || has_outage(PhoneFaultKind::kPowerOff, lifetime)) return std::nullopt;
     return lifetime.start;
   }

@@ -12,14 +12,16 @@ constexpr Duration kMaxUnansweredTime = 300ms;
 /// The sender measures both limits on a clock that drifts.
 constexpr Duration kClockTolerance = 1ms;
 
-/// Returns since when the target link has been on the network that the datagram arrived through.
-RunTime get_takeover_time(const World& world, const Datagram& datagram) {
+/// Returns since when the target link has had the address that the datagram arrived at.
+RunTime get_takeover_time(const World& world, const Datagram& datagram, RunTime now) {
   const Link& link =
       world.phones[datagram.target_phone].links[to_underlying(datagram.target_end.link)];
-  const auto epoch = std::ranges::find_if(link.epochs, [&](const LinkEpoch& candidate) {
-    return candidate.get_gateway(datagram.destination.get_family()) == datagram.target_end.network;
-  });
-  return epoch == link.epochs.end() ? RunTime::zero() : epoch->start;
+  const AddressFamily family = datagram.destination.get_family();
+  const LinkEpoch* epoch = &link.get_epoch(now);
+  while (epoch != link.epochs.data() &&
+         std::prev(epoch)->get_address(family) == epoch->get_address(family))
+    --epoch;
+  return epoch->start;
 }
 
 }  // namespace
@@ -82,7 +84,7 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
                                      RunTime now) {
   const RunTime send_time = datagram.origin.send_time;
   evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
-  const RunTime takeover_time = get_takeover_time(world_, datagram);
+  const RunTime takeover_time = get_takeover_time(world_, datagram, now);
   if (send_time <= evidence.first_stray_send_time + kMaxUnansweredTime + kClockTolerance &&
       send_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
     return;
