@@ -72,7 +72,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
 
   const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, now);
   RealtimePayload reply;
-  if (candidates) paths_.set_peer_candidates(std::move(*candidates));
+  if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
     calls_.handle_peer_list(*call_list, now);
     announce_calls(now);

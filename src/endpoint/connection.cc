@@ -122,7 +122,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
   if (!set) return;
   if (channel_ && context_.paths.tuning.waits_for_registry) {
-    channel_->get_paths().set_peer_candidates(std::move(*set));
+    channel_->get_paths().set_peer_candidates(std::move(*set), now);
     return;
   }
   // The record may be from another start of the peer, so its addresses are only hints.

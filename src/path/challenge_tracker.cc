@@ -50,9 +50,8 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
 
   PathEstimate& estimate = path->estimate;
   const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay, estimate.get_pool_delay());
-  const bool is_sparse = estimate.is_stale(now);
-  estimate.add_delay_sample(delay, is_sparse, now);
-  if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, is_sparse);
+  if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
+path->record_delay(delay, now);
   estimate.decay_loss();
 
   const TimePoint expiry_time =

@@ -48,7 +48,13 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
       path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
           ? escalate_purpose(CheckPurpose::kExploration)
           : CheckPurpose::kExploration;
-  return {plan_exploration(path), purpose};
+  const bool is_local = path.priority == PairPriority::kHigh || !path.local->reaches_pool();
+return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_exploration(path)), purpose};
+}
+
+TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
+if (demand_.has_voice || demand_.has_transfers) return time;
+return std::max(time, table_.get_disturbance_time() + kSilentExplorationDelay);
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
@@ -75,7 +81,7 @@ return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidati
     check.time = path.answered_send_time + interval;
   }
   const PathSelector::Paths& standbys = selector_.get_standbys();
-  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() && path.local != selector_.get_active()->local) {
+  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() && path.avoids_radio_link(*selector_.get_active())) {
 const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
@@ -85,13 +91,15 @@ const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
 
 PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
-  if (path.has_lease(now_)) return {path.is_overdue() ? plan_retry(path, demand_) : kNever};
+  if (path.has_lease(now_)) return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
 return other.is_relayed() && other.remote->link == binding.link && (other.has_lease(now_) || other.challenge_timeout != kNever);
 });
 const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
-return {binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff), escalate_purpose(is_spare ? CheckPurpose::kExploration : CheckPurpose::kValidation)};
+const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
+if (is_spare) return {defer_after_disturbance(time), escalate_purpose(CheckPurpose::kExploration)};
+return {time, escalate_purpose(CheckPurpose::kValidation)};
 }
 
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
@@ -113,10 +121,7 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
       (!has_direct_sibling &&
        (path.priority == PairPriority::kNormal || has_relay_substitute || demand_.has_transfers));
   if (!path.was_answered()) {
-    if (is_preferred) {
-const bool can_wait = !demand_.has_voice && !demand_.has_transfers && path.priority != PairPriority::kHigh && path.local->reaches_pool();
-return std::max(path.challenge_time + get_backoff(kExplorationBackoff, attempt_count), path.creation_time + (can_wait ? kSilentExplorationDelay : Duration{}));
-}
+    if (is_preferred) return path.challenge_time + get_backoff(kExplorationBackoff, attempt_count);
     return std::max(path.challenge_time, path.creation_time) + kIdleExplorationInterval;
   }
   if (has_direct_sibling) return path.challenge_time + kIdleExplorationInterval;

@@ -47,7 +47,8 @@ class DurationEstimator {
 class PathEstimate {
  public:
   [[nodiscard]] bool is_measured() const { return delay_.has_sample(); }
-  /// Returns whether no recent sample exists.
+  [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
+/// Returns whether no recent sample exists.
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
@@ -60,13 +61,15 @@ class PathEstimate {
   }
   /// Returns the delay that few packets exceed.
   [[nodiscard]] Duration get_pessimistic_delay() const {
-    return get_delay() + std::max<Duration>(3 * get_jitter(), 4ms);
+    return std::max(get_delay(), latest_delay_) + std::max<Duration>(3 * get_jitter(), 4ms);
   }
   /// Returns the time that packets spend in queues.
   [[nodiscard]] Duration get_queue_delay() const {
     return is_measured() ? std::max(get_delay() - base_delay_, Duration{}) : Duration{};
   }
-  /// Returns whether optional traffic should stay off the path, because it may cause the queue.
+  /// Returns whether the path is within one local network, where capacity is not scarce.
+[[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
+/// Returns whether optional traffic should stay off the path, because it may cause the queue.
 [[nodiscard]] bool is_congested() const { return get_queue_delay() > 12ms; }
 /// Returns the delay of the route through the pool, if both links have measured their part.
 [[nodiscard]] std::optional<Duration> get_pool_delay() const { return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt; }
@@ -77,7 +80,7 @@ class PathEstimate {
   [[nodiscard]] Duration get_base_rtt() const { return std::min({get_rtt(), 2 * base_delay_, 2 * get_pool_delay().value_or(base_delay_)}); }
   /// Returns the time after which an immediate reply is overdue.
   [[nodiscard]] Duration get_reply_timeout() const {
-    return get_rtt() + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
+    return std::max(get_rtt(), latest_rtt_) + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
   }
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
 
@@ -87,8 +90,8 @@ is_pool_delay_known_ = is_pool_delay_known;
     delay_.set_initial_mean(delay);
   }
 
-  /// `is_sparse` is true for the sample of a check, which may be seconds newer than the others.
-  void add_delay_sample(Duration delay, bool is_sparse, TimePoint now) {
+  void add_delay_sample(Duration delay, TimePoint now) {
+const bool is_sparse = is_stale(now);
     // The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
     const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
@@ -97,7 +100,10 @@ is_pool_delay_known_ = is_pool_delay_known;
     is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
   }
 
-  void add_rtt_sample(Duration rtt, bool is_sparse) {
+  /// Must precede the delay sample of the same packet.
+void add_rtt_sample(Duration rtt, TimePoint now) {
+const bool is_sparse = is_stale(now);
+latest_rtt_ = rtt;
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
 
@@ -110,7 +116,8 @@ is_pool_delay_known_ = is_pool_delay_known;
   DurationEstimator rtt_{120ms, 5ms};
   Duration initial_delay_ = 60ms;
   Duration latest_delay_{};
-  Duration base_delay_{};
+  Duration latest_rtt_{};
+Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;
 bool is_pool_delay_known_ = false;

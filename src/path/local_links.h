@@ -28,6 +28,8 @@ TimePoint receive_time = kDistantPast;
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
+/// When a path of any connection on this link last measured a queue.
+TimePoint congestion_time = kDistantPast;
   /// Limits the bytes of all checks except renewals and those of connections that carry voice.
   TokenBucket check_budget{1, 1};
 

@@ -86,7 +86,20 @@ struct Path {
     return local == other.local && remote->link == other.remote->link;
   }
 
-  /// Records that the peer answered a packet that was sent at `send_time`.
+  /// Returns whether this path avoids a radio link of `other`. Only then does a copy on it guard
+/// against a likely failure, and add no load to the link that carries the original.
+[[nodiscard]] bool avoids_radio_link(const Path& other) const {
+return (local != other.local && other.local->config.kind != LinkKind::kWired) ||
+(remote->link != other.remote->link && other.remote->link_kind != LinkKind::kWired);
+}
+
+/// Records the one-way delay of a packet on this path.
+void record_delay(Duration delay, TimePoint now) {
+estimate.add_delay_sample(delay, now);
+if (estimate.is_congested()) local->congestion_time = now;
+}
+
+/// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time, TimePoint now) {
     answered_send_time = std::max(answered_send_time, send_time);
     get_lease().record_answer(send_time, now);

@@ -17,10 +17,13 @@ constexpr Duration kAllPairsInterval = 2500ms;
 constexpr std::uint32_t kInitialChallengeCount = 8;
 
 // The time from the start of a recovery to the search, if there is a path to try first.
-constexpr Duration kVoiceSearchDelay = 50ms;
+constexpr Duration kVoiceSearchDelay = 100ms;
 // The delay after each round. Even the fastest rate is far below that of the voice that it replaces.
 constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
-constexpr Duration kBackgroundSearchInterval = 450ms;
+constexpr Duration kBackgroundSearchInterval = 480ms;
+// A phone that has moved announces itself, usually within this time.
+constexpr Duration kBackgroundSearchDelay = 2500ms;
+constexpr Duration kAnnouncementWait = 1s;
 constexpr Duration kFinalSearchAge = 22s;
 constexpr std::uint32_t kRoundsPerProbe = 8;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
@@ -29,6 +32,11 @@ constexpr Duration kMinChallengeSpacing = 40ms;
 constexpr Duration kSearchRotationTime = 2s;
 
 }  // namespace
+
+void PathChecker::handle_new_link(TimePoint now) {
+restart_search();
+announcement_end_time_ = background_search_time_ = now + kAnnouncementWait;
+}
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
   if (!demand.has_sessions) {
@@ -77,7 +85,9 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     // A challenge of the same binding from another link may have been sent in this loop.
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
-    if (check.time <= now && check.purpose >= CheckPurpose::kValidation && !is_exempt(demand)) {
+    const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt(demand);
+if (is_budgeted && due.path->local->reaches_pool()) check.time = std::max(check.time, announcement_end_time_);
+if (is_budgeted && check.time <= now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
     if (check.time <= now) {
@@ -97,7 +107,7 @@ bool PathChecker::is_exempt(const PathDemand& demand) const {
 TimePoint PathChecker::get_search_start_time(const PathDemand& demand) const {
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (recovery_time == kNever) return kNever;
-  if (!demand.needs_path) return recovery_time + kBackgroundSearchInterval;
+  if (!demand.needs_path) return recovery_time + (demand.has_transfers ? kBackgroundSearchInterval : kBackgroundSearchDelay);
   return selector_.get_active() == nullptr ? recovery_time : recovery_time + kVoiceSearchDelay;
 }
 
@@ -108,8 +118,8 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   }
   if (search_round_count_ == 0) search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
   // The proofs show whether a link has failed or its NAT mapping has changed.
-  const bool is_listening = start_time != kNever && demand.has_voice && !demand.needs_path;
-  if (is_listening && std::exchange(probed_recovery_time_, start_time) != start_time) probe_links(now);
+  const TimePoint recovery_time = selector_.get_recovery_time();
+if (recovery_time != kNever && !demand.needs_path && std::exchange(probed_recovery_time_, recovery_time) != recovery_time) probe_links(now);
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0)) probe_links(now);
@@ -134,12 +144,11 @@ void PathChecker::search_for_voice(TimePoint now) {
   const auto& links = context_.links.get_links();
   const bool has_heard_link = !std::ranges::all_of(links, &LocalLink::is_silent);
   for (LocalLink* link : links) {
-    if (link->is_silent() && has_heard_link && search_round_count_ % 2 == 0) continue;
-    if (Path* path = select_search_path(*link, false, now)) send_challenge(*path, true, now);
-    Path* relay_path = select_search_path(*link, true, now);
-    if (relay_path != nullptr) send_challenge(*relay_path, true, now);
-    const bool has_moved = relay_path == nullptr && selector_.has_confirmed_path_before();
-    if (search_round_count_ > 0 || has_moved) request_challenge(*link, now);
+    if (link->is_silent() && has_heard_link && search_round_count_ % 4 != 1) continue;
+    if (search_round_count_ % 2 == 1) request_challenge(*link, now);
+for (const bool is_relayed : {true, false}) {
+if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
+}
   }
 }
 
@@ -158,9 +167,9 @@ void PathChecker::search_in_background(TimePoint now) {
 
 void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
   if (!link.reaches_pool()) return;
-  RealtimePayload payload{.is_urgent = is_voice_search_, .requests_challenge = true};
-  announcer_.attach_state(payload, now);
-  sender_.send_addressed_realtime(link, payload, now);
+  RealtimePayload payload{.requests_challenge = true};
+  announcer_.attach_all_state(payload, now);
+sender_.send_addressed_realtime(link, payload, now);
 }
 
 Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, TimePoint now) const {

@@ -26,8 +26,11 @@ class PathChecker {
 
   /// Makes the next `advance` plan again, because a path or the selection changed.
   void invalidate_plan() { plan_time_ = kDistantPast; }
-  /// Starts the search again at its fastest rate, because there are new candidates.
-  void restart_search() { search_round_count_ = 0; }
+  /// Starts the search again at its fastest rate, because a link has changed.
+void restart_search() { search_round_count_ = 0; }
+/// Restarts the search. A silent connection first waits for the reply to its announcement, which
+/// validates the new link in both directions with the fewest packets.
+void handle_new_link(TimePoint now);
 
   void advance(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return std::min(plan_time_, search_time_); }
@@ -60,6 +63,7 @@ std::uint32_t challenge_count_ = 0;
 std::uint32_t search_round_count_ = 0;
 TimePoint probed_recovery_time_ = kNever;
 TimePoint background_search_time_ = kDistantPast;
+TimePoint announcement_end_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
 };

@@ -34,8 +34,9 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
-  announcer_.handle_candidate_change(change, now);
-  if (change == CandidateChange::kReachability) checker_.restart_search();
+if (change != CandidateChange::kAddition) table_.mark_disturbance(now);
+announcer_.handle_candidate_change(change, now);
+  if (change == CandidateChange::kReachability) checker_.handle_new_link(now);
 }
 
 void PathManager::handle_link_event(const LocalLink& link) {
@@ -43,8 +44,10 @@ void PathManager::handle_link_event(const LocalLink& link) {
   checker_.restart_search();
 }
 
-void PathManager::set_peer_candidates(CandidateSet set) {
-  if (set.version > table_.get_remote_set().version) table_.set_remote_candidates(std::move(set));
+void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
+if (set.version <= table_.get_remote_set().version) return;
+table_.set_remote_candidates(std::move(set));
+table_.mark_disturbance(now);
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {

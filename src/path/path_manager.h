@@ -52,7 +52,7 @@ class PathManager {
   /// Checks the failed paths of `link` again, because the system reported a change of it.
   void handle_link_event(const LocalLink& link);
   /// Applies `set` unless a newer one is known.
-  void set_peer_candidates(CandidateSet set);
+  void set_peer_candidates(CandidateSet set, TimePoint now);
   /// Adds `address` as a candidate, on `link` or, if that is null, on every link that can reach it.
   void add_hint(const SocketAddress& address, LocalLink* link);
 

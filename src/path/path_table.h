@@ -25,7 +25,11 @@ class PathTable {
   /// Changes whenever a path is added or removed, or its links change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
-  /// Replaces the announced candidates with those of `set`.
+  /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
+[[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
+void mark_disturbance(TimePoint now) { disturbance_time_ = now; }
+
+/// Replaces the announced candidates with those of `set`.
   void set_remote_candidates(CandidateSet set);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
@@ -55,6 +59,7 @@ void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
   std::vector<std::unique_ptr<Path>> paths_;
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
+TimePoint disturbance_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -75,6 +75,11 @@ if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayload
   }
 }
 
+void StateAnnouncer::attach_all_state(RealtimePayload& payload, TimePoint now) {
+candidate_send_time_ = kDistantPast;
+attach_state(payload, now);
+}
+
 const LocalLink* StateAnnouncer::find_unannounced_link() const {
   const auto& links = context_.links.get_links();
   const auto link = std::ranges::find_if(links, [this](const LocalLink* candidate) {
@@ -106,11 +111,7 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
 
 void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint now) {
   RealtimePayload payload;
-  if (has_new_candidates()) {
-    payload.candidate_set = encode_candidate_update();
-    candidate_send_time_ = now;
-  }
-  attach_call_list(payload);
+  attach_all_state(payload, now);
   // A new link suggests that the old ones have failed, so it announces itself. The home servers
   // copy the packet to all of the peer's links, which may have changed too.
   const LocalLink* new_link = find_unannounced_link();

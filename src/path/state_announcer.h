@@ -26,7 +26,10 @@ class StateAnnouncer {
   /// Also adds the unacknowledged candidate set, unless it was sent a moment ago.
   void attach_state(RealtimePayload& payload, TimePoint now);
 
-  /// Sends the announcement that is due.
+  /// Adds all unacknowledged state that fits.
+void attach_all_state(RealtimePayload& payload, TimePoint now);
+
+/// Sends the announcement that is due.
   void advance(const PathSelector& selector, const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return announce_time_; }
 

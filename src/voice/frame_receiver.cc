@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kMaxFeedbackDelay = 90ms;
 // Feedback must not let packets slide out of its window.
 constexpr std::uint32_t kMaxUnreportedCount = kFeedbackWindowSize / 2;
-// A held frame is released at least this long before it expires, so that it can still be taken.
-constexpr Duration kMinReleaseLead = 15ms;
+// A held frame is released one frame interval before it expires, which is when its predecessor does.
+constexpr Duration kReleaseLead = 20ms;
 // When each report is sent, after the next frame is overdue. The second follows a loss burst, and
 // the third concludes that the paths have failed.
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
@@ -27,16 +27,16 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   const TimePoint submit_time = clock.to_local_time(peer_submit_time);
   const TimePoint expiry_time =
       submit_time + call->entry.options.deadline - clock.get_deadline_margin();
-  const Duration release_lead = std::max(call->receive_cadence.get_interval(), kMinReleaseLead);
+  
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
-      frame, peer_submit_time, {submit_time, expiry_time, expiry_time - release_lead}, now);
+      frame, peer_submit_time, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
-  // A late frame may mean that a clock has stepped, which the response to a check reveals.
+  // A very late frame may mean that a clock has stepped, which the response to a check reveals.
   Path* active = paths_.get_selector().get_active();
-  if (now > expiry_time + 100ms && active != nullptr) paths_.request_check(*active, now);
+  if (now > expiry_time + 500ms && active != nullptr) paths_.request_check(*active, now);
   return true;
 }
 

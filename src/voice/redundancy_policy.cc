@@ -17,15 +17,13 @@ constexpr Duration kConfirmationSlack = 120ms;
 constexpr Duration kFanOutDelay = 50ms;
 // A recovery that outlasts this many frames is more likely an overload, which copies would worsen.
 constexpr std::uint32_t kFullRecoveryFrameCount = 10;
+// After a tower fails, the remaining links are full before any queue shows it. Frames are therefore
+// paired for a while after a link changes, if they could then still wait this long in a queue.
+constexpr Duration kDisturbanceMemory = 15s;
+constexpr Duration kCongestionMemory = 5s;
+constexpr Duration kPairingHeadroom = 6ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
-
-/// Returns whether `standby` avoids a radio link of `primary`. Only then does a copy guard against
-/// a likely failure, and add no load to the link that carries the original.
-bool avoids_radio_link(const Path& primary, const Path& standby) {
-  return (standby.local != primary.local && primary.local->config.kind != LinkKind::kWired) ||
-         (standby.remote->link != primary.remote->link && primary.remote->link_kind != LinkKind::kWired);
-}
 
 /// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
 std::int64_t predict_gap_frames(const Path& active, const Path& standby, Duration time_left) {
@@ -53,6 +51,18 @@ RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, Time
   return choice;
 }
 
+bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint disturbance_time, TimePoint now) const {
+const Path* active = selector_.get_active();
+if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever) return false;
+const PathEstimate& estimate = active->estimate;
+const bool is_congested = now - active->local->congestion_time < kCongestionMemory;
+if ((!is_congested && now - disturbance_time >= kDisturbanceMemory) || estimate.is_local() ||
+estimate.get_pessimistic_delay() + interval + kPairingHeadroom > time_left) return false;
+// Pairing slows the detection of a failure, which matters while a standby could take over.
+const PathSelector::Paths& standbys = selector_.get_standbys();
+return standbys.empty() || !standbys.front()->avoids_radio_link(*active) || estimate.is_congested();
+}
+
 FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
   FramePlan plan;
   const Choice choice = choose_paths(time_left, now);
@@ -78,7 +88,7 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
 void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
   const std::uint32_t index = unconfirmed_frame_count_;
 const bool is_overloaded = index >= kFullRecoveryFrameCount || choice.primary->estimate.is_congested();
-const bool has_other_radio = !choice.alternatives.empty() && avoids_radio_link(*choice.primary, *choice.alternatives.front());
+const bool has_other_radio = !choice.alternatives.empty() && choice.alternatives.front()->avoids_radio_link(*choice.primary);
 const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
 if (index % copy_period != 0) return;
 if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.front()});
@@ -105,7 +115,7 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
       tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
-  if (!avoids_radio_link(*choice.primary, *choice.alternatives.front()) && index % 3 != 2) return;
+  if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) && index % 3 != 2) return;
 // The first standby may have failed during the silence too, so the second takes turns with it.
   const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
   plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],
@@ -115,7 +125,7 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
 void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
   const Path& primary = *choice.primary;
   Path* standby = choice.alternatives.empty() ? nullptr : choice.alternatives.front();
-  const bool is_independent = standby != nullptr && avoids_radio_link(primary, *standby);
+  const bool is_independent = standby != nullptr && standby->avoids_radio_link(primary);
   const std::int64_t gap_frames =
       standby == nullptr ? 0 : predict_gap_frames(primary, *standby, choice.time_left);
   const bool is_adaptive = tuning_.redundancy_mode == RedundancyMode::kAdaptive;
