@@ -45,6 +45,8 @@ Json describe_server(const PoolMap& pool_map, const ServerInfo& server,
   description["record_count"] = status->record_count;
   description["update_count"] = status->counters.update_count;
   description["lookup_count"] = status->counters.lookup_count;
+  description["stale_lookup_count"] = status->counters.stale_lookup_count;
+  description["refused_count"] = status->counters.refused_count;
   description["shed_count"] = status->counters.shed_count;
   for (const ServerId id : status->unmerged_servers) {
     if (const ServerInfo* other = pool_map.find_server(id)) {
@@ -65,12 +67,10 @@ void print_table(const Json& servers) {
     zone_width = std::max(zone_width, server.value("zone", "").size());
   }
   const auto print_row = [&](const Json& row, const std::string& records, const std::string& note) {
-    print_line(escape_text(fmt::format("{:{}}  {:{}}  {:{}}  {:10}  {:14}  {:>7}{}",
-                                       row.value("name", "NAME"), name_width,
-                                       row.value("address", "ADDRESS"), address_width,
-                                       row.value("zone", "ZONE"), zone_width,
-                                       row.value("membership", "MEMBERSHIP"),
-                                       row.value("state", "STATE"), records, note)));
+    print_line(escape_text(fmt::format(
+        "{:{}}  {:{}}  {:{}}  {:10}  {:14}  {:>7}{}", row.value("name", "NAME"), name_width,
+        row.value("address", "ADDRESS"), address_width, row.value("zone", "ZONE"), zone_width,
+        row.value("membership", "MEMBERSHIP"), row.value("state", "STATE"), records, note)));
   };
   print_row(Json::object(), "RECORDS", "");
   for (const Json& server : servers) {
@@ -99,7 +99,8 @@ Result<void> run_pool_status(const PoolOptions& options) {
   for (std::size_t index = 0; index < servers.size(); ++index) {
     descriptions.push_back(describe_server(pool_map, servers[index], (*statuses)[index]));
   }
-  const auto up_count = static_cast<std::size_t>(std::ranges::count(*statuses, "up", get_health_name));
+  const auto up_count =
+      static_cast<std::size_t>(std::ranges::count(*statuses, "up", get_health_name));
   const bool tolerates_crash = up_count == servers.size() && up_count >= kHomeServerCount;
   if (!options.is_json) print_table(descriptions);
   print_record(options.is_json,

@@ -104,6 +104,8 @@ void add_run_command(CLI::App& program, RunArguments& arguments) {
       .add_option("--threads", options.thread_count,
                   "Threads for the phones (default: half of the cores)")
       ->check(CLI::Range(1, kMaxThreadCount));
+  command.add_flag("--end-with-stdin", options.ends_with_input,
+                   "End the scenario early, and report as usual, when the pipe on stdin is closed");
   add_json_flag(command, options.is_json);
   set_action(command, [&] { return run_scenario(arguments); });
 }

@@ -15,6 +15,7 @@ struct RunOptions {
   std::size_t thread_count = 1;
   /// The Unix time at which the scenario begins, so that shards agree; 0 for as soon as possible.
   double start_unix_time = 0;
+  bool ends_with_input = false;
   bool is_json = false;
 };
 

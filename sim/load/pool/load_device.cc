@@ -12,12 +12,6 @@ LoadDevice::LoadDevice(DeviceContext& context, sim::Index phone, DeviceIdentity 
       phone_(phone),
       identity_(std::make_shared<const DeviceIdentity>(std::move(identity))) {
   if (cached_keys) store_pool_keys(*this, identity_->certificate, *cached_keys);
-  const sim::Scenario& scenario = context.world.scenario;
-  if (context.sampler.draw_bool(scenario.registry_load.power_off_share)) {
-    const sim::RunTime start = scenario.measurement.fault_time;
-    final_update_time_ =
-        context.sampler.draw(sim::TimeRange{start, start + scenario.measurement.window});
-  }
 }
 
 void LoadDevice::apply_changes(sim::RunTime time) {
@@ -80,7 +74,7 @@ void LoadDevice::start_lookup(sim::Index target, sim::RunTime time) {
   poll_events();
 }
 
-void LoadDevice::start_audit() {
+void LoadDevice::start_audit(const std::shared_ptr<const PoolMap>& pool_map) {
   for (const sim::RunTime time : change_times_) {
     context_.observations.registration_latencies.push_back(
         {to_milliseconds(context_.now - time), phone_, sim::kNoIndex, time, true});
@@ -88,6 +82,9 @@ void LoadDevice::start_audit() {
   power_off();
   is_audited_ = std::ranges::all_of(writes_, [](const auto& write) { return write.version == 0; });
   if (is_audited_) return;
+  auto identity = std::make_shared<DeviceIdentity>(*identity_);
+  identity->pool_map = pool_map;
+  identity_ = std::move(identity);
   power_on();
   const ServerInfo& server = identity_->pool_map->get_servers().front();
   client_->add_link(LinkId{0}, {.addresses = {server.addresses.front()}}, get_now());
@@ -138,11 +135,12 @@ void LoadDevice::record_acknowledgement(std::uint64_t version) {
                                                        : observations.registration_latencies;
     samples.push_back({to_milliseconds(context_.now - time), phone_, sim::kNoIndex, time});
   }
-  if (context_.now >= final_update_time_) {
+  if (was_starting) return;
+  const sim::RegistryLoadSettings& settings = context_.world.scenario.registry_load;
+  if (context_.sampler.draw_bool(settings.power_off_share)) {
     is_retired_ = true;
     power_off();
-  } else if (!was_starting &&
-             context_.sampler.draw_bool(context_.world.scenario.registry_load.probe_share)) {
+  } else if (context_.sampler.draw_bool(settings.probe_share)) {
     begin_lookup(phone_, LookupPurpose::kVisibility, context_.now);
   }
 }

@@ -57,7 +57,8 @@ class LoadDevice final : private DatagramSink, private StateCache {
   void start_update(sim::RunTime time);
   void start_lookup(sim::Index target, sim::RunTime time);
   /// Gives up pending requests, and looks up the device's own record, also if it is powered off.
-  void start_audit();
+  /// The device gets `pool_map`, because all servers of its own map may be gone.
+  void start_audit(const std::shared_ptr<const PoolMap>& pool_map);
 
   void handle_reply(const Route& route, MutableByteView datagram);
   void advance();
@@ -92,9 +93,7 @@ class LoadDevice final : private DatagramSink, private StateCache {
   std::shared_ptr<const DeviceIdentity> identity_;
   std::map<std::string, Bytes, std::less<>> cache_;
   std::unique_ptr<RegistryClient> client_;  ///< Null while the device is off.
-  /// The device powers off for good at its first acknowledgement from this time on.
-  sim::RunTime final_update_time_ = sim::kEndOfTime;
-  bool is_retired_ = false;
+  bool is_retired_ = false;  ///< Off for good, so that no later update can hide a lost one.
   bool is_starting_ = false;
   bool is_audited_ = true;
   std::vector<sim::RunTime> change_times_;  ///< Of the changes that are not acknowledged.

@@ -1,5 +1,8 @@
 #include "sim/load/pool/pool_load.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <future>
 #include <thread>
@@ -57,6 +60,11 @@ TimePoint select_start_time(const RunOptions& options) {
   const double delay_s =
       options.start_unix_time - to_seconds(std::chrono::system_clock::now().time_since_epoch());
   return read_clock() + std::max(kStartDelay, sim::scale_duration(1s, delay_s));
+}
+
+bool is_input_closed() {
+  pollfd input{.fd = STDIN_FILENO};
+  return poll(&input, 1, 0) > 0;
 }
 
 /// Runs `run_worker` on a thread for each worker, and `supervise` on this one until all have
@@ -118,11 +126,12 @@ Result<Json> run_pool_load(const sim::World& world, const RunOptions& options) {
   Result<std::unique_ptr<LocalPool>> pool = nullptr;
   if (options.fleet_directory.empty()) pool = LocalPool::start(world);
   if (!pool) return tl::unexpected(pool.error());
+  const std::filesystem::path fleet_directory =
+      *pool ? (*pool)->get_fleet_directory() : std::filesystem::path(options.fleet_directory);
   const Result<Workers> workers =
-      load_fleet_authority(*pool ? (*pool)->get_fleet_directory().string()
-                                 : options.fleet_directory)
-          .and_then(
-              [&](const auto& authority) { return create_workers(world, authority, options); });
+      load_fleet_authority(fleet_directory).and_then([&](const auto& authority) {
+        return create_workers(world, authority, options);
+      });
   if (!workers) return tl::unexpected(workers.error());
 
   const TimePoint start_time = select_start_time(options);
@@ -130,7 +139,11 @@ Result<Json> run_pool_load(const sim::World& world, const RunOptions& options) {
                *pool ? "Started the pool and the phones."
                      : "Started the phones. Server faults of the scenario are not applied.");
   PoolSupervisor supervisor(world, pool->get(), start_time);
-  const auto supervise = [&] { supervisor.advance(); };
+  const auto supervise = [&] {
+    supervisor.advance();
+    if (!options.ends_with_input || !is_input_closed()) return;
+    for (const auto& worker : *workers) worker->end_scenario();
+  };
   const bool has_run = run_phase(
       *workers, termination,
       [&](PoolWorker& worker, const auto& stop_token) {
@@ -138,7 +151,12 @@ Result<Json> run_pool_load(const sim::World& world, const RunOptions& options) {
       },
       supervise);
   const std::optional<ServerUsage> usage = supervisor.finish_window();
-  if (!has_run || !run_phase(*workers, termination, &PoolWorker::run_audit, supervise)) {
+  const Result<FleetAuthority> final_authority = load_fleet_authority(fleet_directory);
+  if (!final_authority) return tl::unexpected(final_authority.error());
+  const auto run_audit = [&](PoolWorker& worker, const std::stop_token& stop_token) {
+    worker.run_audit(final_authority->get_pool_map(), stop_token);
+  };
+  if (!has_run || !run_phase(*workers, termination, run_audit, supervise)) {
     return make_error(ErrorCode::kClosed, "the run was interrupted");
   }
   return summarize_pool_load(world, *workers, usage, /*has_earlier_records=*/!*pool);

@@ -84,6 +84,7 @@ void PoolWorker::schedule_timeout(std::uint32_t device) {
 }
 
 void PoolWorker::run_event(const Event& event) {
+  if (has_ended_ && event.kind != EventKind::kTimeout) return;
   LoadDevice& device = devices_[event.device];
   switch (event.kind) {
     case EventKind::kChange:
@@ -127,8 +128,11 @@ void PoolWorker::run_tick() {
 
 void PoolWorker::run_scenario(TimePoint start_time, const std::stop_token& stop_token) {
   start_time_ = start_time;
-  while (context_.now < context_.world.scenario.duration && !stop_token.stop_requested())
+  while (context_.now < context_.world.scenario.duration && !has_ended_ &&
+         !stop_token.stop_requested()) {
     run_tick();
+  }
+  has_ended_ = true;
   drain_requests(stop_token);
   request_count_ = network_.get_request_count();
 }
@@ -144,7 +148,8 @@ void PoolWorker::drain_requests(const std::stop_token& stop_token) {
   }
 }
 
-void PoolWorker::run_audit(const std::stop_token& stop_token) {
+void PoolWorker::run_audit(const std::shared_ptr<const PoolMap>& pool_map,
+                           const std::stop_token& stop_token) {
   network_.bypass_links();
   for (int pass = 0; pass < kAuditPassCount; ++pass) {
     std::size_t started_count = 0;
@@ -152,7 +157,7 @@ void PoolWorker::run_audit(const std::stop_token& stop_token) {
       if (stop_token.stop_requested()) return;
       if (pass > 0 && devices_[device].is_audited()) continue;
       if (started_count++ % kAuditsPerTick == 0) run_tick();
-      devices_[device].start_audit();
+      devices_[device].start_audit(pool_map);
       schedule_timeout(device);
     }
     drain_requests(stop_token);

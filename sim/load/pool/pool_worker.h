@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <queue>
 #include <stop_token>
@@ -20,8 +21,10 @@ class PoolWorker {
 
   /// Runs the scenario from `start_time`, and then until the pending requests have ended.
   void run_scenario(TimePoint start_time, const std::stop_token& stop_token);
+  /// Makes `run_scenario` go on as if the scenario had ended. Thread-safe.
+  void end_scenario() { has_ended_ = true; }
   /// Looks up every record that was ever acknowledged.
-  void run_audit(const std::stop_token& stop_token);
+  void run_audit(const std::shared_ptr<const PoolMap>& pool_map, const std::stop_token& stop_token);
 
   [[nodiscard]] const std::deque<LoadDevice>& get_devices() const { return devices_; }
   [[nodiscard]] const PoolObservations& get_observations() const { return observations_; }
@@ -60,6 +63,7 @@ class PoolWorker {
   std::vector<sim::RunTime> scheduled_timeouts_;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   TimePoint start_time_;
+  std::atomic<bool> has_ended_ = false;
   std::uint64_t request_count_ = 0;
   Duration max_lag_{};
 };
