@@ -26,6 +26,9 @@ PHONE_NAMES = ("alice", "bob")
 INTERFACE_NAMES = {"wifi": "wlan0", "lte": "lte0", "mesh": "mesh0"}
 SIMULATOR_NAT_NAMES = {Nat.PORT_PRESERVING: "port_restricted", Nat.SYMMETRIC: "symmetric"}
 CALL_START_S = 2
+# Real processes never see zero jitter, and the scheduler adds copies as soon as it sees any.
+CLEAN_WIFI = replace(WIFI, jitter_ms=1)
+CLEAN_LTE = replace(LTE, jitter_ms=1)
 
 
 @dataclass(frozen=True)
@@ -33,8 +36,8 @@ class Scenario:
     name: str
     failed_links: tuple[tuple[str, ...], tuple[str, ...]]
     """The keys of INTERFACE_NAMES that fail silently, at alice and at bob."""
-    wifi: LinkProfile = WIFI
-    lte: LinkProfile = LTE
+    wifi: LinkProfile = CLEAN_WIFI
+    lte: LinkProfile = CLEAN_LTE
     lte_nat: Nat = Nat.PORT_PRESERVING
     has_mesh: bool = False
 
@@ -56,8 +59,8 @@ SCENARIOS = (
     Scenario(
         "The same, Wi-Fi 25 ms and LTE 35 ms",
         BOTH_WIFI,
-        replace(WIFI, delay_ms=25),
-        replace(LTE, delay_ms=35),
+        replace(CLEAN_WIFI, delay_ms=25),
+        replace(CLEAN_LTE, delay_ms=35),
     ),
     Scenario("Mesh and one Wi-Fi fail", (("mesh", "wifi"), ("mesh",)), has_mesh=True),
 )

@@ -3,6 +3,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/net_tstamp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -24,6 +25,12 @@ constexpr std::size_t kPayloadSize = 68;  // With the RTP header, an 80-byte fra
 constexpr std::uint32_t kRtpVersionAndPayloadType = 0x806f0000;  // Version 2, dynamic type 111.
 constexpr std::uint32_t kRtpTicksPerFrame = 960;                 // Opus uses a 48 kHz RTP clock.
 constexpr std::size_t kMaxDatagramSize = 2048;
+constexpr std::size_t kControlSize = 256;
+
+struct Message {
+  TimePoint time;
+  std::vector<std::uint8_t> bytes;
+};
 
 struct Options {
   std::uint16_t listen_port = 0;
@@ -52,8 +59,9 @@ class Probe {
         padding_size_(options.padding_size),
         descriptor_(check_result(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), "socket")),
         target_{AF_INET, htons(options.target_port), {inet_addr(options.target_address.c_str())}} {
-    const int enabled = 1;
-    check_result(setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof(enabled)),
+    const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_TX_SCHED |
+                      SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
+    check_result(setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof(flags)),
                  "setsockopt");
     const sockaddr_in local{AF_INET, htons(options.listen_port)};
     check_result(bind(descriptor_, reinterpret_cast<const sockaddr*>(&local), sizeof(local)),
@@ -75,8 +83,8 @@ class Probe {
         send_frame();
         *next_send_time += kFrameInterval;
       }
-      if (descriptors[1].revents != 0) {
-        receive_frame();
+      while (const std::optional<Message> message = read_message(0)) {
+        print_frame("received", message->time, message->bytes);
       }
       if (descriptors[0].revents != 0) {
         char command = 0;
@@ -103,27 +111,31 @@ class Probe {
     std::memcpy(&frame[sizeof(header)], &payloads_[frame_index_ * kPayloadSize % payloads_.size()],
                 kPayloadSize);
     ++frame_index_;
-    const TimePoint time = Clock::now();
-    // A frame that the kernel refuses counts as submitted and lost.
+    const TimePoint fallback_time = Clock::now();
+    // A frame that the kernel refuses has no timestamp, and counts as submitted and lost.
     sendto(descriptor_, frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&target_),
            sizeof(target_));
-    print_frame("sent", time, frame);
+    const std::optional<Message> report = read_message(MSG_ERRQUEUE);
+    print_frame("sent", report ? report->time : fallback_time, frame);
   }
 
-  /// Uses the kernel's timestamp, so that this process's scheduling adds no delay.
-  void receive_frame() const {
-    std::array<std::uint8_t, kMaxDatagramSize> frame{};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-    iovec vector{frame.data(), frame.size()};
+  /// Both ends use the kernel's timestamps, so that the scheduling of a probe adds no delay.
+  [[nodiscard]] std::optional<Message> read_message(int flags) const {
+    std::vector<std::uint8_t> bytes(kMaxDatagramSize);
+    alignas(cmsghdr) std::array<char, kControlSize> control{};
+    iovec vector{bytes.data(), bytes.size()};
     msghdr message{.msg_iov = &vector,
                    .msg_iovlen = 1,
                    .msg_control = control.data(),
                    .msg_controllen = control.size()};
-    const auto size = check_result(recvmsg(descriptor_, &message, 0), "recvmsg");
-    timespec timestamp{};
+    const auto size = recvmsg(descriptor_, &message, flags);
+    if (size < 0) {
+      return std::nullopt;
+    }
+    bytes.resize(static_cast<std::size_t>(size));
+    timespec timestamp{};  // SCM_TIMESTAMPING is the first control message.
     std::memcpy(&timestamp, &control[CMSG_LEN(0)], sizeof(timestamp));
-    print_frame("received", convert_kernel_timestamp(timestamp),
-                std::span(frame).first(static_cast<std::size_t>(size)));
+    return Message{convert_kernel_timestamp(timestamp), std::move(bytes)};
   }
 
   std::uint32_t stream_id_;
