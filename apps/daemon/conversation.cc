@@ -185,7 +185,12 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
   if (!media_) {
     return;  // The frames wait in the Endpoint until `set_media`.
   }
-  while (const std::optional<Frame> frame = call.receive_frame()) {
+  for (TimePoint take_time = read_clock(); const std::optional<Frame> frame = call.receive_frame();
+       take_time = read_clock()) {
+    // Releasing the Endpoint's lock can deschedule this thread after the deadline was checked.
+    if (frame->age + (read_clock() - take_time) > members_.at(event.call).deadline) {
+      continue;
+    }
     const Member& member = members_.at(event.call);
     media_->deliver_frame(event.call, member.deadline, *frame);
     if (context_.trace != nullptr) {

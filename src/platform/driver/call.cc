@@ -5,7 +5,9 @@
 namespace roamlink {
 
 Result<void> Call::send_frame(ByteView payload, FrameOptions options) const {
+  const TimePoint call_time = read_clock();
   return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
+    options.age += now - call_time;  // The wait for the Endpoint's lock counts as well.
     return core.send_frame(id_, payload, options, now);
   });
 }
