@@ -24,18 +24,20 @@ std::string summarize_case(const CongestionCase& scenario, FileCongestionControl
     worst = {std::min(worst.utilization, result.utilization),
              std::min(worst.min_share, result.min_share),
              std::max(worst.median_voice_delay, result.median_voice_delay),
-             std::max(worst.p99_voice_delay, result.p99_voice_delay)};
+             std::max(worst.p99_voice_delay, result.p99_voice_delay),
+             std::max(worst.voice_loss_ratio, result.voice_loss_ratio)};
   }
-  return fmt::format("{:.2f} | {:.2f} | {:3.0f} / {:3.0f}", worst.utilization, worst.min_share,
-                     to_milliseconds(worst.median_voice_delay),
-                     to_milliseconds(worst.p99_voice_delay));
+  return fmt::format("{:.2f} | {:.2f} | {:3.0f} / {:3.0f} | {:4.1f}%", worst.utilization,
+                     worst.min_share, to_milliseconds(worst.median_voice_delay),
+                     to_milliseconds(worst.p99_voice_delay), 100 * worst.voice_loss_ratio);
 }
 
 void print_comparison(std::string_view filter) {
   fmt::print(
-      "| Case | Delay target: utilization | smallest share | added voice delay, p50 / p99 ms "
-      "| Delivery rate: utilization | smallest share | added voice delay |\n"
-      "|---|---|---|---|---|---|---|\n");
+      "| Case | Delay target: utilization | smallest share | added voice delay, p50 / p99 ms | "
+      "voice loss "
+      "| Delivery rate: utilization | smallest share | added voice delay | voice loss |\n"
+      "|---|---|---|---|---|---|---|---|---|\n");
   for (const CongestionCase& scenario : list_congestion_cases()) {
     if (scenario.name.find(filter) == std::string_view::npos) continue;
     fmt::print("| {:32} | {} | {} |\n", scenario.name,

@@ -21,6 +21,9 @@ enum class RedundancyMode : std::uint8_t {
 
 enum class FileCongestionControl : std::uint8_t {
   kDelayTarget,
+  /// Gains up to 4 points of utilization on an unshared link. Off because it adds 70 ms to a call
+  /// there and fills a shared queue; use it where no call shares the links. See
+  /// journal/file-congestion-control.md.
   kDeliveryRate,
 };
 

@@ -17,6 +17,7 @@ inline constexpr double kMinFileRate = 1000;
 struct AcknowledgementSample {
   TimePoint now;
   TimePoint send_time;
+  std::size_t packet_size = 0;
   double send_rate = 0;  ///< The pacing rate when the packet was sent.
   double delivery_rate = 0;
   double rtt = 0;
@@ -27,6 +28,13 @@ struct AcknowledgementSample {
   unsigned link_path_count = 1;
 };
 
+/// The packets of a few round trips.
+struct LossInterval {
+  double packet_count = 0;
+  double lost_count = 0;
+  double burst_count = 0;  ///< Runs of consecutive lost packets.
+};
+
 /// Sets the rate and the window of one path.
 class CongestionController {
  public:
@@ -35,8 +43,7 @@ class CongestionController {
   /// `queue` already includes the sample.
   virtual void handle_acknowledgement(const AcknowledgementSample& sample,
                                       QueueDelayEstimator& queue) = 0;
-  /// Reports the fraction of packets lost in an interval of a few round trips.
-  virtual void handle_loss_interval(double loss_ratio, TimePoint now) = 0;
+  virtual void handle_loss_interval(const LossInterval& interval, TimePoint now) = 0;
   /// Reports that the path answers again after an outage or an idle period.
   virtual void handle_restart(TimePoint now) = 0;
 

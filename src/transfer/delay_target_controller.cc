@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -19,28 +20,48 @@ constexpr double kSteadyGrowth = 0.15;
 constexpr double kReferenceRate = 125'000;
 constexpr double kMaxSteadyGrowth = 0.5;
 /// Without a queue for this long, the capacity has probably grown, and the growth accelerates.
-constexpr double kAccelerationDelay = 1.5;
-constexpr double kGrowthAcceleration = 0.3;
+constexpr double kAccelerationDelay = 1.0;
+constexpr double kGrowthAcceleration = 0.6;
+/// The acceleration scales with the feedback delay.
+constexpr double kMinTimeScale = 0.5;
+constexpr double kReferenceFeedbackDelay = 0.100;
 /// The rate grows only while at least this part of it is delivered.
 constexpr double kMinDeliveredFraction = 0.5;
 constexpr double kStartupExitFactor = 0.9;
 constexpr double kDecreaseFactor = 0.96;
+/// After a deeper decrease, the rate returns quickly to this part of the rate before the queue.
+constexpr double kMinRecoveryFactor = 0.85;
 /// Applies once per round trip while the queue does not shrink.
 constexpr double kStandingQueueFactor = 0.8;
 /// The gradient shows the effect of a decrease only after this much sending.
 constexpr Duration kDecreaseSettlingTime = 80ms;
 constexpr double kMinDrainTime = 0.080;
 constexpr double kMinDrainFactor = 0.1;
-/// More than random loss; it indicates a policer or a queue too short to measure.
-constexpr double kCongestionLossRatio = 0.2;
+constexpr double kLongQueueDelay = 0.020;
+constexpr double kMaxSerializationDelay = 0.015;
+constexpr double kFlatGradient = 0.01;
+/// A policer, or a queue too short to measure, shows only as loss: more than any radio loses at
+/// random, or in clearly more bursts than this path has below its capacity.
+constexpr double kMaxRandomLossRatio = 0.25;
+constexpr double kMaxRandomBurstRatio = 0.1;
+constexpr double kMinExcessBurstRatio = 0.01;
+constexpr double kMinExcessBurstCount = 3;
+constexpr double kRandomLossGain = 1.0 / 16;
 
 /// A queue that outlasts this much yielding is not caused by this sender.
 constexpr Duration kStandingQueueTimeout = 4s;
+/// A larger constant delay is more likely a full queue.
+constexpr double kMaxRouteChange = 0.100;
 constexpr double kMinCompetingDelay = 0.050;
 /// Competing senders could keep each other's queue standing, so each one tests for that again.
 constexpr Duration kMaxCompetingTime = 30s;
-constexpr double kCompetingGrowth = 0.3;
+constexpr double kMaxCompetingGrowth = 0.3;
 constexpr double kCompetingLossFactor = 0.8;
+constexpr unsigned kMaxOverloadedIntervalCount = 3;
+
+double get_packet_interval(const AcknowledgementSample& sample) {
+  return static_cast<double>(sample.packet_size) / sample.send_rate;
+}
 
 }  // namespace
 
@@ -58,43 +79,77 @@ void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& 
   rtt_ = sample.rtt;
   threshold_ = queue.get_threshold();
   const double elapsed_time =
-      std::min(to_seconds(sample.now - sample_time_), 2 * get_feedback_delay());
+      std::min(to_seconds(sample.now - sample_time_),
+               2 * std::max(get_feedback_delay(), get_packet_interval(sample)));
   sample_time_ = sample.now;
   if (mode_ == Mode::kCompeting) return compete(sample, queue, elapsed_time);
 
   const double excess_delay = queue.get_queue_delay() - threshold_;
   if (excess_delay <= 0) {
+    // A queue that vanishes before the decrease can reach it was a stall, not this sender's excess.
+    // Dense packets wait for each other's jitter, which keeps the delay near the threshold.
+    const bool is_dense = get_packet_interval(sample) < to_seconds(kMinJitterGap);
+    if (queue_checkpoint_ && sample.send_time < queue_checkpoint_->time &&
+        (is_dense || queue.get_queue_delay() < threshold_ / 2)) {
+      restore_checkpoint(*std::exchange(queue_checkpoint_, std::nullopt));
+    }
     standing_queue_.reset();
     drain_factor_ = 1;
-    return increase_rate(sample, elapsed_time);
+    // A base that keeps falling shows a queue that this sender has never seen empty.
+    if (!queue.is_base_falling()) increase_rate(sample, elapsed_time);
+    return;
   }
   const double drain_time = std::max(2 * get_feedback_delay(), kMinDrainTime);
   drain_factor_ = std::max(1 - queue.get_queue_delay() / drain_time, kMinDrainFactor);
   if (sample.send_time > decrease_time_ + kDecreaseSettlingTime) decrease_rate(sample, queue);
+  // A long queue keeps the bottleneck busy, so the delivery rate is this sender's whole share.
+  if (excess_delay > kLongQueueDelay && queue.get_gradient() > -kFlatGradient)
+    rate_ = std::max(std::min(rate_, sample.delivery_rate), kMinFileRate);
   track_standing_queue(sample, queue);
 }
 
 void DelayTargetController::increase_rate(const AcknowledgementSample& sample,
                                           double elapsed_time) {
   if (sample.delivery_rate < kMinDeliveredFraction * sample.send_rate) return;
-  double growth = get_max_growth();
-  if (mode_ == Mode::kSteady) {
-    const double link_rate = rate_ * sample.link_path_count;
-    const double quiet_time = to_seconds(sample.now - decrease_time_);
-    growth = std::min(
-        growth, std::min(kSteadyGrowth * std::sqrt(kReferenceRate / link_rate), kMaxSteadyGrowth) +
-                    kGrowthAcceleration * std::max(quiet_time - kAccelerationDelay, 0.0));
-  }
+  const double growth = mode_ == Mode::kSteady ? get_steady_growth(sample) : get_max_growth();
   rate_ *= 1 + growth * elapsed_time;
 }
 
+double DelayTargetController::get_steady_growth(const AcknowledgementSample& sample) const {
+  const double link_rate = rate_ * sample.link_path_count;
+  const double probing =
+      std::min(kSteadyGrowth * std::sqrt(kReferenceRate / link_rate), kMaxSteadyGrowth);
+  const double time_scale = std::max(get_feedback_delay() / kReferenceFeedbackDelay, kMinTimeScale);
+  const double quiet_time = to_seconds(sample.now - decrease_time_) / time_scale;
+  const double acceleration =
+      kGrowthAcceleration * std::max(quiet_time - kAccelerationDelay, 0.0) / time_scale;
+  const double recovery =
+      rate_ < recovery_rate_ ? get_max_growth() * (1 - rate_ / recovery_rate_) : 0;
+  return std::min(std::max(probing + acceleration, recovery), get_max_growth());
+}
+
 void DelayTargetController::decrease_rate(const AcknowledgementSample& sample,
-                                          const QueueDelayEstimator& queue) {
+                                          QueueDelayEstimator& queue) {
+  // A link that slows down adds serialization delay, which no decrease removes.
+  const double delay = queue.get_queue_delay();
+  const double delay_change = delay - std::exchange(decrease_delay_, delay);
+  if (standing_queue_ && std::abs(delay_change) < threshold_ / 4 &&
+      delay < threshold_ + std::min(get_packet_interval(sample), kMaxSerializationDelay) &&
+      std::abs(queue.get_gradient()) < kFlatGradient) {
+    queue.raise_base(delay / 2);
+    decrease_time_ = sample.now;
+    standing_queue_.reset();
+    return;
+  }
   // A queue that grows by g seconds per second delivers 1 / (1 + g) of its input.
   const double delivered_fraction = 1 / (1 + std::clamp(queue.get_gradient(), 0.0, 4.0));
   if (!standing_queue_) {
+    queue_checkpoint_ = create_checkpoint(sample.now);
     const double factor = mode_ == Mode::kStartup ? kStartupExitFactor : kDecreaseFactor;
     rate_ = std::min(rate_, sample.send_rate) * delivered_fraction * factor;
+    recovery_rate_ = mode_ == Mode::kStartup
+                         ? rate_
+                         : std::max(rate_, queue_checkpoint_->rate * kMinRecoveryFactor);
   } else if (queue.get_gradient() > -(1 - kDecreaseFactor)) {
     rate_ *= delivered_fraction * kStandingQueueFactor;
   }
@@ -114,11 +169,13 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
   standing.min_delay = std::min(standing.min_delay, delay);
   standing.max_delay = std::max(standing.max_delay, delay);
   if (duration < kStandingQueueTimeout) return;
-  if (standing.max_delay - standing.min_delay < threshold_) {
+  if (standing.max_delay - standing.min_delay < threshold_ &&
+      standing.min_delay < kMaxRouteChange) {
     queue.raise_base(standing.min_delay);  // A constant delay is a longer route.
     handle_restart(sample.now);
   } else if (standing.min_delay > kMinCompetingDelay) {
-    rate_ = std::max(rate_, initial_rate_);
+    rate_ = std::max(recovery_rate_ / 2, initial_rate_);
+    max_competing_delay_ = standing.max_delay;
     enter_mode(Mode::kCompeting, sample.now);
   }
   standing_queue_.reset();
@@ -126,23 +183,54 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
 
 void DelayTargetController::compete(const AcknowledgementSample& sample,
                                     const QueueDelayEstimator& queue, double elapsed_time) {
-  if (queue.get_queue_delay() < kMinCompetingDelay / 2 ||
+  max_competing_delay_ = std::max(max_competing_delay_, queue.get_queue_delay());
+  // TCP's own decreases leave more than half of a long queue.
+  if (queue.get_queue_delay() < max_competing_delay_ / 2 ||
       sample.now - mode_time_ > kMaxCompetingTime) {
     decrease_time_ = sample.now;
     return enter_mode(Mode::kSteady, sample.now);
   }
-  if (sample.delivery_rate >= kMinDeliveredFraction * sample.send_rate) {
-    rate_ *= 1 + kCompetingGrowth * elapsed_time;
-  }
+  if (sample.delivery_rate < kMinDeliveredFraction * sample.send_rate) return;
+  // One packet per round trip, as in TCP Reno.
+  const double slope = static_cast<double>(sample.packet_size) / (rtt_ * rtt_);
+  rate_ += std::min(slope, kMaxCompetingGrowth * rate_) * elapsed_time;
 }
 
-void DelayTargetController::handle_loss_interval(double loss_ratio, TimePoint now) {
-  if (loss_ratio > kCongestionLossRatio) {
-    rate_ *= std::max(1 - loss_ratio, 0.5) * kStartupExitFactor;
+void DelayTargetController::handle_loss_interval(const LossInterval& interval, TimePoint now) {
+  const double loss_ratio = interval.lost_count / interval.packet_count;
+  const double burst_ratio = interval.burst_count / interval.packet_count;
+  const std::optional<LossTest> test = std::exchange(loss_test_, std::nullopt);
+  const double burst_limit =
+      (2 * random_burst_ratio_ + kMinExcessBurstRatio) * interval.packet_count +
+      kMinExcessBurstCount;
+  const bool is_overloaded =
+      loss_ratio > kMaxRandomLossRatio ||
+      interval.burst_count > kMaxRandomBurstRatio * interval.packet_count + kMinExcessBurstCount;
+  if (mode_ == Mode::kCompeting) {
+    if (loss_ratio > 0) rate_ *= kCompetingLossFactor;
+    // TCP does not cause this much loss. The link is overloaded by traffic that cannot yield.
+    overloaded_interval_count_ =
+        burst_ratio > kMaxRandomBurstRatio ? overloaded_interval_count_ + 1 : 0;
+    if (overloaded_interval_count_ >= kMaxOverloadedIntervalCount) {
+      rate_ = kMinFileRate;
+      enter_mode(Mode::kSteady, now);
+    }
+  } else if (mode_ == Mode::kStartup && !is_overloaded) {
+    // Startup passes a policer's rate so quickly that the loss soon exceeds any random ratio.
+    random_burst_ratio_ = burst_ratio;
+  } else if (is_overloaded || (!test && interval.burst_count > burst_limit)) {
+    if (mode_ == Mode::kStartup) random_burst_ratio_ = 0;
+    loss_test_ = {create_checkpoint(now), burst_ratio};
+    rate_ *= std::max(1 - 2 * loss_ratio, 0.5) * kDecreaseFactor;
+    recovery_rate_ = rate_;
     decrease_time_ = now;
-    if (mode_ == Mode::kStartup) mode_ = Mode::kSteady;
-  } else if (loss_ratio > 0 && mode_ == Mode::kCompeting) {
-    rate_ *= kCompetingLossFactor;
+    mode_ = Mode::kSteady;
+  } else if (test) {
+    random_burst_ratio_ = std::max(random_burst_ratio_, burst_ratio);
+    // The loss is random if the decrease did not help.
+    if (burst_ratio > test->burst_ratio / 3) restore_checkpoint(test->checkpoint);
+  } else {
+    random_burst_ratio_ += (burst_ratio - random_burst_ratio_) * kRandomLossGain;
   }
   rate_ = std::max(rate_, kMinFileRate);
 }
@@ -153,11 +241,23 @@ void DelayTargetController::handle_restart(TimePoint now) {
   enter_mode(Mode::kStartup, now);
 }
 
+DelayTargetController::Checkpoint DelayTargetController::create_checkpoint(TimePoint now) const {
+  return {rate_, mode_, decrease_time_, now};
+}
+
+void DelayTargetController::restore_checkpoint(const Checkpoint& checkpoint) {
+  if (decrease_time_ != checkpoint.time) return;  // There has been another decrease since.
+  rate_ = checkpoint.rate;
+  mode_ = checkpoint.mode;
+  decrease_time_ = checkpoint.previous_decrease_time;
+}
+
 void DelayTargetController::enter_mode(Mode mode, TimePoint now) {
   mode_ = mode;
   mode_time_ = now;
   drain_factor_ = 1;
   standing_queue_.reset();
+  loss_test_.reset();
 }
 
 double DelayTargetController::get_feedback_delay() const { return min_rtt_ + kFeedbackMargin; }

@@ -48,7 +48,8 @@ void DeliveryRateController::start_round(TimePoint now) {
   round_rates_.at(round_index_) = 0;
 }
 
-void DeliveryRateController::handle_loss_interval(double loss_ratio, TimePoint /*now*/) {
+void DeliveryRateController::handle_loss_interval(const LossInterval& interval, TimePoint /*now*/) {
+  const double loss_ratio = interval.lost_count / interval.packet_count;
   loss_ratio_ = loss_ratio <= kMaxRandomLossRatio ? loss_ratio : 0;
 }
 

@@ -14,7 +14,7 @@ class DeliveryRateController final : public CongestionController {
 
   void handle_acknowledgement(const AcknowledgementSample& sample,
                               QueueDelayEstimator& queue) override;
-  void handle_loss_interval(double loss_ratio, TimePoint now) override;
+  void handle_loss_interval(const LossInterval& interval, TimePoint now) override;
   void handle_restart(TimePoint now) override;
   [[nodiscard]] double get_pacing_rate() const override;
   [[nodiscard]] double get_window() const override;

@@ -8,14 +8,12 @@
 namespace roamlink {
 namespace {
 
-/// A slow path sends small packets: a voice frame waits behind a whole one, and each gives a delay
-/// sample. The two rates, 200 and 400 kbit/s, differ so that the size does not flap.
-constexpr std::size_t kSmallPacketSize = 400;
+/// Packets become small below 200 kbit/s and full above 400 kbit/s.
 constexpr double kSmallPacketRate = 25'000;
 constexpr double kFullPacketRate = 50'000;
 constexpr std::size_t kMinWindowPacketCount = 4;
 /// The pacer makes up for a timer that is late by at most this.
-constexpr Duration kMaxPacingCredit = 2ms;
+constexpr Duration kMaxPacingCredit = 3ms;
 /// A fast path wakes this rarely, and sends a batch.
 constexpr Duration kPacingQuantum = 500us;
 constexpr Duration kMinReorderingWindow = 3ms;
@@ -41,7 +39,7 @@ PathSender::PathSender(const FilePath& path, PacketSpace space, FileCongestionCo
       smoothed_rtt_(path.rtt),
       rtt_deviation_(path.rtt / 4),
       latest_rtt_(path.rtt),
-      loss_interval_{now},
+      loss_interval_time_(now),
       pacing_time_(now) {}
 
 bool PathSender::is_window_full() const {
@@ -52,9 +50,9 @@ bool PathSender::is_window_full() const {
 std::size_t PathSender::get_segment_size(TimePoint now) {
   if (!is_responsive() || pacing_time_ > now || is_window_full()) return 0;
   const double rate = controller_->get_pacing_rate();
-  if (rate < kSmallPacketRate) size_class_ = PacketSizeClass::kSmall;
-  if (rate > kFullPacketRate) size_class_ = PacketSizeClass::kFull;
-  next_packet_size_ = size_class_ == PacketSizeClass::kSmall
+  if (rate < kSmallPacketRate) sends_small_packets_ = true;
+  if (rate > kFullPacketRate) sends_small_packets_ = false;
+  next_packet_size_ = sends_small_packets_
                           ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
                           : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
   return next_packet_size_ - path_.overhead_size - kMaxSegmentHeaderSize;
@@ -69,7 +67,7 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
                     .size = data.size() + kMaxSegmentHeaderSize + path_.overhead_size};
   packet.is_mtu_probe = packet.size > mtu_.get_confirmed_size();
-  if (packet.size == next_packet_size_ && !packet.is_mtu_probe) packet.size_class = size_class_;
+  packet.has_regular_size = packet.size == next_packet_size_ && !packet.is_mtu_probe;
   if (!send_packet({path_.local_link, handle, offset, data}, packet, now)) {
     lost_segments_.push_back(packet.segment);
     return false;
@@ -138,12 +136,17 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
   }
   if (packet.is_mtu_probe) {
     if (is_lost) return mtu_.handle_probe_lost(packet.size, now);
-    mtu_.handle_probe_acknowledged(packet.size);
-    return queue_.forget_base(PacketSizeClass::kFull);
+    return mtu_.handle_probe_acknowledged(packet.size);
   }
-  ++loss_interval_.packet_count;
-  loss_interval_.lost_count += is_lost ? 1 : 0;
   if (packet.size > MtuSearch::kBaseSize) large_loss_count_ = is_lost ? large_loss_count_ + 1 : 0;
+  // Earlier packets do not reflect the controller's response to the previous interval.
+  if (packet.send_time < loss_interval_time_) return;
+  ++loss_interval_.packet_count;
+  if (is_lost) {
+    ++loss_interval_.lost_count;
+    if (std::exchange(latest_lost_number_, packet.number) != packet.number - 1)
+      ++loss_interval_.burst_count;
+  }
 }
 
 void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
@@ -151,17 +154,17 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
   const Duration delay =
       std::min<Duration>(std::chrono::microseconds(message.delay_us), kMaxAcknowledgementDelay);
   update_rtt(std::max<Duration>(now - packet.send_time - delay, 1us));
-  if (!packet.size_class) return;
+  if (!packet.has_regular_size) return;
   const std::uint32_t delay_us = message.arrival_time_us - truncate_time(packet.send_time);
   if (!first_delay_us_) first_delay_us_ = delay_us;
   const std::chrono::microseconds one_way_delay(
       static_cast<std::int32_t>(delay_us - *first_delay_us_));
-  queue_.add_sample(to_seconds(one_way_delay), *packet.size_class, packet.send_time,
-                    packet.send_gap);
+  queue_.add_sample(to_seconds(one_way_delay), packet.size, packet.send_time, packet.send_gap);
   const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
   controller_->handle_acknowledgement(
       {.now = now,
        .send_time = packet.send_time,
+       .packet_size = packet.size,
        .send_rate = packet.send_rate,
        .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
        .rtt = to_seconds(smoothed_rtt_),
@@ -200,13 +203,12 @@ void PathSender::drop_resolved_packets() {
 }
 
 void PathSender::report_loss_interval(TimePoint now) {
-  if (now - loss_interval_.start_time < std::max(2 * smoothed_rtt_, kMinLossInterval) ||
+  if (now - loss_interval_time_ < std::max(2 * smoothed_rtt_, kMinLossInterval) ||
       loss_interval_.packet_count < kMinLossIntervalPacketCount) {
     return;
   }
-  controller_->handle_loss_interval(
-      static_cast<double>(loss_interval_.lost_count) / loss_interval_.packet_count, now);
-  loss_interval_ = {now};
+  controller_->handle_loss_interval(std::exchange(loss_interval_, {}), now);
+  loss_interval_time_ = now;
 }
 
 TimePoint PathSender::get_silence_time() const {

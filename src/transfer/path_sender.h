@@ -56,20 +56,14 @@ class PathSender {
     TimePoint send_time;
     Duration send_gap{};
     LostSegment segment;
-    std::size_t size = 0;  ///< Of the IP packet.
-    std::optional<PacketSizeClass> size_class;
+    std::size_t size = 0;           ///< Of the IP packet.
+    bool has_regular_size = false;  ///< Only such a packet gives a delay sample.
     bool is_mtu_probe = false;
     bool is_resolved = false;  ///< Acknowledged or lost.
     double send_rate = 0;
     /// The delivery state when the packet was sent.
     std::uint64_t delivered_size = 0;
     TimePoint delivered_time;
-  };
-
-  struct LossInterval {
-    TimePoint start_time;
-    unsigned packet_count = 0;
-    unsigned lost_count = 0;
   };
 
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
@@ -104,8 +98,10 @@ class PathSender {
   Duration latest_rtt_;
   Duration min_rtt_ = Duration::max();
   LossInterval loss_interval_;
+  TimePoint loss_interval_time_;
+  std::optional<std::uint64_t> latest_lost_number_;
 
-  PacketSizeClass size_class_ = PacketSizeClass::kSmall;
+  bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = 0;
   TimePoint pacing_time_;
   TimePoint send_time_ = kDistantPast;

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/ids.h"
-
 namespace roamlink {
 namespace {
 
@@ -13,27 +11,31 @@ namespace {
 constexpr double kMaxClockDrift = 200e-6;
 /// The estimate is the minimum over this time, and over at least two samples.
 constexpr Duration kFilterWindow = 12ms;
+constexpr double kBaseDecreaseMemory = 0.3;
 constexpr Duration kGradientInterval = 40ms;
-/// Packets that are closer together wait for each other, which hides the jitter.
-constexpr Duration kMinJitterGap = 4ms;
+
 constexpr unsigned kJitterSampleCount = 32;
 constexpr double kMinThreshold = 0.004;
 constexpr double kMaxThreshold = 0.030;
-/// Uniform jitter spans three times the mean difference of two samples; the filter removes part.
-constexpr double kJitterFactor = 2.5;
+/// Uniform jitter spans about three times the mean difference of two samples.
+constexpr double kJitterFactor = 3;
 
 }  // namespace
 
-void QueueDelayEstimator::add_sample(double delay, PacketSizeClass size_class, TimePoint send_time,
+void QueueDelayEstimator::add_sample(double delay, std::size_t packet_size, TimePoint send_time,
                                      Duration send_gap) {
   if (!recent_samples_.empty()) {
-    raise_base(kMaxClockDrift * to_seconds(send_time - recent_samples_.back().time));
+    const double elapsed_time = std::max(to_seconds(send_time - recent_samples_.back().time), 0.0);
+    raise_base(kMaxClockDrift * elapsed_time);
+    base_decrease_ /= 1 + elapsed_time / kBaseDecreaseMemory;
   }
-  std::optional<double>& base = base_delays_.at(to_underlying(size_class));
+  const bool is_small = packet_size <= kSmallPacketSize;
+  if (!is_small && std::exchange(full_size_, packet_size) != packet_size) full_base_.reset();
+  std::optional<double>& base = is_small ? small_base_ : full_base_;
+  base_decrease_ += std::max(base.value_or(delay) - delay, 0.0);
   base = std::min(base.value_or(delay - queue_delay_), delay);
   // A smaller packet is never slower than a full one.
-  auto& [small_base, full_base] = base_delays_;
-  if (full_base) small_base = std::min(small_base.value_or(*full_base), *full_base);
+  if (full_base_) small_base_ = std::min(small_base_.value_or(*full_base_), *full_base_);
 
   const double raw_delay = delay - *base;
   update_jitter(raw_delay, send_gap);
@@ -41,17 +43,19 @@ void QueueDelayEstimator::add_sample(double delay, PacketSizeClass size_class, T
     recent_samples_.erase(recent_samples_.begin());
   }
   recent_samples_.push_back({send_time, raw_delay});
-  // A sample far above the threshold counts at once, because a slow sender has few samples.
-  queue_delay_ = std::max(std::ranges::min(recent_samples_, {}, &Sample::delay).delay,
-                          raw_delay - 2 * get_threshold());
+  queue_delay_ = std::ranges::min(recent_samples_, {}, &Sample::delay).delay;
+  // A slow sender cannot wait for a second sample if the first is far above the threshold.
+  if (send_gap > kFilterWindow)
+    queue_delay_ = std::max(queue_delay_, raw_delay - 2 * get_threshold());
   update_gradient(send_time);
 }
 
 void QueueDelayEstimator::update_jitter(double delay, Duration send_gap) {
   if (recent_samples_.empty() || send_gap < kMinJitterGap) return;
-  // Large steps come from queues; counting them in full would make congestion raise the threshold.
-  const double difference =
-      std::min(std::abs(delay - recent_samples_.back().delay), get_threshold());
+  // Large and repeated steps come from queues, which must not raise the threshold.
+  const double step = delay - recent_samples_.back().delay;
+  const double step_change = step - std::exchange(latest_step_, step);
+  const double difference = std::min({std::abs(step), std::abs(step_change), get_threshold()});
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterSampleCount);
   jitter_ += (difference - jitter_) / jitter_sample_count_;
 }
@@ -65,13 +69,8 @@ void QueueDelayEstimator::update_gradient(TimePoint send_time) {
 }
 
 void QueueDelayEstimator::raise_base(double amount) {
-  for (std::optional<double>& base : base_delays_) {
-    if (base) *base += amount;
-  }
-}
-
-void QueueDelayEstimator::forget_base(PacketSizeClass size_class) {
-  base_delays_.at(to_underlying(size_class)).reset();
+  if (small_base_) *small_base_ += amount;
+  if (full_base_) *full_base_ += amount;
 }
 
 double QueueDelayEstimator::get_threshold() const {

@@ -47,6 +47,8 @@ std::vector<CongestionCase> list_congestion_cases() {
       {.name = "two_links_5_percent_loss", .links = make_link_pair(0.05), .duration = 15s},
       {.name = "jitter_8_ms", .links = {make_link(20e6, 50ms, 0.005, 8ms)}, .warmup = 10s},
       {.name = "jitter_20_ms", .links = {make_link(20e6, 30ms, 0.005, 20ms)}, .warmup = 10s},
+      {.name = "stalls_of_30_ms",
+       .links = {{.bits_per_second = 20e6, .delay = 30ms, .max_stall = 30ms}}},
       {.name = "one_megabit", .links = {make_link(1e6, 30ms, 0.01)}, .duration = 40s},
       {.name = "rate_falls_tenfold",
        .links = {make_link(20e6, 15ms)},
@@ -89,6 +91,13 @@ std::vector<CongestionCase> list_congestion_cases() {
        .warmup = 40s,
        .has_cubic_flow = true,
        .stops_cubic_flow = true},
+      {.name = "start_beside_cubic_which_ends",
+       .links = {make_link(5e6, 20ms)},
+       .sender_count = 10,
+       .start_delay = 15s,
+       .warmup = 35s,
+       .has_cubic_flow = true,
+       .stops_cubic_flow = true},
       {.name = "satellite", .links = {make_link(10e6, 300ms, 0.005)}, .duration = 60s},
       {.name = "queue_of_3_ms", .links = {set_queue_limit(make_link(20e6, 15ms), 3ms)}},
   };
@@ -112,7 +121,7 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
     sender.get_tuning().file_congestion_control = algorithm;
     sender.get_disk().put_file("/source", SparseContent(seed, kSourceSize));
     sender.start();
-    network.schedule(start_time + index * scenario.start_interval, [&] {
+    network.schedule(start_time + scenario.start_delay + index * scenario.start_interval, [&] {
       sender.get_manager().send_file("receiver", "/source", {}, network.get_time()).value();
     });
   }
@@ -142,7 +151,8 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
   const double total_bits = std::reduce(bits.begin(), bits.end());
   return {total_bits / (capacity * to_seconds(scenario.duration)),
           std::ranges::min(bits) * scenario.sender_count / total_bits,
-          voices.front().get_added_delay(0.5), voices.front().get_added_delay(0.99)};
+          voices.front().get_added_delay(0.5), voices.front().get_added_delay(0.99),
+          voices.front().get_loss_ratio()};
 }
 
 }  // namespace roamlink::test

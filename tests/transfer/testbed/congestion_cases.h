@@ -13,6 +13,7 @@ struct CongestionCase {
   std::string_view name;
   std::vector<TestLink> links;
   int sender_count = 1;
+  Duration start_delay{};
   Duration start_interval = 500ms;  ///< Between senders.
   int voice_count = 1;
   /// Runs before the measurement, unless it is zero. The measurement then includes the start.
@@ -31,6 +32,7 @@ struct CongestionResult {
   double min_share = 0;
   Duration median_voice_delay{};
   Duration p99_voice_delay{};
+  double voice_loss_ratio = 0;  ///< Includes the random loss of the link.
 };
 
 [[nodiscard]] std::vector<CongestionCase> list_congestion_cases();

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kVoicePacketSize = 136;
 constexpr Duration kFrameInterval = 20ms;
+constexpr Duration kMaxStallInterval = 400ms;
 constexpr std::size_t kTcpPacketSize = 1500;
 constexpr double kCubicScale = 0.4;
 constexpr double kCubicBeta = 0.7;
@@ -25,13 +26,18 @@ void TestNetwork::send_packet(const TestRoute& route, std::size_t size,
                               std::function<void()> deliver, std::size_t hop_index) {
   if (hop_index == route.size()) return deliver();
   TestLink& link = *route[hop_index];
-  if (link.is_down || size > link.mtu || link.idle_time - now_ > link.queue_limit) return;
+  if (link.is_down || size > link.mtu) return;
   const std::chrono::duration<double> transmission_time(8.0 * static_cast<double>(size) /
                                                         link.bits_per_second);
+  if (link.idle_time - now_ + transmission_time > link.queue_limit) return;
   link.idle_time = std::max(link.idle_time, now_) + std::chrono::ceil<Duration>(transmission_time);
   if (draw_uniform() < link.loss_ratio) return;
   const auto jitter = std::chrono::ceil<Duration>(link.jitter * draw_uniform());
   link.arrival_time = std::max(link.arrival_time, link.idle_time + link.delay + jitter);
+  if (link.max_stall > Duration::zero() && now_ >= link.stall_time) {
+    link.arrival_time += std::chrono::ceil<Duration>(link.max_stall * draw_uniform());
+    link.stall_time = now_ + std::chrono::ceil<Duration>(kMaxStallInterval * draw_uniform());
+  }
   schedule(link.arrival_time,
            [this, route, size, deliver = std::move(deliver), hop_index]() mutable {
              send_packet(route, size, std::move(deliver), hop_index + 1);
@@ -62,6 +68,7 @@ VoiceProbe::VoiceProbe(TestNetwork& network, TestRoute route)
 }
 
 void VoiceProbe::send_frame() {
+  ++sent_count_;
   TimePoint earliest_time = network_.get_time();
   for (const TestLink* link : route_) earliest_time += link->delay;
   network_.send_packet(route_, kVoicePacketSize, [this, earliest_time] {
@@ -74,6 +81,10 @@ Duration VoiceProbe::get_added_delay(double fraction) const {
   std::vector<Duration> delays = added_delays_;
   std::ranges::sort(delays);
   return delays.at(static_cast<std::size_t>(fraction * static_cast<double>(delays.size() - 1)));
+}
+
+double VoiceProbe::get_loss_ratio() const {
+  return 1 - static_cast<double>(added_delays_.size()) / static_cast<double>(sent_count_);
 }
 
 CubicFlow::CubicFlow(TestNetwork& network, TestRoute route, Duration return_delay)

@@ -19,9 +19,13 @@ struct TestLink {
   double loss_ratio = 0;
   std::size_t mtu = 1500;  ///< Larger packets are dropped silently.
   bool is_down = false;
+  /// Five times a second, on average, packets are held for up to this long and then released
+  /// together, as by a radio's retransmissions or a busy processor.
+  Duration max_stall{};
 
   TimePoint idle_time;
   TimePoint arrival_time;
+  TimePoint stall_time;
   std::uint64_t file_byte_count = 0;  ///< File bytes offered to the link, without headers.
 };
 
@@ -60,7 +64,11 @@ class VoiceProbe {
 
   /// Returns the delay, above the route's propagation delay, that `fraction` of frames stay within.
   [[nodiscard]] Duration get_added_delay(double fraction) const;
-  void clear_samples() { added_delays_.clear(); }
+  [[nodiscard]] double get_loss_ratio() const;
+  void clear_samples() {
+    added_delays_.clear();
+    sent_count_ = 0;
+  }
 
  private:
   void send_frame();
@@ -68,6 +76,7 @@ class VoiceProbe {
   TestNetwork& network_;
   TestRoute route_;
   std::vector<Duration> added_delays_;
+  std::size_t sent_count_ = 0;
 };
 
 /// A bulk sender with the window of RFC 9438, as competing traffic.

@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "transfer/testbed/congestion_cases.h"
+
+namespace roamlink::test {
+namespace {
+
+struct Expectation {
+  std::string_view case_name;
+  double min_utilization;
+  Duration max_p99_voice_delay;
+};
+
+std::ostream& operator<<(std::ostream& stream, const Expectation& expectation) {
+  return stream << expectation.case_name;
+}
+
+CongestionResult run_named_case(std::string_view name, FileCongestionControl algorithm) {
+  const std::vector<CongestionCase> cases = list_congestion_cases();
+  return run_congestion_case(*std::ranges::find(cases, name, &CongestionCase::name), algorithm,
+                             /*seed=*/101);
+}
+
+class DelayTargetTest : public testing::TestWithParam<Expectation> {};
+
+TEST_P(DelayTargetTest, UsesTheLinkAndProtectsVoice) {
+  const CongestionResult result =
+      run_named_case(GetParam().case_name, FileCongestionControl::kDelayTarget);
+  EXPECT_GE(result.utilization, GetParam().min_utilization);
+  EXPECT_LE(to_milliseconds(result.p99_voice_delay),
+            to_milliseconds(GetParam().max_p99_voice_delay));
+}
+
+// CUBIC itself fills the 300 ms queue, and no call fits a satellite path.
+INSTANTIATE_TEST_SUITE_P(Cases, DelayTargetTest,
+                         testing::Values(Expectation{"two_links_1_percent_loss", 0.85, 30ms},
+                                         Expectation{"two_links_5_percent_loss", 0.75, 30ms},
+                                         Expectation{"jitter_8_ms", 0.85, 38ms},
+                                         Expectation{"stalls_of_30_ms", 0.75, 40ms},
+                                         Expectation{"one_megabit", 0.85, 30ms},
+                                         Expectation{"rate_falls_tenfold", 0.75, 30ms},
+                                         Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
+                                         Expectation{"route_grows_40_ms", 0.6, 30ms},
+                                         Expectation{"ten_senders", 0.85, 30ms},
+                                         Expectation{"ten_senders_after_cubic", 0.8, 30ms},
+                                         Expectation{"beside_cubic", 0.1, 301ms},
+                                         Expectation{"satellite", 0.75, 300ms}),
+                         testing::PrintToStringParamName());
+
+TEST(ShortQueueTest, DelayTargetKeepsLossLow) {
+  const CongestionResult result =
+      run_named_case("queue_of_3_ms", FileCongestionControl::kDelayTarget);
+  EXPECT_GE(result.utilization, 0.8);
+  EXPECT_LE(result.voice_loss_ratio, 0.02);
+}
+
+TEST(DeliveryRateTest, UsesTwoLossyLinks) {
+  EXPECT_GE(
+      run_named_case("two_links_1_percent_loss", FileCongestionControl::kDeliveryRate).utilization,
+      0.85);
+}
+
+}  // namespace
+}  // namespace roamlink::test
