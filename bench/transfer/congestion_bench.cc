@@ -11,7 +11,7 @@
 namespace roamlink::test {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 5;
+constexpr std::uint64_t kSeedCount = 8;
 
 std::string summarize_case(const CongestionCase& scenario, FileCongestionControl algorithm) {
   std::vector<std::future<CongestionResult>> runs;

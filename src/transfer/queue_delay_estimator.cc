@@ -33,7 +33,7 @@ void QueueDelayEstimator::add_sample(double delay, std::size_t packet_size, Time
   if (!is_small && std::exchange(full_size_, packet_size) != packet_size) full_base_.reset();
   std::optional<double>& base = is_small ? small_base_ : full_base_;
   base_decrease_ += std::max(base.value_or(delay) - delay, 0.0);
-  base = std::min(base.value_or(delay - queue_delay_), delay);
+  base = std::min(base.value_or(delay), delay);
   // A smaller packet is never slower than a full one.
   if (full_base_) small_base_ = std::min(small_base_.value_or(*full_base_), *full_base_);
 
