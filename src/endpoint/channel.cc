@@ -6,8 +6,10 @@
 namespace roamlink {
 namespace {
 
-// Covers the time in which a phone that has lost its network usually attaches to another.
-constexpr Duration kVoiceActivityDuration = 3s;
+constexpr Duration kVoiceActivityDuration = 400ms;
+// If the peer's frames stop in mid-talkspurt, it is still talking. This covers the time in which a
+// phone that has lost its network usually attaches to another.
+constexpr Duration kInterruptedVoiceDuration = 4s;
 // A recovery that takes longer than this, plus the time for a check, is reported as a hold.
 constexpr Duration kHoldReportDelay = 700ms;
 
@@ -32,7 +34,7 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
 }
 
 void Channel::record_voice_activity(TimePoint now) {
-  voice_end_time_ = now + kVoiceActivityDuration;
+voice_end_time_ = std::max(voice_end_time_, now + kVoiceActivityDuration);
 }
 
 bool Channel::is_talking() const {
@@ -52,7 +54,7 @@ const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin()
           .has_transfers = has_transfers_,
           .is_talking = is_talking(),
           .needs_path = is_talking() || is_connecting,
-.has_voice = is_connecting || now < voice_end_time_,
+.has_voice = is_connecting || now < voice_end_time_ || now - frame_receiver_.get_interruption_time() < kInterruptedVoiceDuration,
           .delay_limit = std::chrono::floor<std::chrono::milliseconds>(delay_limit)};
 }
 

@@ -12,6 +12,7 @@ constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxPendingCount = 128;
 constexpr Duration kInitialResponseTimeout = 220ms;
 constexpr Duration kResponseMargin = 20ms;
+constexpr Duration kQueueAllowance = 150ms;
 // A direct lease ends after this many unanswered challenges.
 constexpr std::uint8_t kMaxUnansweredCount = 3;
 
@@ -35,7 +36,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   path.challenge_time = path.remote->challenge_time = now;
   if (path.challenge_timeout != kNever) return;
   path.awaited_challenge_time = now;
-  path.challenge_timeout = now + get_response_timeout(path.estimate) + (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
+path.challenge_timeout = now + get_response_timeout(path.estimate) + (path.is_near_congestion(now) ? kQueueAllowance : Duration{}) + (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
   timeout_ = std::min(timeout_, path.challenge_timeout);
 }
 

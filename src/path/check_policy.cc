@@ -11,6 +11,7 @@ constexpr Duration kFollowerDelay = 250ms;
 constexpr Duration kTalkingStandbyInterval = 1s;
 // New addresses come in storms. A silent connection stays on its relay until that has passed.
 constexpr Duration kSilentExplorationDelay = 8s;
+constexpr Duration kBusyExplorationDelay = 2500ms;
 constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
 constexpr Duration kRelayReplacementInterval = 10s;
@@ -53,8 +54,10 @@ return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_explora
 }
 
 TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
-if (demand_.has_voice || demand_.has_transfers) return time;
-return std::max(time, table_.get_disturbance_time() + kSilentExplorationDelay);
+const bool is_recovering = selector_.get_recovery_time() != kNever;
+if (demand_.needs_path && is_recovering) return time;
+const bool is_busy = demand_.has_voice || demand_.has_transfers;
+return std::max(time, table_.get_disturbance_time() + (is_busy ? kBusyExplorationDelay : kSilentExplorationDelay));
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
@@ -98,7 +101,7 @@ return other.is_relayed() && other.remote->link == binding.link && (other.has_le
 });
 const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
 const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
-if (is_spare) return {defer_after_disturbance(time), escalate_purpose(CheckPurpose::kExploration)};
+if (is_spare) return {demand_.is_talking ? time : defer_after_disturbance(time), escalate_purpose(CheckPurpose::kExploration)};
 return {time, escalate_purpose(CheckPurpose::kValidation)};
 }
 

@@ -43,7 +43,7 @@ class CheckPolicy {
   [[nodiscard]] PlannedCheck plan_selected_check(const Path& path) const;
   [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
-  /// Postpones an optional check of a silent connection until a storm has passed.
+  /// Postpones an optional check until a storm has passed.
 [[nodiscard]] TimePoint defer_after_disturbance(TimePoint time) const;
 /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
   [[nodiscard]] CheckPurpose escalate_purpose(CheckPurpose purpose) const;

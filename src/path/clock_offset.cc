@@ -34,21 +34,34 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   const Duration bound = now.time_since_epoch() - time.since_origin;
-  // Crossed bounds mean that a clock stepped. The interval moves and keeps its width.
-  if (bound < lower_bound_) lower_bound_ = bound - (upper_bound_ - lower_bound_);
+  lower_bound_ = std::min(lower_bound_, bound);
   upper_bound_ = std::min(upper_bound_, bound);
+inbound_bound_ = bound;
   return time;
 }
 
 Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time, std::optional<Duration> base_delay) {
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  if (bound > upper_bound_) upper_bound_ = bound + (upper_bound_ - lower_bound_);
+  // The packet that reported the arrival completes a round trip.
+const Duration rtt = inbound_bound_ - bound;
+if (rtt >= Duration{}) lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
   if (bound > lower_bound_ || !base_delay_) base_delay_ = base_delay;
 lower_bound_ = std::max(lower_bound_, bound);
+if (lower_bound_ > upper_bound_ || suspects_step()) {
+upper_bound_ = inbound_bound_;
+lower_bound_ = std::min(bound, upper_bound_);
+base_delay_ = base_delay;
+}
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
+bool ClockOffset::suspects_step() const {
+return lowest_rtt_ && upper_bound_ - lower_bound_ < *lowest_rtt_ - 2 * kMaxErrorMargin;
+}
+
 Duration ClockOffset::get_deadline_margin() const {
+// Until a round trip settles it, the lower bound may be stale.
+if (suspects_step()) return (*lowest_rtt_ - (upper_bound_ - lower_bound_)) / 2 + kMaxErrorMargin;
   const Duration error = update_time_ ? (upper_bound_ - lower_bound_) / 2 : kMaxErrorMargin;
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
 const Duration queue_error = std::max(error - base_delay_.value_or(error), Duration{});

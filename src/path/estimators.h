@@ -71,6 +71,7 @@ class PathEstimate {
 [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
 /// Returns whether optional traffic should stay off the path, because it may cause the queue.
 [[nodiscard]] bool is_congested() const { return get_queue_delay() > 12ms; }
+[[nodiscard]] bool is_return_congested() const { return latest_rtt_ - latest_delay_ > base_delay_ + 45ms; }
 /// Returns the delay of the route through the pool, if both links have measured their part.
 [[nodiscard]] std::optional<Duration> get_pool_delay() const { return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt; }
 [[nodiscard]] Duration get_rtt() const {

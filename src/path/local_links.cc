@@ -62,7 +62,8 @@ return time;
 }
 
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
-  // A new link often replaces one that has failed silently.
+  if (last_generation_ > 0 && std::ranges::all_of(links_, &LocalLink::is_silent)) loss_time_ = now;
+// A new link often replaces one that has failed silently.
   for (LocalLink* link : links_) probe_link(*link, now);
   std::unique_ptr<LocalLink>& slot = slots_.at(to_underlying(id));
   slot = std::make_unique<LocalLink>(
@@ -82,6 +83,7 @@ void LocalLinks::remove_link(LinkId id, TimePoint now) {
   std::erase(links_, find_link(id));
   slots_.at(to_underlying(id)).reset();
   directory_.remove_link(id, now);
+loss_time_ = now;
   is_stale_ = true;
 }
 
@@ -95,7 +97,7 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 }
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
-  const bool is_heard = now - link.receive_time < kRecentReceptionAge;
+  const bool is_heard = now - link.receive_time < kRecentReceptionAge || now - link.congestion_time < kCongestionHoldTime;
 if (now - link.probe_time < (is_heard ? kHeardProbeInterval : kMinProbeInterval)) return;
   link.probe_time = now;
   directory_.refresh_bindings(link.get_id(), now);
@@ -155,8 +157,8 @@ CandidateChange LocalLinks::advance(TimePoint now) {
 previous.is_silent = candidates.is_silent;
 if (previous != candidates || link->address_version == 0) link->address_version = candidate_set_.version + 1;
 if (candidates.is_silent && !link->is_silent()) {
-      link->probe_time = now;
-      link->probe_timeout = kNever;
+      link->probe_time = loss_time_ = now;
+link->probe_timeout = kNever;
     }
     link->candidates = std::move(candidates);
     candidate_set_.links.push_back(link->candidates);

@@ -13,6 +13,9 @@
 
 namespace roamlink {
 
+/// For this long after a queue was measured, silence is more likely the queue than a failure.
+inline constexpr Duration kCongestionHoldTime = 700ms;
+
 /// A link of this device, with the state that all connections share.
 struct LocalLink {
   LinkConfig config;
@@ -63,7 +66,10 @@ class LocalLinks {
   [[nodiscard]] const CandidateSet& get_candidate_set() const { return candidate_set_; }
   [[nodiscard]] ByteView get_encoded_candidate_set() const { return encoded_candidate_set_; }
 
-  /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
+  /// Returns when a link was last removed or fell silent, or replaced the last such link.
+[[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
+
+/// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
   void add_link(LinkId id, const LinkConfig& config, TimePoint now);
   /// Precondition: the link exists and `config` has the same addresses.
   void update_link(LinkId id, const LinkConfig& config, TimePoint now);
@@ -97,6 +103,7 @@ class LocalLinks {
   std::uint32_t last_generation_ = 0;
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
+TimePoint loss_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

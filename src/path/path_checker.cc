@@ -20,6 +20,7 @@ constexpr std::uint32_t kInitialChallengeCount = 8;
 constexpr Duration kVoiceSearchDelay = 100ms;
 // The delay after each round. Even the fastest rate is far below that of the voice that it replaces.
 constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
+constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
 constexpr Duration kBackgroundSearchDelay = 2500ms;
@@ -85,7 +86,10 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     // A challenge of the same binding from another link may have been sent in this loop.
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
-    const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt(demand);
+    const bool is_congested = due.path->is_near_congestion(now);
+const bool is_exempt = !is_congested && (demand.has_voice || challenge_count_ < kInitialChallengeCount);
+const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
+if (is_congested && check.purpose == CheckPurpose::kExploration) check.time = std::max(check.time, due.path->get_congestion_time() + kCongestionHoldTime);
 if (is_budgeted && due.path->local->reaches_pool()) check.time = std::max(check.time, announcement_end_time_);
 if (is_budgeted && check.time <= now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
@@ -98,11 +102,7 @@ if (is_budgeted && check.time <= now) {
   }
 }
 
-bool PathChecker::is_exempt(const PathDemand& demand) const {
-  const Path* active = selector_.get_active();
-  if (active != nullptr && active->estimate.is_congested()) return false;
-  return demand.has_voice || challenge_count_ < kInitialChallengeCount;
-}
+
 
 TimePoint PathChecker::get_search_start_time(const PathDemand& demand) const {
   const TimePoint recovery_time = selector_.get_recovery_time();
@@ -123,9 +123,13 @@ if (recovery_time != kNever && !demand.needs_path && std::exchange(probed_recove
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0)) probe_links(now);
-  if (demand.needs_path) {
-    search_for_voice(now);
-    search_time_ = now + kVoiceSearchIntervals.at(std::min<std::size_t>(search_round_count_, kVoiceSearchIntervals.size() - 1));
+  const bool is_congested = std::ranges::any_of(table_.get_paths(), [now](const Path& path) { return now - path.remote->congestion_time < kCongestionHoldTime; });
+if (demand.needs_path && is_congested && search_round_count_ == 0) {
+// The answers are probably waiting in a queue, which more checks would lengthen.
+search_time_ = now + kCongestedSearchDelay;
+} else if (demand.needs_path) {
+search_for_voice(now);
+    search_time_ = now + (is_congested ? kCongestedSearchDelay : Duration{}) + kVoiceSearchIntervals.at(std::min<std::size_t>(search_round_count_, kVoiceSearchIntervals.size() - 1));
   } else {
     search_in_background(now);
     search_time_ = background_search_time_ = now + kBackgroundSearchInterval;

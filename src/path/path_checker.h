@@ -38,8 +38,7 @@ void handle_new_link(TimePoint now);
  private:
   void send_planned_checks(const PathDemand& demand, TimePoint now);
   [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
-  /// Returns whether validation and exploration need no budget.
-[[nodiscard]] bool is_exempt(const PathDemand& demand) const;
+  
 void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
   void probe_links(TimePoint now);

@@ -34,7 +34,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
-if (change != CandidateChange::kAddition) table_.mark_disturbance(now);
+table_.mark_disturbance(context_.links.get_loss_time());
 announcer_.handle_candidate_change(change, now);
   if (change == CandidateChange::kReachability) checker_.handle_new_link(now);
 }
@@ -46,8 +46,7 @@ void PathManager::handle_link_event(const LocalLink& link) {
 
 void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
 if (set.version <= table_.get_remote_set().version) return;
-table_.set_remote_candidates(std::move(set));
-table_.mark_disturbance(now);
+if (table_.set_remote_candidates(std::move(set))) table_.mark_disturbance(now);
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {

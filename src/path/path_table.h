@@ -27,10 +27,11 @@ class PathTable {
 
   /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
 [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
-void mark_disturbance(TimePoint now) { disturbance_time_ = now; }
+void mark_disturbance(TimePoint time) { disturbance_time_ = std::max(disturbance_time_, time); }
 
-/// Replaces the announced candidates with those of `set`.
-  void set_remote_candidates(CandidateSet set);
+/// Replaces the announced candidates with those of `set`. Returns whether the peer has lost a
+/// link or its addresses.
+bool set_remote_candidates(CandidateSet set);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);

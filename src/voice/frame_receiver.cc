@@ -7,7 +7,7 @@ namespace roamlink {
 namespace {
 
 // Frames are answered within this time even if the packet that requested feedback was lost.
-constexpr Duration kMaxFeedbackDelay = 90ms;
+constexpr Duration kMaxFeedbackDelay = 115ms;
 // Feedback must not let packets slide out of its window.
 constexpr std::uint32_t kMaxUnreportedCount = kFeedbackWindowSize / 2;
 // A held frame is released one frame interval before it expires, which is when its predecessor does.
@@ -36,7 +36,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   // A very late frame may mean that a clock has stepped, which the response to a check reveals.
   Path* active = paths_.get_selector().get_active();
-  if (now > expiry_time + 500ms && active != nullptr) paths_.request_check(*active, now);
+  if ((now > expiry_time + 500ms || clock.suspects_step()) && active != nullptr) paths_.request_check(*active, now);
   return true;
 }
 
@@ -59,6 +59,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
   if (has_newest_frame) {
     frame_arrival_ = arrival;
     frame_send_time_ = send_time;
+interruption_time_ = kDistantPast;
     report_count_ = 0;
   }
   const bool is_requested = payload.requests_feedback || retracts_report;
@@ -85,7 +86,8 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   const PathSelector& selector = paths_.get_selector();
   if (++report_count_ == kReportMargins.size()) {
     end_talkspurts();
-    if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
+interruption_time_ = now;
+if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
     return;
   }
   const auto count_shared_links = [this](const Path* path) {

@@ -10,7 +10,7 @@ constexpr Duration kFrameInterval = 20ms;
 constexpr Duration kOverdueMargin = 10ms;
 // Feedback is requested this often if that lets a rescue save every frame, otherwise less often.
 constexpr std::uint32_t kFastFeedbackPeriod = 2;
-constexpr std::uint32_t kSlowFeedbackPeriod = 4;
+
 // The active path counts as confirmed until this long after its next feedback was due.
 constexpr Duration kConfirmationSlack = 120ms;
 // If the first standby has not answered after this long, frames fan out over all pairs of links.
@@ -21,9 +21,15 @@ constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 // paired for a while after a link changes, if they could then still wait this long in a queue.
 constexpr Duration kDisturbanceMemory = 15s;
 constexpr Duration kCongestionMemory = 5s;
-constexpr Duration kPairingHeadroom = 6ms;
+constexpr Duration kPairingHeadroom = 2ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
+
+/// Returns the most frames per feedback with which the lease survives the loss of one feedback.
+std::uint32_t get_slow_feedback_period(const Path& path) {
+const Duration spare_time = kUnansweredMediaLimit - path.estimate.get_base_rtt();
+return static_cast<std::uint32_t>(std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), 3, 6));
+}
 
 /// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
 std::int64_t predict_gap_frames(const Path& active, const Path& standby, Duration time_left) {
@@ -55,9 +61,11 @@ bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval, 
 const Path* active = selector_.get_active();
 if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever) return false;
 const PathEstimate& estimate = active->estimate;
-const bool is_congested = now - active->local->congestion_time < kCongestionMemory;
+const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
+// Under congestion the headroom is being used, and single frames would only lengthen the queue.
+const Duration delay = is_congested ? estimate.get_delay() + estimate.get_jitter() : estimate.get_pessimistic_delay() + kPairingHeadroom;
 if ((!is_congested && now - disturbance_time >= kDisturbanceMemory) || estimate.is_local() ||
-estimate.get_pessimistic_delay() + interval + kPairingHeadroom > time_left) return false;
+delay + interval > time_left) return false;
 // Pairing slows the detection of a failure, which matters while a standby could take over.
 const PathSelector::Paths& standbys = selector_.get_standbys();
 return standbys.empty() || !standbys.front()->avoids_radio_link(*active) || estimate.is_congested();
@@ -134,7 +142,7 @@ void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
 
   const Duration timeout_rescue_time = primary.estimate.get_rtt() + primary.estimate.get_delay();
   const bool is_timeout_useful = timeout_rescue_time + kFrameInterval < choice.time_left;
-  std::uint32_t period = is_timeout_useful ? kFastFeedbackPeriod : kSlowFeedbackPeriod;
+  std::uint32_t period = is_timeout_useful && is_independent ? kFastFeedbackPeriod : get_slow_feedback_period(primary);
   if (needs_copies) period = tuning_.max_gap_frames + 1;
   plan.copies.front().requests_feedback = frames_since_request_ + 1 >= std::max(period, 2U);
 

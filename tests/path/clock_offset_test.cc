@@ -62,7 +62,7 @@ TEST(ClockOffsetTest, QueueInOneDirectionDoesNotMoveOffset) {
 }
 
 TEST(ClockOffsetTest, RecoversFromClockStepWithinTwoExchanges) {
-  for (const Duration step : {Duration(-5s), Duration(5s)}) {
+  for (const Duration step : {Duration(-5s), Duration(-35ms), Duration(35ms), Duration(5s)}) {
     ClockPair pair;
     pair.exchange_packets(20ms, 20ms);
     pair.offset += step;
