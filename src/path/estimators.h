@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/time_util.h"
 
@@ -52,12 +53,14 @@ class PathEstimate {
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
-  /// Returns the delay that a packet may achieve. It recovers from a spike with one sample.
+  /// Returns the lower of the last two samples, which follows a queue without lag and ignores a spike.
+[[nodiscard]] Duration get_current_delay() const { return std::min(latest_delay_, previous_delay_); }
+/// Returns the delay that a packet may achieve.
   [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const {
     // The first challenge may have waited for a binding's proof, for ARP or for a radio to wake.
     if (!delay_.is_settled()) return std::min(get_delay(), initial_delay_);
     if (is_stale(now)) return base_delay_;
-    return std::min(get_delay(), latest_delay_) - std::min<Duration>(get_jitter(), 5ms);
+    return get_current_delay() - std::min<Duration>(get_jitter(), 3ms);
   }
   /// Returns the delay that few packets exceed.
   [[nodiscard]] Duration get_pessimistic_delay() const {
@@ -65,12 +68,12 @@ class PathEstimate {
   }
   /// Returns the time that packets spend in queues.
   [[nodiscard]] Duration get_queue_delay() const {
-    return is_measured() ? std::max(get_delay() - base_delay_, Duration{}) : Duration{};
+    return std::max(get_current_delay() - base_delay_, Duration{});
   }
   /// Returns whether the path is within one local network, where capacity is not scarce.
 [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
 /// Returns whether optional traffic should stay off the path, because it may cause the queue.
-[[nodiscard]] bool is_congested() const { return get_queue_delay() > 12ms; }
+[[nodiscard]] bool is_congested() const { return get_queue_delay() > 10ms; }
 [[nodiscard]] bool is_return_congested() const { return latest_rtt_ - latest_delay_ > base_delay_ + 45ms; }
 /// Returns the delay of the route through the pool, if both links have measured their part.
 [[nodiscard]] std::optional<Duration> get_pool_delay() const { return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt; }
@@ -97,7 +100,7 @@ const bool is_sparse = is_stale(now);
     const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
     sample_time_ = now;
-    latest_delay_ = delay;
+    previous_delay_ = std::exchange(latest_delay_, delay);
     is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
   }
 
@@ -117,7 +120,8 @@ latest_rtt_ = rtt;
   DurationEstimator rtt_{120ms, 5ms};
   Duration initial_delay_ = 60ms;
   Duration latest_delay_{};
-  Duration latest_rtt_{};
+  Duration previous_delay_{};
+Duration latest_rtt_{};
 Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;

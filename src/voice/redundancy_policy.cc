@@ -63,7 +63,7 @@ if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() 
 const PathEstimate& estimate = active->estimate;
 const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
 // Under congestion the headroom is being used, and single frames would only lengthen the queue.
-const Duration delay = is_congested ? estimate.get_delay() + estimate.get_jitter() : estimate.get_pessimistic_delay() + kPairingHeadroom;
+const Duration delay = is_congested ? estimate.get_current_delay() + 2ms : estimate.get_pessimistic_delay() + kPairingHeadroom;
 if ((!is_congested && now - disturbance_time >= kDisturbanceMemory) || estimate.is_local() ||
 delay + interval > time_left) return false;
 // Pairing slows the detection of a failure, which matters while a standby could take over.
@@ -83,7 +83,7 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
     plan_recovery(choice, plan, now);
     ++unconfirmed_frame_count_;
   } else if (answer_age > choice.primary->estimate.get_reply_timeout() + kConfirmationSlack) {
-    plan_talkspurt_start(choice, plan);
+    plan_talkspurt_start(choice, plan, now);
     ++unconfirmed_frame_count_;
   } else {
     plan_steady(choice, plan);
@@ -95,11 +95,11 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
 
 void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
   const std::uint32_t index = unconfirmed_frame_count_;
-const bool is_overloaded = index >= kFullRecoveryFrameCount || choice.primary->estimate.is_congested();
+const bool is_overloaded = index >= kFullRecoveryFrameCount || choice.primary->is_near_congestion(now);
 const bool has_other_radio = !choice.alternatives.empty() && choice.alternatives.front()->avoids_radio_link(*choice.primary);
 const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
 if (index % copy_period != 0) return;
-if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.front()});
+if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now))) plan.copies.push_back({choice.alternatives.front()});
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (has_other_radio && recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
     PathSelector::Paths others = selector_.get_link_pair_paths(now);
@@ -114,7 +114,7 @@ if (!choice.alternatives.empty()) plan.copies.push_back({choice.alternatives.fro
   for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
 }
 
-void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan) {
+void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now) {
   const std::uint32_t index = unconfirmed_frame_count_;
   FrameCopy& first_copy = plan.copies.front();
   first_copy.requests_feedback = index % 3 == 0;
@@ -123,7 +123,7 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
       tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
-  if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) && index % 3 != 2) return;
+  if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) && (index != 2 || choice.primary->is_near_congestion(now))) return;
 // The first standby may have failed during the silence too, so the second takes turns with it.
   const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
   plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],

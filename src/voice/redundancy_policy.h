@@ -54,7 +54,7 @@ class RedundancyPolicy {
 
   [[nodiscard]] Choice choose_paths(Duration time_left, TimePoint now) const;
   void plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now);
-  void plan_talkspurt_start(const Choice& choice, FramePlan& plan);
+  void plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now);
   void plan_steady(const Choice& choice, FramePlan& plan);
 
   const PathSelector& selector_;
