@@ -96,6 +96,9 @@ Result<void> run_server(const ServerOptions& options) {
                             .host = server->host,
                             .preface = encode_stream_preface(server->public_key)});
   if (!gateway) return make_start_error(gateway.error(), *server);
+  if (const std::string& damage = (*registry)->get_storage_damage(); !damage.empty()) {
+    spdlog::error("event=database_replaced error={}", format_json(damage));
+  }
   announce_start(*server, *identity->pool_map, options.is_json);
 
   // Every start is a recovery, also one that completes before the first poll.

@@ -194,9 +194,12 @@ void add_membership_subcommands(CLI::App& pool) {
                      "Return once the handoff has begun; complete it with 'roamlink pool finish'");
     return command;
   };
-  add_subcommand({"add", "Add servers to a running pool, and wait until they hold their records.",
-                  "roamlink pool add --fleet-dir fleet --server d=192.0.2.4:7400,zone=east"},
-                 run_pool_add)
+  add_subcommand(
+      {"add", "Add servers to a running pool, and wait until they hold their records.",
+       "roamlink pool add --fleet-dir fleet --server d=192.0.2.4:7400,zone=east --no-wait\n"
+       "roamlink-server --state-dir fleet/servers/d &\n"
+       "roamlink pool finish --fleet-dir fleet"},
+      run_pool_add)
       .add_option("--server,SERVER", membership->servers, "A new server")
       ->type_name("NAME=HOST:PORT[,zone=ZONE]")
       ->required();

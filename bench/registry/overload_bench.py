@@ -51,9 +51,10 @@ def main() -> int:
             goodput = sum(by_second[WINDOW_SECONDS.start : WINDOW_SECONDS.stop]) / len(
                 WINDOW_SECONDS
             )
+            drain_s = max(0, len(by_second) - WINDOW_SECONDS.stop)
             print(
-                f"{'naive' if is_naive else 'default':7} offered {rate:7}/s: goodput {goodput:6.0f}/s,"
-                f" last acknowledgement {max(0, len(by_second) - WINDOW_SECONDS.stop)} s after the load,"
+                f"{'naive' if is_naive else 'default':7} offered {rate:7}/s:"
+                f" goodput {goodput:6.0f}/s, backlog drained within {drain_s} s,"
                 f" unacknowledged {summary['counts']['unacknowledged_changes']},"
                 f" generator lag {summary['generator_lag_ms']:.0f} ms",
                 flush=True,

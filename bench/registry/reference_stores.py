@@ -76,21 +76,26 @@ def run_redis_client(index: int, port: int, barrier: Barrier) -> None:
         pipeline.execute()
 
 
-def measure_storm(
-    commands: Sequence[Sequence[str]], client: Client, port: int
-) -> tuple[float, float]:
-    """Returns the servers' CPU microseconds per update, and how many seconds the storm took."""
+@contextlib.contextmanager
+def start_servers(commands: Sequence[Sequence[str]]) -> Iterator[list[psutil.Process]]:
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         servers = []
         for command in commands:
-            process = stack.enter_context(
-                subprocess.Popen(
-                    command, cwd=directory, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-                )
+            process = subprocess.Popen(
+                command, cwd=directory, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             )
+            stack.enter_context(process)
             stack.callback(process.kill)
             servers.append(psutil.Process(process.pid))
+        yield servers
+
+
+def measure_storm(
+    commands: Sequence[Sequence[str]], client: Client, port: int
+) -> tuple[float, float]:
+    """Returns the servers' CPU microseconds per update, and how many seconds the storm took."""
+    with start_servers(commands) as servers:
         barrier = multiprocessing.Barrier(CLIENT_COUNT + 1, timeout=90)
         clients = [
             multiprocessing.Process(target=client, args=(index, port, barrier), daemon=True)

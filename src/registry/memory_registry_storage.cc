@@ -25,6 +25,10 @@ std::optional<Result<void>> MemoryRegistryStorage::poll_commit(TimePoint now) {
   StorageCommit commit = std::move(*pending_commit_);
   pending_commit_.reset();
   if (is_full_) return make_error(ErrorCode::kIo, "the virtual disk is full");
+  if (std::exchange(is_corrupt_, false)) {
+    batches_.clear();
+    return make_error(ErrorCode::kCorruptData, "the virtual disk is corrupt");
+  }
   batches_.erase(batches_.begin(), batches_.lower_bound(commit.first_retained_index));
   batches_[commit.index] = std::move(commit.batch);
   return Result<void>();

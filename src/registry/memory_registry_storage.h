@@ -18,6 +18,8 @@ class MemoryRegistryStorage final : public RegistryStorage {
   void set_commit_latency(Duration commit_latency) { commit_latency_ = commit_latency; }
   /// While the disk is full, every commit fails.
   void set_is_full(bool is_full) { is_full_ = is_full; }
+  /// Makes the next commit find the disk corrupt, and erase it.
+  void corrupt_disk() { is_corrupt_ = true; }
   /// Drops the commit in progress, as a power loss does.
   void discard_pending_commit() { pending_commit_.reset(); }
   [[nodiscard]] std::size_t get_stored_size() const;
@@ -31,6 +33,7 @@ class MemoryRegistryStorage final : public RegistryStorage {
  private:
   Duration commit_latency_;
   bool is_full_ = false;
+  bool is_corrupt_ = false;
   std::map<std::uint64_t, Bytes> batches_;
   std::optional<StorageCommit> pending_commit_;
   TimePoint completion_time_;

@@ -30,6 +30,7 @@ class RegistryStorage {
   /// Precondition: `poll_commit` has returned the result of the previous commit.
   virtual void start_commit(StorageCommit commit, TimePoint now) = 0;
   /// Returns the result of the commit in progress, once. Success means that it is durable.
+  /// `kCorruptData` means that all earlier batches are gone too.
   [[nodiscard]] virtual std::optional<Result<void>> poll_commit(TimePoint now) = 0;
   /// Returns when `poll_commit` will have a result, or `kNever` if the driver is notified instead.
   [[nodiscard]] virtual TimePoint get_completion_time() const = 0;

@@ -70,6 +70,9 @@ void WriteLog::poll_commit(TimePoint now) {
     ++commit_count_;
   } else {
     error_ = result->error().message;
+    if (result->error().code == ErrorCode::kCorruptData) {
+      progress_ = {.next_index = progress_.next_index};
+    }
     next_commit_time_ = now + kFailedCommitRetryInterval;
   }
   pending_progress_.reset();

@@ -127,7 +127,7 @@ using ReplicationMessage =
 inline constexpr std::uint8_t kReplicationPadding = 0xff;
 
 /// Limits that make a message fit in one datagram whatever its values are.
-inline constexpr std::size_t kMaxListEntryCount = 52;
+inline constexpr std::size_t kMaxListEntryCount = 50;
 inline constexpr std::size_t kMaxFetchDeviceCount = 128;
 inline constexpr std::size_t kMaxEncodedStatusSize = 1200;
 

@@ -30,10 +30,14 @@ class DiskStorageTest : public testing::Test {
     return indexes;
   }
 
-  void commit_batch(std::uint64_t index, std::uint64_t first_retained_index = 0) {
+  Result<void> try_commit(std::uint64_t index, std::uint64_t first_retained_index = 0) {
     storage_->start_commit({index, Bytes(kBatchSize, index), first_retained_index}, {});
     wait_for_input(std::array{storage_->get_descriptor()}, read_clock() + 60s);
-    EXPECT_THAT(storage_->poll_commit({}).value(), IsOk());
+    return storage_->poll_commit({}).value();
+  }
+
+  void commit_batch(std::uint64_t index, std::uint64_t first_retained_index = 0) {
+    EXPECT_THAT(try_commit(index, first_retained_index), IsOk());
   }
 
   void overwrite_database(std::streamoff offset, std::string_view bytes) {
@@ -68,13 +72,20 @@ TEST_F(DiskStorageTest, KeepsIntactBatchesOfDamagedDatabase) {
 
 TEST_F(DiskStorageTest, StartsAndCommitsAfterDamageAnywhereInHeaderOrTree) {
   reopen_storage();
-  for (const std::streamoff offset : {0, 16, 18, 28, 32, 44, 56, 100, 16300, 16384, 16392, 32700}) {
+  std::uint64_t index = 0;
+  for (const int offset :
+       {0, 16, 18, 19, 20, 28, 32, 35, 39, 47, 55, 59, 100, 16300, 16384, 16392, 32700}) {
     SCOPED_TRACE(offset);
-    commit_batch(1);
-    overwrite_database(offset, "\x7f\x7f\x7f\x7f");
+    commit_batch(++index);
+    ++index;
+    commit_batch(index, /*first_retained_index=*/index);  // Leaves free pages.
+    overwrite_database(offset, "\x7f");
     reopen_storage();
-    commit_batch(2);
-    EXPECT_THAT(reopen_storage(), testing::Contains(2));
+    if (const Result<void> result = try_commit(++index); !result) {
+      EXPECT_THAT(result, IsError(ErrorCode::kCorruptData, "registry.db"));
+      commit_batch(index);
+    }
+    EXPECT_THAT(reopen_storage(), testing::Contains(index));
   }
 }
 

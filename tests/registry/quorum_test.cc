@@ -57,6 +57,16 @@ TEST_F(QuorumTest, ServersThatCannotWriteDoNotAcknowledge) {
   EXPECT_EQ(pool.get_status(first).storage_error, "");
 }
 
+TEST_F(QuorumTest, ServerRewritesDiskThatTurnsOutCorrupt) {
+  pool.run_update(writer);
+  pool.run_for(100ms);
+  pool.get_server(first).disk.corrupt_disk();
+  pool.run_update(reader);
+  pool.run_for(500ms);
+  pool.start_server(first);
+  EXPECT_EQ(pool.get_status(first).record_count, 2);
+}
+
 TEST_F(QuorumTest, MinorityLabelsRecordWithItsAge) {
   const std::uint64_t version = pool.run_update(writer);
   const TimePoint update_time = pool.now;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sqlite3.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <utility>
@@ -123,7 +124,9 @@ Result<BatchDatabase::Statement> BatchDatabase::prepare_statement(const char* sq
 tl::unexpected<Error> BatchDatabase::make_database_error() const {
   const int code = sqlite3_errcode(connection_.get());
   // The statements are constant, so a generic error means that the stored schema is damaged.
-  const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
+  // So does a refusal to write to a file that is writable.
+  const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+                          (code == SQLITE_READONLY && access(path_.c_str(), W_OK) == 0);
   const ErrorCode other_code = code == SQLITE_FULL ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
   return make_error(is_corrupt ? ErrorCode::kCorruptData : other_code,
                     fmt::format("cannot use database '{}': {}", path_.string(),

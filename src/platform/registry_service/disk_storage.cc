@@ -14,6 +14,7 @@ Result<std::unique_ptr<DiskStorage>> DiskStorage::open(
   Result<void> result =
       create_private_directories(data_directory).and_then([&] { return storage->read_database(); });
   if (!result && result.error().code == ErrorCode::kCorruptData) {
+    storage->damage_ = result.error().message;
     result = storage->replace_damaged_database();
   }
   if (!result && result.error().code != ErrorCode::kLimitExceeded) {
@@ -89,6 +90,10 @@ void DiskStorage::run_commits(const std::stop_token& stop_token) {
     const StorageCommit commit = *std::exchange(commit_, std::nullopt);
     lock.unlock();
     Result<void> result = write_commit(commit);
+    // If the replacement fails, so does the next commit.
+    if (!result && result.error().code == ErrorCode::kCorruptData) {
+      std::ignore = replace_damaged_database();
+    }
     lock.lock();
     result_ = std::move(result);
     completion_.set();

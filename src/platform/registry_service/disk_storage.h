@@ -23,6 +23,8 @@ class DiskStorage final : public RegistryStorage {
       const std::filesystem::path& data_directory);
   explicit DiskStorage(std::filesystem::path path) : path_(std::move(path)) {}
 
+  /// Returns the damage that `open` found, or an empty string.
+  [[nodiscard]] const std::string& get_damage() const { return damage_; }
   /// Returns a descriptor that is readable while `poll_commit` has a result.
   [[nodiscard]] int get_descriptor() const { return completion_.get_descriptor(); }
 
@@ -41,6 +43,7 @@ class DiskStorage final : public RegistryStorage {
   std::filesystem::path path_;
   std::optional<BatchDatabase> database_;  ///< Absent while it cannot be created.
   std::map<std::uint64_t, Bytes> loaded_batches_;
+  std::string damage_;
   std::mutex mutex_;
   std::condition_variable_any has_commit_;
   std::optional<StorageCommit> commit_;

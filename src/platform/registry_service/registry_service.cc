@@ -35,6 +35,10 @@ class ThreadedRegistryService final : public RegistryService {
         status_(server_.get_status()),
         thread_(std::bind_front(&ThreadedRegistryService::run_loop, this)) {}
 
+  [[nodiscard]] const std::string& get_storage_damage() const override {
+    return storage_->get_damage();
+  }
+
   [[nodiscard]] RegistryStatus get_status() const override {
     const std::scoped_lock lock(status_mutex_);
     return status_;
@@ -61,8 +65,7 @@ class ThreadedRegistryService final : public RegistryService {
 
   /// Returns whether more datagrams may be queued.
   bool receive_datagrams() {
-    // The clock is read after each system call, so a pause of the process never makes an age
-    // smaller than it is.
+    // Read after each system call, so that it is never earlier than the arrival of a datagram.
     std::optional<TimePoint> now;
     const auto handle_replication = [&](const Route& route, MutableByteView payload, Duration) {
       if (!now) now = read_clock();

@@ -32,6 +32,8 @@ class RegistryService {
   [[nodiscard]] static Result<std::unique_ptr<RegistryService>> start(RegistryServiceConfig config);
   virtual ~RegistryService() = default;
 
+  /// Returns why the database was replaced at the start, or an empty string.
+  [[nodiscard]] virtual const std::string& get_storage_damage() const = 0;
   /// Thread-safe. The result is at most 100 ms old.
   [[nodiscard]] virtual RegistryStatus get_status() const = 0;
 };
