@@ -209,7 +209,7 @@ void IncomingTransfer::write_buffered_bytes(TimePoint now) {
 std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, TimePoint now) {
   Attempt& attempt = *attempt_;
   const std::uint64_t max_size = context_.settings.max_size_bytes;
-  if (attempt.buffer && !attempt.is_writing && record_.acknowledged.size > max_size) {
+  if (attempt.buffer && !attempt.is_writing && attempt.buffer->get_contiguous_offset() > max_size) {
     fail_attempt({TransferFailure::kSizeLimitExceeded, fmt::format("{} bytes", max_size)});
   }
   if (now >= get_next_timeout()) write_buffered_bytes(now);

@@ -15,17 +15,19 @@ constexpr Duration kMaxMessageInterval = 2s;
 /// The receiver reports progress by itself every 100 ms, so a longer silence suggests a loss.
 constexpr Duration kProgressTimeout = 250ms;
 
-/// Returns whether sending again can resume after `reason`.
-bool is_resumable(TransferFailure reason, std::uint64_t acknowledged_size) {
+/// Returns whether sending again can resume after `reason`. `saved_size` is what would be lost.
+bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
   switch (reason) {
     case TransferFailure::kDiskFull:
     case TransferFailure::kReceiverIoError:
       return true;  // The receiver may hold more than it acknowledged.
+    case TransferFailure::kUnknownPeer:
+    case TransferFailure::kPeerUnreachable:
     case TransferFailure::kRefused:
     case TransferFailure::kSizeLimitExceeded:
     case TransferFailure::kTooManyTransfers:
     case TransferFailure::kSourceUnreadable:
-      return acknowledged_size > 0;
+      return saved_size > 0;
     default:
       return false;
   }
@@ -358,7 +360,7 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
   const bool is_stream = record_.kind == TransferKind::kStream;
   if (record_.phase != RecordPhase::kCompleted &&
-      is_resumable(error.reason, is_stream ? record_.size : record_.acknowledged.size)) {
+      is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size)) {
     record_.phase = RecordPhase::kSuspended;
     save_record(now);
   } else {

@@ -112,6 +112,16 @@ TEST(StreamTest, SlowReaderStopsTheSender) {
   world.expect_delivery();
 }
 
+TEST(StreamTest, KeepsWrittenBytesWhileThePeerIsOffline) {
+  StreamWorld world(1000);
+  world.bob.kill();
+  world.open_stream();
+  ASSERT_TRUE(world.wait_for_events<TransferFailedEvent>(world.alice));
+  world.bob.start();
+  EXPECT_EQ(world.alice.get_manager().open_stream("bob", "telemetry", world.get_time()), world.id);
+  world.expect_delivery();
+}
+
 TEST(StreamTest, FailsAboveTheSizeLimit) {
   StreamWorld world(3'000'000);
   world.bob.kill();
