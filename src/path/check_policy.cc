@@ -11,6 +11,7 @@ constexpr Duration kFollowerDelay = 250ms;
 constexpr Duration kTalkingStandbyInterval = 1s;
 // New addresses come in storms. A silent connection stays on its relay until that has passed.
 constexpr Duration kSilentExplorationDelay = 8s;
+constexpr Duration kRelayRecoveryTime = 400ms;
 constexpr Duration kBusyExplorationDelay = 2500ms;
 constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
@@ -54,8 +55,9 @@ return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_explora
 }
 
 TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
-const bool is_recovering = selector_.get_recovery_time() != kNever;
-if (demand_.needs_path && is_recovering) return time;
+// A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
+const TimePoint recovery_time = selector_.get_recovery_time();
+if (demand_.needs_path && recovery_time != kNever) return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
 const bool is_busy = demand_.has_voice || demand_.has_transfers;
 return std::max(time, table_.get_disturbance_time() + (is_busy ? kBusyExplorationDelay : kSilentExplorationDelay));
 }
