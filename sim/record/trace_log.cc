@@ -13,14 +13,17 @@ void TraceLog::add_event(Index phone, Index peer, RunTime now, std::string_view 
 void TraceLog::describe_datagram(const Datagram& datagram, std::optional<DropCause> drop_cause,
                                  RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  if (!is_traced(origin.phone, origin.send_time) &&
-      !is_traced(datagram.target_phone, origin.send_time)) {
+  const std::optional<AddressOwner> owner = find_address_owner(world_, datagram.destination);
+  const auto is_traced_now = [&](Index phone) { return is_traced(phone, origin.send_time); };
+  const bool is_dropped_at_traced_gateway =
+      datagram.target_phone == kNoIndex && owner && owner->kind == OwnerKind::kGateway &&
+      std::ranges::any_of(world_.gateways[owner->index].phones, is_traced_now);
+  if (!is_traced_now(origin.phone) && !is_traced_now(datagram.target_phone) &&
+      !is_dropped_at_traced_gateway)
     return;
-  }
   std::string route =
       origin.phone == kNoIndex ? "" : describe_link(origin.phone, origin.path_end.link) + " -> ";
   if (origin.server != kNoIndex) route += world_.servers[origin.server].name + " -> ";
-  const std::optional<AddressOwner> owner = find_address_owner(world_, datagram.destination);
   if (datagram.target_phone != kNoIndex) {
     route += describe_link(datagram.target_phone, datagram.target_end.link) + " ";
   } else if (owner && owner->kind == OwnerKind::kServer) {

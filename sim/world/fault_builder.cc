@@ -245,10 +245,11 @@ class FaultBuilder {
       }
       std::vector<AddressChange>& unused = unused_by_region[taker.region];
       const auto giver = std::find_if(unused.rbegin(), unused.rend(), [&](const auto& change) {
-        return change.link != taker.link && is_unused(change.address, taker.time, change.link);
+        return change.link != taker.link && is_unused(change, taker.time);
       });
       if (giver == unused.rend()) continue;
       LinkAddress address = giver->address;
+      holders_[{address.gateway, address.slot}] = taker.link;
       replace_address(*giver->link, taker.time, address, {.local = address.local});
       if (keeps_local_address) address.local = taker.address.local;
       replace_address(*taker.link, taker.time, taker.address, address);
@@ -256,12 +257,14 @@ class FaultBuilder {
     }
   }
 
-  /// Returns whether `link` passes no datagram through the gateway of `address` from `time` on.
-  static bool is_unused(const LinkAddress& address, RunTime time, const Link* link) {
-    const RunTime first_start = link->get_epoch(time).start;
-    return std::ranges::none_of(link->epochs, [&](const LinkEpoch& epoch) {
+  /// Returns whether no link passes a datagram through the released address from `time` on.
+  [[nodiscard]] bool is_unused(const AddressChange& release, RunTime time) const {
+    const auto holder = holders_.find({release.address.gateway, release.address.slot});
+    if (holder != holders_.end() && holder->second != release.link) return false;
+    const RunTime first_start = release.link->get_epoch(time).start;
+    return std::ranges::none_of(release.link->epochs, [&](const LinkEpoch& epoch) {
       return epoch.start >= first_start && (epoch.passes_uplink || epoch.passes_downlink) &&
-             epoch.get_gateway(AddressFamily::kIpv4) == address.gateway;
+             epoch.get_gateway(AddressFamily::kIpv4) == release.address.gateway;
     });
   }
 
@@ -270,6 +273,9 @@ class FaultBuilder {
   Sampler sampler_;
   std::vector<AddressChange> released_;
   std::vector<AddressChange> acquired_;
+  /// The link that last took over each gateway and slot, so that overlapping faults cannot give
+  /// one address to two links.
+  std::map<std::pair<Index, std::uint8_t>, const Link*> holders_;
 };
 
 }  // namespace
