@@ -143,10 +143,11 @@ void ServerPartition::relay_datagram(const Datagram& datagram) {
 
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock());
   const bool is_forward_request = datagram.origin.path_kind == PathKind::kRelayed;
-  if (drain_relay(is_forward_request ? &datagram : nullptr, idle_time) || !is_forward_request)
-    return;
+  const bool is_forwarded = drain_relay(is_forward_request ? &datagram : nullptr, idle_time);
+  // A packet for a device may go to some bindings now and to others after their next proof.
+  if (!is_forward_request || (is_forwarded && !datagram.origin.is_addressed_to_device)) return;
 
-  record_drop(datagram, DropCause::kNotForwarded, now_);
+  if (!is_forwarded) record_drop(datagram, DropCause::kNotForwarded, now_);
   if (held_origins_.size() % kMaxHeldOriginCount == kMaxHeldOriginCount - 1) {
     absl::erase_if(held_origins_,
                    [&](const auto& entry) { return now_ - entry.second.send_time > kMaxHoldTime; });

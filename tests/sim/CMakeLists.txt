@@ -1,0 +1,3 @@
+roamlink_add_test(sim roamlink_sim_fuzz roamlink_sim_report)
+target_compile_definitions(sim_test
+                           PRIVATE ROAMLINK_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")

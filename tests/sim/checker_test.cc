@@ -1,0 +1,158 @@
+#include "base/random.h"
+#include "sim/record/lease_checker.h"
+#include "sim/record/phone_random.h"
+#include "sim/test_scenario.h"
+#include "sim/workload/frame_checker.h"
+#include "sim/workload/frame_payload.h"
+
+// Every checker must fire on a planted defect. A defect is planted with a switch of the product, a
+// fault beyond what the promises cover, or a change to the record or the world of a correct run.
+
+namespace roamlink::sim {
+namespace {
+
+const Overrides kTransfer = {"transfers.a={from='phone', pairing='in_order', size_mb=1, start_s=2}",
+                             "calls.pair.enabled=false"};
+
+std::uint64_t count_violations(const World& world, const RunRecord& record, Check check) {
+  return analyze_run(world, record).violations.get_count(check);
+}
+
+TEST(CheckerTest, P1FiresIfTheProductSkipsLeases) {
+  const TestRun run({"tuning.skips_leases=true", "links.lte.nat={port_restricted=0, symmetric=1}",
+                     make_fault("a", "link_failure", "links=['wifi'], start_s=10")});
+  EXPECT_GT(run.summary.violations.get_count(Check::kMediaWithoutLease), 0U);
+}
+
+TEST(CheckerTest, P1LimitsMediaToAnAddressThatChangedOwner) {
+  const World world = build_pair_world({"populations.phone.count=3"});
+  RunRecord record(world);
+  ObserverRecord observer;
+  LeaseChecker checker(world, record, observer);
+  PhoneRandom random(1, 1);
+  const auto connection_id = generate_random<ConnectionId>(random);
+  const auto deliver = [&](Index phone, bool has_media, RunTime time) {
+    checker.observe_arrival({.origin = {.send_time = time,
+                                        .phone = 0,
+                                        .has_media = has_media,
+                                        .connection_id = connection_id},
+                             .target_phone = phone},
+                            time + 10ms);
+  };
+  deliver(2, false, 0s);
+  deliver(1, true, 1s);
+  EXPECT_EQ(observer.violations.get_count(Check::kMediaWithoutLease), 1U)
+      << "only a third phone was challenged";
+  deliver(1, true, 2s);
+  deliver(2, true, 3s);
+  deliver(2, true, 3300ms);
+  EXPECT_EQ(observer.violations.get_total_count(), 1U);
+  deliver(2, true, 3320ms);
+  EXPECT_EQ(observer.violations.get_count(Check::kStrayMedia), 1U);
+  deliver(1, true, 7100ms);
+  EXPECT_EQ(observer.violations.get_count(Check::kMediaWithoutLease), 2U)
+      << "the lease had expired";
+}
+
+TEST(CheckerTest, P1AndP2RejectForeignRepeatedReorderedAndCorruptFrames) {
+  const World world = build_pair_world({});
+  RunRecord record(world);
+  ViolationLog violations;
+  TraceLog trace(world, {});
+  const ApplicationContext context{{record, violations, trace}, world, 1};
+  const auto deliver = [&](Index stream, std::uint32_t index, std::uint8_t corruption = 0) {
+    Bytes payload(world.scenario.voice.frame_size);
+    write_frame_payload({stream, index, 1s}, payload);
+    payload.back() ^= corruption;
+    record_frame(context, 0, {.payload = payload}, nullptr, 1010ms);
+  };
+  deliver(0, 5);
+  EXPECT_EQ(violations.get_total_count(), 0U);
+  deliver(0, 5);
+  deliver(0, 4);
+  deliver(1, 6);
+  deliver(0, 6, 1);
+  EXPECT_EQ(violations.get_count(Check::kDuplicateOrReorderedFrame), 2U);
+  EXPECT_EQ(violations.get_count(Check::kWrongReceiver), 1U);
+  EXPECT_EQ(violations.get_count(Check::kCorruptFrame), 1U);
+  EXPECT_EQ(record.call_ends[1].deliveries.size(), 1U);
+}
+
+TEST(CheckerTest, P2FiresIfTheProductUsesALongerDeadline) {
+  TestRun run(
+      {"voice.deadline_ms=300", make_fault("a", "reader_stall", "start_s=10, duration_s=0.25")});
+  EXPECT_EQ(run.summary.violations.get_total_count(), 0U);
+  run.world.scenario.voice.deadline = kDefaultFrameDeadline;
+  EXPECT_GT(count_violations(run.world, run.record, Check::kLateFrame), 0U);
+}
+
+TEST(CheckerTest, P2FiresIfTheProductIgnoresTheRemainingPath) {
+  const TestRun run({make_fault("a", "link_failure", "start_s=10, duration_s=1")});
+  EXPECT_EQ(run.summary.violations.get_total_count(), 0U);
+  const World world_with_lte =
+      build_pair_world({make_fault("a", "link_failure", "links=['wifi'], start_s=10")});
+  EXPECT_EQ(count_violations(world_with_lte, run.record, Check::kSlowResume), 2U);
+}
+
+TEST(CheckerTest, P2FiresOnANewConnectionIdWithinACall) {
+  TestRun run(Overrides{});
+  run.record.phones[1].sightings.push_back({.time = 12s, .sender = 0, .has_media = true});
+  EXPECT_EQ(count_violations(run.world, run.record, Check::kNewHandshake), 1U);
+}
+
+TEST(CheckerTest, P3FiresIfAcknowledgementsPrecedeTheSyncOrBytesVanish) {
+  const TestRun run(kTransfer);
+  ASSERT_EQ(run.summary.counts.at("transfers_completed"), 1U);
+  EXPECT_EQ(run.summary.violations.get_total_count(), 0U);
+
+  RunRecord late_sync = run.record;
+  for (ByteCountSample& sample : late_sync.transfers[0].durable) sample.time += 100ms;
+  EXPECT_EQ(count_violations(run.world, late_sync, Check::kAcknowledgedBytesMissing), 1U);
+  RunRecord lost_byte = run.record;
+  lost_byte.transfers[0].durable.push_back({15s, 999'999});
+  EXPECT_EQ(count_violations(run.world, lost_byte, Check::kAcknowledgedBytesMissing), 1U);
+}
+
+TEST(CheckerTest, P4FiresIfAllReplicasLoseTheirDisks) {
+  Overrides overrides = {"lookups.a={from='phone', pairing='in_order', start_s=15}",
+                         make_fault("a", "power_off", "indexes=[1], start_s=5"),
+                         "faults.b={type='server_crash', count=3, start_s=6, duration_s=1}"};
+  const TestRun kept(overrides);
+  EXPECT_EQ(kept.summary.counts.at("lookups_current"), 1U);
+  EXPECT_EQ(kept.summary.violations.get_total_count(), 0U);
+  overrides.emplace_back("faults.b.disk=empty");
+  EXPECT_EQ(TestRun(overrides).summary.violations.get_count(Check::kUpdateNotVisible), 1U);
+}
+
+TEST(CheckerTest, P4FiresOnAnUnderstatedAgeAndAForeignAddress) {
+  const World world = build_pair_world({"lookups.a={from='phone', pairing='in_order'}"});
+  RunRecord record(world);
+  record.phones[1].registrations = {{1s, 1}, {4s, 2}};
+  record.lookups[0] = {9s, 10s, PeerRecord{.version = 1, .is_stale = true, .age = 5s}};
+  EXPECT_EQ(analyze_run(world, record).violations.get_total_count(), 0U);
+  record.lookups[0].result =
+      PeerRecord{.version = 1, .is_stale = true, .age = 4s, .candidates = {{}}};
+  EXPECT_EQ(count_violations(world, record, Check::kAgeUnderstated), 1U);
+  EXPECT_EQ(count_violations(world, record, Check::kWrongRecord), 1U);
+}
+
+TEST(CheckerTest, P5FiresIfTheHoldIsTooShort) {
+  // A clock that jumps by 15 s makes the product hold for only 21 s.
+  const TestRun run({"duration_s=45", make_fault("a", "link_failure", "start_s=10, duration_s=29"),
+                     make_fault("b", "clock_step", "start_s=15, duration_s=15")});
+  EXPECT_EQ(run.summary.violations.get_count(Check::kEarlyClose), 2U);
+}
+
+TEST(CheckerTest, LivenessFiresIfNothingRecovers) {
+  Overrides overrides = {"measurement.liveness_start_s=15", "lookups.a={from='phone', start_s=16}",
+                         "transfers.a={from='phone', size_mb=50, start_s=9}"};
+  const World healed_world = build_pair_world(overrides);
+  overrides.push_back(make_fault("a", "link_failure", "start_s=10"));
+  const Summary summary = analyze_run(healed_world, TestRun(overrides).record);
+  EXPECT_EQ(summary.violations.get_count(Check::kCallStuck), 2U);
+  EXPECT_EQ(summary.violations.get_count(Check::kTransferStuck), 1U);
+  EXPECT_EQ(summary.violations.get_count(Check::kRegistryStuck), 1U);
+}
+
+}  // namespace
+}  // namespace roamlink::sim

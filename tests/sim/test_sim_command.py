@@ -1,0 +1,88 @@
+"""The command line of roamlink-sim."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SCENARIO = Path(__file__).resolve().parents[2] / "scenarios" / "clean_wifi_failure.toml"
+DISTRIBUTIONS = (
+    "audio_gap_ms",
+    "resume_ms",
+    "reattach_ms",
+    "check_link_share",
+    "registration_ms",
+    "redundancy_ms",
+    "call_setup_ms",
+)
+SCALARS = ("on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_utilization")
+
+
+@pytest.fixture
+def run_sim(build_directory):
+    def run(*arguments, expected_status=0):
+        result = subprocess.run(
+            [build_directory / "bin" / "roamlink-sim", *arguments],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        assert result.returncode == expected_status, result.stderr
+        return result
+
+    return run
+
+
+def parse_summary(result):
+    return [json.loads(line) for line in result.stdout.splitlines()][-1]
+
+
+def test_summary_has_every_metric_and_report_is_written(run_sim, tmp_path):
+    report = tmp_path / "report.html"
+    summary = parse_summary(
+        run_sim("run", SCENARIO, "--scale", "0.04", "--json", "--worst", "1", "--report", report)
+    )
+    for name in DISTRIBUTIONS:
+        assert {"count", "p50", "p99", "max"} <= summary[name].keys()
+    assert set(SCALARS) <= summary.keys()
+    assert summary["audio_gap_ms"]["count"] == 4
+    assert summary["violations"] == {"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "liveness": 0}
+    assert "<svg" in report.read_text()
+
+
+def test_runs_pool_their_samples(run_sim):
+    summary = parse_summary(run_sim("run", SCENARIO, "--scale", "0.02", "--runs", "3", "--json"))
+    assert summary["audio_gap_ms"]["count"] == 6
+
+
+def test_trace_shows_frames_faults_and_drops(run_sim):
+    output = run_sim("run", SCENARIO, "--scale", "0.02", "--trace", "phone-0,phone-1").stdout
+    for expected in ("SUBMIT", "DELIVER", "PATHS", "FAULT phone-0/wifi0", "DROPPED link_down"):
+        assert expected in output
+
+
+def test_violation_gives_exit_status_1_and_is_reproducible(run_sim, tmp_path):
+    planted_bug = ("--set", "tuning.skips_leases=true", "--json")
+    result = run_sim("fuzz", "--seeds", "1..20", *planted_bug, expected_status=1)
+    assert parse_summary(result)["violations"]["P1"] > 0
+    violation = json.loads(result.stdout.splitlines()[0])
+    seed = str(violation["seed"])
+    scenario = tmp_path / "case.toml"
+    scenario.write_text(run_sim("fuzz", "--seeds", seed, "--print-scenario").stdout)
+    result = run_sim("run", scenario, "--seed", seed, *planted_bug, expected_status=1)
+    assert violation in [json.loads(line) for line in result.stdout.splitlines()]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("run", "missing.toml"), "missing.toml: no such scenario file"),
+        (("run", SCENARIO, "--scale", "0"), "--scale"),
+        (("run", SCENARIO, "--set", "pool.size=1"), "pool.size: unknown key"),
+        (("run", SCENARIO, "--trace", "nobody"), 'no phone is named "nobody"'),
+        (("fuzz", "--seeds", "9..1"), "FIRST <= LAST"),
+    ],
+)
+def test_usage_errors(run_sim, arguments, expected_message):
+    assert expected_message in run_sim(*arguments, expected_status=2).stderr
