@@ -14,14 +14,17 @@ namespace roamlink::sim {
 class PhoneRandom final : public RandomSource {
  public:
   PhoneRandom(std::uint64_t seed, Index phone)
-      : random_(derive_seed(seed, SeedPurpose::kPhone, phone)), phone_(phone) {}
+      : random_(derive_seed(seed, SeedPurpose::kPhone, phone)),
+        phone_(phone),
+        counter_(static_cast<std::uint32_t>(random_())) {}
 
   void fill_bytes(MutableByteView output) override {
     if (output.size() != sizeof(ConnectionId)) {
       random_.fill_bytes(output);
       return;
     }
-    const std::uint32_t value = (static_cast<std::uint32_t>(random_()) & ~kMask) | get_mark(phone_);
+    const std::uint32_t bits = permute_bits(counter_++);
+    const std::uint32_t value = (bits >> 10 << 22) | get_mark(phone_) | (bits & 0x3ff);
     std::memcpy(output.data(), &value, sizeof(value));
   }
 
@@ -36,8 +39,19 @@ class PhoneRandom final : public RandomSource {
 
   static std::uint32_t get_mark(Index phone) { return (phone << 10) & kMask; }
 
+  /// A bijection on 20 bits. Independent draws of so few bits would repeat far more often than
+  /// real ids do.
+  static std::uint32_t permute_bits(std::uint32_t value) {
+    for (const std::uint32_t odd_factor : {0x9e377U, 0x85ebdU}) {
+      value = (value * odd_factor) & 0xf'ffff;
+      value ^= value >> 10;
+    }
+    return value;
+  }
+
   SeededRandom random_;
   Index phone_;
+  std::uint32_t counter_;
 };
 
 }  // namespace roamlink::sim

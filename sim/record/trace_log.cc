@@ -34,13 +34,17 @@ void TraceLog::describe_datagram(const Datagram& datagram, std::optional<DropCau
       drop_cause ? fmt::format("DROPPED {} +{:.1f} ms", kDropCauseNames[to_underlying(*drop_cause)],
                                delay_ms)
                  : fmt::format("arrived +{:.1f} ms at {:.4f}", delay_ms, to_seconds(now));
+  const std::string header =
+      origin.connection_id
+          ? fmt::format("id {:08x}", to_underlying(*origin.connection_id))
+          : fmt::format("type 0x{:02x}", datagram.payload.empty() ? 0 : datagram.payload.front());
   entries_.push_back(
       {origin.send_time, origin.phone, datagram.target_phone, origin.connection_id,
-       fmt::format("  {}{} {}{}{} {} B type 0x{:02x}: {}", route, datagram.destination.to_string(),
+       fmt::format("  {}{} {}{}{} {} B {}: {}", route, datagram.destination.to_string(),
                    kTrafficClassNames[to_underlying(origin.traffic_class)],
                    origin.has_media ? "+media" : "",
                    origin.is_addressed_to_device ? " (to device)" : "", datagram.get_ip_size(),
-                   datagram.payload.empty() ? 0 : datagram.payload.front(), fate)});
+                   header, fate)});
 }
 
 std::string TraceLog::describe_link(Index phone, LinkId link) const {
