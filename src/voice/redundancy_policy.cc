@@ -62,9 +62,10 @@ const Path* active = selector_.get_active();
 if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever) return false;
 const PathEstimate& estimate = active->estimate;
 const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
-// Under congestion the headroom is being used, and single frames would only lengthen the queue.
-const Duration delay = is_congested ? estimate.get_current_delay() + 2ms : estimate.get_pessimistic_delay() + kPairingHeadroom;
-if ((!is_congested && now - disturbance_time >= kDisturbanceMemory) || estimate.is_local() ||
+// In a storm the headroom is being used, and single frames would only lengthen the queue.
+const bool is_disturbed = now - disturbance_time < kDisturbanceMemory;
+const Duration delay = is_congested && is_disturbed ? estimate.get_current_delay() + 2ms : estimate.get_pessimistic_delay() + kPairingHeadroom;
+if ((!is_congested && !is_disturbed) || estimate.is_local() ||
 delay + interval > time_left) return false;
 // Pairing slows the detection of a failure, which matters while a standby could take over.
 const PathSelector::Paths& standbys = selector_.get_standbys();
