@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "namespace_test.h"
 #include "platform/io/clock.h"
 #include "platform/socket_helpers.h"
@@ -136,6 +138,35 @@ TEST_P(StreamGatewayTest, ReportsPortInUse) {
   const std::uint16_t port = GetParam() ? kTlsPort : kRegistryPort;
   const FileDescriptor other = listen_on_tcp_address(make_address(port)).value();
   EXPECT_THAT(start_gateway(), IsError(ErrorCode::kAlreadyExists, std::to_string(port)));
+}
+
+using StreamConnectionTest = NamespaceTest;
+
+TEST_F(StreamConnectionTest, StalledConnectionKeepsNoBacklog) {
+  constexpr std::size_t kFrameSize = 1000;
+  constexpr int kReceiveBufferSize = 4096;
+  const FileDescriptor listener = listen_on_tcp_address(make_address(kRegistryPort)).value();
+  set_socket_option(listener.get(), SOL_SOCKET, SO_RCVBUF, kReceiveBufferSize);
+  Client client(/*uses_tls=*/false);
+  const FileDescriptor peer(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
+  const Bytes preface = make_preface();
+  ASSERT_EQ(send(peer.get(), preface.data(), preface.size(), 0), std::ssize(preface));
+  ASSERT_TRUE(client.wait_for_outcome());
+
+  for (int index = 0; index < 200; ++index) {
+    client.connection->queue_frame(StreamChannel::kRelay, FramePriority::kVoice, Bytes(kFrameSize),
+                                   read_clock());
+    client.connection->flush();
+  }
+  std::this_thread::sleep_for(100ms);
+  const Bytes marker{0xff};
+  client.send_payload(StreamChannel::kRelay, marker);
+  Bytes received;
+  ASSERT_TRUE(client.run_until([&] {
+    for (std::uint8_t byte = 0; recv(peer.get(), &byte, 1, 0) == 1;) received.push_back(byte);
+    return !received.empty() && received.back() == marker.back();
+  }));
+  EXPECT_LT(received.size(), 4 * kReceiveBufferSize);
 }
 
 INSTANTIATE_TEST_SUITE_P(UsesTls, StreamGatewayTest, testing::Bool());
