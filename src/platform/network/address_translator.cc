@@ -13,7 +13,7 @@ constexpr std::array<std::array<std::uint8_t, 4>, 2> kDiscoveryIps{
     {{192, 0, 0, 170}, {192, 0, 0, 171}}};
 
 template <typename Map>
-const SocketAddress& map_address(const Map& map, const SocketAddress& address) {
+SocketAddress map_address(const Map& map, const SocketAddress& address) {
   if (map.empty()) return address;
   const auto entry = map.find(address);
   return entry == map.end() ? address : entry->second;
@@ -66,7 +66,7 @@ void AddressTranslator::add_moved_address(const SocketAddress& signed_address,
 
 std::optional<SocketAddress> AddressTranslator::to_wire_address(const SocketAddress& address,
                                                                 bool uses_nat64) const {
-  const SocketAddress& current = map_address(wire_addresses_, address);
+  const SocketAddress current = map_address(wire_addresses_, address);
   if (!uses_nat64 || current.get_family() != AddressFamily::kIpv4) return current;
   // RFC 6052, section 3.1: only a network's own prefix may carry private addresses.
   const bool is_reachable =
