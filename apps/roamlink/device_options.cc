@@ -12,6 +12,9 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kDefaultAudioDevice = "default";
+// One neighbor's calls get half of the rate, and one voice stream takes about 70 kbit/s.
+constexpr double kMinGatewayRate = 160'000;
+constexpr double kMaxGatewayRate = 1e9;
 
 /// Adapts a function that returns a Result for a value.
 template <typename Check>
@@ -64,6 +67,7 @@ CLI::Option* allow_repetition(CLI::Option* option) {
 
 void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
   NetworkOptions& network = options.endpoint.network;
+  GatewaySettings& gateway = options.endpoint.gateway;
   const std::vector<CLI::Option*> endpoint_options{
       allow_repetition(
           command.add_option("--link", "Set a link's kind: wifi, cellular, mesh, wired"))
@@ -90,6 +94,13 @@ void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
                        "Never reach the servers over TCP or TLS"),
       command.add_flag("!--no-port-mapping", network.uses_port_mapping,
                        "Never ask a router to forward a port"),
+      command.add_flag("!--no-gateway", gateway.forwards_for_neighbors,
+                       "Never forward for nearby phones of the fleet"),
+      command
+          .add_option("--gateway-rate", gateway.rate_limit_bits_per_s,
+                      "Forward at most this much for nearby phones (default: 4000000)")
+          ->type_name("BITS_PER_S")
+          ->check(make_range_validator(kMinGatewayRate, kMaxGatewayRate)),
       command.add_option("--port", network.port, "The UDP port of every link (default: any)")
           ->type_name("PORT")
           ->check(make_range_validator(0, UINT16_MAX))};
@@ -149,7 +160,8 @@ bool has_endpoint_options(const DeviceOptions& options) {
   const NetworkOptions& network = options.daemon.endpoint.network;
   return !network.link_kinds.empty() || !network.metered_links.empty() ||
          !network.excluded_links.empty() || network.port != 0 ||
-         !options.daemon.peer_addresses.empty() || !options.daemon.trace_path.empty();
+         !options.daemon.peer_addresses.empty() ||
+         options.daemon.endpoint.gateway != GatewaySettings{} || !options.daemon.trace_path.empty();
 }
 
 Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options) {

@@ -7,6 +7,7 @@
 #include "roamlink/call_types.h"
 #include "roamlink/environment.h"
 #include "roamlink/events.h"
+#include "roamlink/gateway_settings.h"
 #include "roamlink/link.h"
 #include "roamlink/status.h"
 #include "roamlink/transfer_types.h"
@@ -30,6 +31,7 @@ struct EndpointEnvironment {
 struct EndpointSettings {
   TransferSettings transfer;
   Tuning tuning;
+  GatewaySettings gateway;
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "roamlink/error.h"
+#include "roamlink/gateway_settings.h"
 #include "roamlink/link.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
@@ -43,6 +44,7 @@ struct EndpointOptions {
   std::filesystem::path state_directory;
   /// A relative `record_directory` is relative to the state directory.
   TransferSettings transfer;
+  GatewaySettings gateway;
   NetworkOptions network;
   Tuning tuning;
   LogFunction log;

@@ -16,6 +16,15 @@ inline constexpr std::size_t kMaxLinkCount = 16;
 /// Identifies a link within one device. Less than `kMaxLinkCount`.
 enum class LinkId : std::uint8_t {};
 
+/// Drivers use the ids below this. The Endpoint creates the other two links itself.
+inline constexpr std::size_t kMaxPhysicalLinkCount = kMaxLinkCount - 2;
+/// Reaches peers on a mesh through a neighbor.
+inline constexpr LinkId kCrewLinkId{kMaxPhysicalLinkCount};
+/// Reaches the pool through a neighbor.
+inline constexpr LinkId kGatewayLinkId{kMaxPhysicalLinkCount + 1};
+
+[[nodiscard]] constexpr bool is_virtual_link(LinkId id) { return id >= kCrewLinkId; }
+
 enum class LinkKind : std::uint8_t { kWifi, kCellular, kMesh, kWired };
 
 /// Returns "wifi", "cellular", "mesh" or "wired".
@@ -35,7 +44,8 @@ struct LinkConfig {
   std::uint16_t mtu = 1500;
   /// The link runs over another link, as a VPN does, so it is never an independent standby.
   bool is_tunnel = false;
-  /// The link reaches only the pool's servers, over TCP, so it has only relay candidates and paths.
+  /// The link reaches only the pool's servers, over TCP or through a neighbor, so it has only relay
+  /// candidates and paths.
   bool is_relay_only = false;
   /// A public address that the link's NAT forwards to the socket, from any sender. It replaces the
   /// reflexive candidate of its family, also behind a symmetric NAT.

@@ -45,6 +45,7 @@ Summary analyze_run(const World& world, const RunRecord& record) {
     check_stream(context, history);
   }
   summary.set_ratio("on_time_ratio", totals.on_time_count, totals.feasible_count);
+  summary.set_ratio("on_time_ratio_pathless", totals.pathless_on_time_count, totals.pathless_count);
   summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count,
                     totals.steady_feasible_count);
   measure_phone_traffic(context, totals);

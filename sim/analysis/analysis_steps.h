@@ -29,6 +29,9 @@ struct FrameTotals {
   double on_time_count = 0;
   double steady_feasible_count = 0;
   double steady_on_time_count = 0;
+  /// Frames submitted with no feasible path, which only a crew gateway can deliver.
+  double pathless_count = 0;
+  double pathless_on_time_count = 0;
   double srtp_bytes = 0;
   double steady_srtp_bytes = 0;
 };

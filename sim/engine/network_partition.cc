@@ -15,6 +15,7 @@ void NetworkPartition::finish() {
 
 void NetworkPartition::handle_event(SimulationEvent event) {
   if (event.kind == EventKind::kSend) {
+    gateways_.inherit_origin(*event.datagram);
     network_.send_from_phone(std::move(event.datagram), event.time);
   } else {
     network_.receive_from_core(std::move(event.datagram), event.index, event.time);
@@ -28,7 +29,12 @@ void NetworkPartition::schedule_core_arrival(DatagramPointer datagram, AddressOw
 
 void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time) {
   const Index phone = datagram->target_phone;
-  lease_checker_.observe_arrival(*datagram, time);
+  if (datagram->origin.is_for_gateway) {
+    gateways_.record_arrival(*datagram, time);
+  } else {
+    restore_first_hop(datagram->origin);
+    lease_checker_.observe_arrival(*datagram, time);
+  }
   get_trace().add_datagram(*datagram, std::nullopt, time);
   post_event(*get_context().by_phone[phone], EventKind::kDelivery, phone, time,
              std::move(datagram));
@@ -36,7 +42,9 @@ void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time)
 
 void NetworkPartition::handle_drop(const Datagram& datagram, DropCause cause, DropSide side,
                                    RunTime now) {
-  if (side == DropSide::kDestination) lease_checker_.observe_drop(datagram, now);
+  // Through a gateway, only arrivals show whose lease a packet needed.
+  const bool is_tunneled = datagram.origin.is_for_gateway || datagram.origin.first_hop;
+  if (side == DropSide::kDestination && !is_tunneled) lease_checker_.observe_drop(datagram, now);
   record_drop(datagram, cause, now);
 }
 

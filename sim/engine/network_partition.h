@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/engine/partition.h"
+#include "sim/network/gateway_tracker.h"
 #include "sim/record/lease_checker.h"
 
 namespace roamlink::sim {
@@ -20,6 +21,7 @@ class NetworkPartition final : public Partition, private NetworkListener {
   void handle_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) override;
 
   RegionNetwork network_;
+  GatewayTracker gateways_;
   LeaseChecker lease_checker_;
 };
 

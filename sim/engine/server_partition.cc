@@ -1,7 +1,5 @@
 #include "sim/engine/server_partition.h"
 
-#include <cstring>
-
 #include "wire/registry_messages.h"
 #include "wire/relay_messages.h"
 
@@ -20,14 +18,6 @@ void add_cpu_time(std::vector<Duration>& series, RunTime now, Duration cost) {
   const auto bucket = static_cast<std::size_t>(now / kBucketLength);
   if (series.size() <= bucket) series.resize(bucket + 1);
   series[bucket] += cost;
-}
-
-/// Every packet between phones ends with an authentication tag, which identifies it.
-std::uint64_t get_packet_key(ByteView packet) {
-  std::uint64_t key = 0;
-  const ByteView suffix = packet.last(std::min(packet.size(), sizeof(key)));
-  std::memcpy(&key, suffix.data(), suffix.size());
-  return key;
 }
 
 std::uint64_t get_request_key(const Datagram& request) {
@@ -166,6 +156,7 @@ bool ServerPartition::drain_relay(const Datagram* request, RunTime send_time) {
     } else if (const auto entry = held_origins_.find(key); entry != held_origins_.end()) {
       origin = entry->second;
     }
+    origin.is_for_gateway = output->route.channel != 0;
     send_datagram(ServerPort::kRelay, output->route.remote, origin, output->payload, send_time);
   }
   return has_forwarded_request;

@@ -1,11 +1,13 @@
 #include "sim/network/datagram.h"
 
 #include <bit>
+#include <cstring>
 
 #include "crypto/random_sources.h"
 #include "wire/datagram_type.h"
 #include "wire/packet_header.h"
 #include "wire/relay_messages.h"
+#include "wire/tunnel_messages.h"
 
 namespace roamlink::sim {
 namespace {
@@ -18,20 +20,55 @@ std::uint64_t pack_address(const SocketAddress& address) {
          (std::uint64_t{address.get_port()} << 8) | to_underlying(address.get_family());
 }
 
+/// The headers around a packet between phones.
+struct Layers {
+  ByteView packet;
+  bool is_for_gateway = false;
+  bool is_from_gateway = false;
+  std::optional<DeviceId> member;
+  std::optional<ForwardRequest> relay_request;
+};
+
+Layers remove_headers(ByteView payload) {
+  Layers layers{payload};
+  if (is_tunnel_datagram(payload)) {
+    const std::optional<TunnelDatagram> decoded = decode_tunnel_datagram(payload);
+    const auto* tunneled = decoded ? std::get_if<TunnelPacket>(&*decoded) : nullptr;
+    if (tunneled == nullptr) return layers;
+    if (const auto* server = std::get_if<tunnel::ServerDatagram>(&tunneled->message)) {
+      layers = {server->datagram, server->is_outbound, !server->is_outbound};
+    } else if (const auto* member = std::get_if<tunnel::MemberDatagram>(&tunneled->message)) {
+      layers = {member->datagram, member->is_outbound, !member->is_outbound, member->member};
+    }
+  } else if (const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(payload)) {
+    layers = {.packet = envelope->datagram, .is_from_gateway = true};
+  }
+  if (classify_datagram(layers.packet.front()) == DatagramProtocol::kRelay) {
+    const std::optional<RelayMessage> message = decode_relay_message(layers.packet);
+    if (const auto* request = message ? std::get_if<ForwardRequest>(&*message) : nullptr) {
+      layers.relay_request = *request;
+      layers.packet = request->packet;
+    }
+  }
+  return layers;
+}
+
 void inspect_payload(Datagram& datagram) {
   DatagramOrigin& origin = datagram.origin;
-  ByteView packet = datagram.payload;
+  const Layers layers = remove_headers(datagram.payload);
+  const ByteView packet = layers.packet;
+  origin.is_for_gateway = layers.is_for_gateway;
+  origin.is_from_gateway = layers.is_from_gateway;
   std::uint64_t destination_key =
-      mix_bits(pack_address(datagram.source)) ^ pack_address(datagram.destination);
-  if (classify_datagram(packet.front()) == DatagramProtocol::kRelay) {
-    const std::optional<RelayMessage> message = decode_relay_message(packet);
-    const auto* request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
-    if (request == nullptr) return;
-    packet = request->packet;
+      layers.member ? to_underlying(*layers.member)
+                    : mix_bits(pack_address(datagram.source)) ^ pack_address(datagram.destination);
+  if (const std::optional<ForwardRequest>& request = layers.relay_request) {
     origin.path_kind = PathKind::kRelayed;
+    origin.has_relay_header = true;
     origin.is_addressed_to_device = std::holds_alternative<DeviceId>(request->destination);
     destination_key = std::visit([](auto id) { return to_underlying(id); }, request->destination);
   }
+  if (origin.is_from_gateway) return;  // See GatewayTracker.
   if (classify_datagram(packet.front()) != DatagramProtocol::kConnection) return;
   const std::optional<PacketHeader> header = decode_packet_header(packet);
   if (!header) return;
@@ -43,6 +80,15 @@ void inspect_payload(Datagram& datagram) {
 }
 
 }  // namespace
+
+ByteView find_peer_packet(ByteView payload) { return remove_headers(payload).packet; }
+
+std::uint64_t get_packet_key(ByteView packet) {
+  std::uint64_t key = 0;
+  const ByteView suffix = packet.last(std::min(packet.size(), sizeof(key)));
+  std::memcpy(&key, suffix.data(), suffix.size());
+  return key;
+}
 
 DatagramPointer make_phone_datagram(const World& world, Index phone, const Route& route,
                                     TrafficClass traffic_class, ByteView payload, RunTime now) {

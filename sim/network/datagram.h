@@ -30,6 +30,14 @@ inline constexpr std::array<std::string_view, 11> kDropCauseNames = {
     "link_down", "loss",        "queue_full",        "mtu_exceeded", "no_route",     "nat_filter",
     "phone_off", "server_down", "server_overloaded", "partition",    "not_forwarded"};
 
+/// Where a packet started that a crew gateway has forwarded.
+struct FirstHop {
+  RunTime send_time{};
+  Index phone = kNoIndex;
+  PathEnd path_end;
+  PathKind path_kind{};  ///< Of the whole path.
+};
+
 /// What an outside observer knows about the sender of a datagram. It survives a relay.
 struct DatagramOrigin {
   RunTime send_time{};
@@ -45,6 +53,11 @@ struct DatagramOrigin {
   std::optional<ConnectionId> connection_id;
   /// Equal for the packets of one connection that need the same lease.
   std::uint64_t lease_key = 0;
+
+  bool has_relay_header = false;
+  bool is_for_gateway = false;   ///< This hop ends at a crew gateway, which is to forward it.
+  bool is_from_gateway = false;  ///< `phone` forwards it for another.
+  std::optional<FirstHop> first_hop;
 };
 
 struct Datagram {
@@ -62,6 +75,11 @@ struct Datagram {
 };
 
 using DatagramPointer = std::unique_ptr<Datagram>;
+
+/// Returns what remains of `payload` without the headers of tunnels and relays.
+[[nodiscard]] ByteView find_peer_packet(ByteView payload);
+/// Every packet between phones ends with an authentication tag, which identifies it.
+[[nodiscard]] std::uint64_t get_packet_key(ByteView packet);
 
 /// Wraps what a phone's Endpoint sent, and fills the origin from the cleartext headers.
 [[nodiscard]] DatagramPointer make_phone_datagram(const World& world, Index phone,

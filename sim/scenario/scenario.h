@@ -10,6 +10,7 @@
 
 #include "base/time_util.h"
 #include "roamlink/call_types.h"
+#include "roamlink/gateway_settings.h"
 #include "roamlink/link.h"
 #include "roamlink/tuning.h"
 
@@ -236,6 +237,7 @@ struct Scenario {
   Duration max_clock_offset = 1'000'000s;
   double max_clock_drift_ppm = 100;
   Tuning tuning;
+  GatewaySettings gateway;
   std::vector<LinkProfile> link_profiles;
   std::vector<Population> populations;
   std::vector<CallGroup> call_groups;

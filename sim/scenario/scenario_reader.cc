@@ -228,6 +228,11 @@ Scenario read_scenario(const toml::table& document, double scale) {
     reader.read("max_offset_s", scenario.max_clock_offset);
     reader.read("max_drift_ppm", scenario.max_clock_drift_ppm, {0, 10'000});
   });
+  root.read_table("gateway", [&](TableReader& reader) {
+    reader.read("forwards_for_neighbors", scenario.gateway.forwards_for_neighbors);
+    reader.read("rate_limit_bits_per_s", scenario.gateway.rate_limit_bits_per_s);
+    reader.read("uses_neighbors", scenario.gateway.uses_neighbors);
+  });
   root.read_table("tuning", [&](TableReader& reader) { read_tuning(reader, scenario.tuning); });
   read_link_profiles(root, scenario.link_profiles);
   root.require_key("populations");

@@ -6,6 +6,10 @@ ByteView seal_relay_message(const RelayMessage& message, const SymmetricKey& key
                             DatagramBuffer& buffer) {
   ByteWriter writer(buffer);
   encode_relay_message(message, writer);
+  return append_relay_tag(key, writer);
+}
+
+ByteView append_relay_tag(const SymmetricKey& key, ByteWriter& writer) {
   writer.write(compute_short_mac(key, writer.get_written()), kRelayTagSize);
   return writer.is_valid() ? writer.get_written() : ByteView();
 }

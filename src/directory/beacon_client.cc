@@ -1,9 +1,9 @@
 #include "directory/beacon_client.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/random.h"
-#include "crypto/relay_authentication.h"
 
 namespace roamlink {
 namespace {
@@ -18,11 +18,17 @@ constexpr double kPeriodicPerSecond = 0.5;
 constexpr double kPeriodicBurstCount = 30;
 // At most 0.6% of a core for signature checks.
 constexpr double kReceivedPerSecond = 100;
-// Spreads the announcements of devices that join a network together.
-constexpr Duration kInitialJitter = 50ms;
+// Spreads the announcements of devices that see the same change.
+constexpr Duration kScheduledJitter = 50ms;
 // Multicast is not retransmitted, and a mesh has no server to fall back on.
-constexpr unsigned kMeshInitialCount = 2;
-constexpr Duration kInitialInterval = 500ms;
+constexpr unsigned kMeshScheduledCount = 2;
+constexpr Duration kScheduledInterval = 500ms;
+// On a crowded link, about this many devices answer a first uplink solicitation, and four times as
+// many each later one.
+constexpr double kExpectedOfferCount = 12;
+constexpr Duration kCensusInterval = 600s;
+// Exceeds the longest interval between a device's solicitations.
+constexpr Duration kSolicitationMemory = 90s;
 
 }  // namespace
 
@@ -32,20 +38,19 @@ BeaconClient::Link* BeaconClient::find_link(LinkId id) {
 }
 
 void BeaconClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
-  const bool is_usable = has_beacons(config.kind) && !config.is_relay_only && !config.addresses.empty();
+  const bool is_usable = has_beacons(config.kind) && !config.is_relay_only;
   const Link* existing = find_link(link);
   if (is_usable && existing != nullptr && existing->addresses == config.addresses) return;
   remove_link(link);
-  if (!is_usable) return;
-  links_.push_back(
-      {.id = link,
-       .addresses = config.addresses,
-       .multicast_budget = {kMulticastsPerSecond, kMulticastBurstCount},
-       .periodic_budget = {kPeriodicPerSecond, kPeriodicBurstCount},
-       .receive_budget = {kReceivedPerSecond, kMulticastBurstCount},
-       .announcement_time = now,
-       .initial_announcement_time = now + generate_jitter(context_.get_random(), kInitialJitter),
-       .remaining_initial_count = config.kind == LinkKind::kMesh ? kMeshInitialCount : 1});
+  if (!is_usable || config.addresses.empty()) return;
+  links_.push_back({.id = link,
+                    .is_mesh = config.kind == LinkKind::kMesh,
+                    .addresses = config.addresses,
+                    .multicast_budget = {kMulticastsPerSecond, kMulticastBurstCount},
+                    .periodic_budget = {kPeriodicPerSecond, kPeriodicBurstCount},
+                    .receive_budget = {kReceivedPerSecond, kMulticastBurstCount},
+                    .announcement_time = now});
+  schedule_announcements(links_.back(), /*is_optional=*/false, now);
 }
 
 void BeaconClient::remove_link(LinkId link) {
@@ -61,84 +66,140 @@ void BeaconClient::send_burst(TimePoint now) {
   }
 }
 
+void BeaconClient::announce_pool_map(TimePoint now) {
+  for (Link& link : links_) schedule_announcements(link, /*is_optional=*/true, now);
+}
+
+void BeaconClient::set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now) {
+  Link* state = find_link(link);
+  if (state == nullptr) return;
+  if (state->uplinks.empty() && !uplinks.empty() &&
+      now - state->solicitation_time < kSolicitationMemory) {
+    schedule_announcements(*state, /*is_optional=*/true, now);
+  }
+  state->uplinks = uplinks;
+}
+
+void BeaconClient::schedule_announcements(Link& link, bool is_optional, TimePoint now) {
+  if (link.scheduled_count > 0) return;
+  link.scheduled_time = now + generate_jitter(context_.get_random(), kScheduledJitter);
+  link.scheduled_count = link.is_mesh ? kMeshScheduledCount : 1;
+  link.is_scheduled_optional = is_optional;
+}
+
 void BeaconClient::announce_link(Link& link, TimePoint now) {
   link.announcement_time = now;
-  if (!link.multicast_budget.try_consume(1, now)) return;
-  // IPv4 if the link has it. A neighbor with only the other family still finds this one by a query.
-  const AddressFamily family =
-      std::ranges::min(link.addresses, {}, &SocketAddress::get_family).get_family();
-  send_beacon({link.id, get_beacon_group(family)}, BeaconKind::kAnnouncement, {});
+  multicast_beacon(link, {.uplinks = link.uplinks}, /*uses_every_family=*/false, now);
 }
 
 void BeaconClient::send_query(DeviceId peer, TimePoint now) {
   for (Link& link : links_) {
-    for (const SocketAddress& address : link.addresses) {
-      if (!link.multicast_budget.try_consume(1, now)) break;
-      send_beacon({link.id, get_beacon_group(address.get_family())}, BeaconKind::kQuery, peer);
+    multicast_beacon(link, {BeaconKind::kQuery, peer}, /*uses_every_family=*/true, now);
+  }
+}
+
+void BeaconClient::solicit_member(DeviceId peer, TimePoint now) {
+  for (Link& link : links_) {
+    if (!link.is_mesh) continue;
+    multicast_beacon(link, {BeaconKind::kMemberSolicitation, peer}, /*uses_every_family=*/false,
+                     now);
+  }
+}
+
+void BeaconClient::solicit_uplinks(std::uint8_t attempt, TimePoint now) {
+  for (Link& link : links_) {
+    multicast_beacon(link, {.kind = BeaconKind::kUplinkSolicitation, .attempt = attempt},
+                     /*uses_every_family=*/false, now);
+  }
+}
+
+void BeaconClient::multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family,
+                                    TimePoint now) {
+  const AddressFamily preferred_family =
+      std::ranges::min(link.addresses, {}, &SocketAddress::get_family).get_family();
+  for (const SocketAddress& address : link.addresses) {
+    if ((uses_every_family || address.get_family() == preferred_family) &&
+        link.multicast_budget.try_consume(1, now)) {
+      send_beacon({link.id, get_beacon_group(address.get_family())}, beacon);
     }
   }
 }
 
-void BeaconClient::send_beacon(const Route& route, BeaconKind kind, DeviceId target) {
-  DatagramBuffer buffer;
-  ByteWriter writer(buffer);
-  encode_beacon(
-      {kind, target, context_.get_pool_map().get_epoch(), context_.get_encoded_certificate()},
-      writer);
-  const Digest mac = compute_mac(context_.get_identity().beacon_key, {writer.get_written()});
-  writer.write_bytes(ByteView(mac).first(kBeaconTagSize));
-  context_.get_sink().send_datagram(route, TrafficClass::kCheck, writer.get_written());
+void BeaconClient::send_beacon(const Route& route, Beacon beacon) {
+  beacon.pool_map_epoch = context_.get_pool_map().get_epoch();
+  beacon.certificate = context_.get_encoded_certificate();
+  context_.send_local_message(route, beacon);
 }
 
-std::optional<std::uint64_t> BeaconClient::handle_datagram(const Route& route, ByteView datagram,
-                                                           TimePoint now) {
-  DropCounters& drops = context_.get_drop_counters();
+void BeaconClient::record_traffic(Link& link, const Beacon& beacon, TimePoint now) {
+  // The budgets never go into debt, so this device keeps a chance however many others send.
+  (void)link.multicast_budget.try_consume(1, now);
+  if (beacon.kind == BeaconKind::kAnnouncement) (void)link.periodic_budget.try_consume(1, now);
+  if (beacon.kind == BeaconKind::kUplinkSolicitation) link.solicitation_time = now;
+  if (now - link.census_time > kCensusInterval) {
+    link.census.reset();
+    link.census_time = now;
+  }
+  // A certificate ends with its signature, whose first half is uniformly distributed.
+  if (beacon.certificate.size() >= sizeof(Signature)) {
+    link.census.set(beacon.certificate.last(sizeof(Signature)).front());
+  }
+}
+
+bool BeaconClient::should_answer(const Link& link, const Beacon& beacon) {
+  if (beacon.kind == BeaconKind::kAnnouncement) return false;
+  if (beacon.kind != BeaconKind::kUplinkSolicitation) {
+    return beacon.target == context_.get_identity().device_id;
+  }
+  if (link.uplinks.empty()) return false;
+  const double rank = generate_random<std::uint16_t>(context_.get_random()) / 65536.0 *
+                      static_cast<double>(link.census.count());
+  return rank < std::ldexp(kExpectedOfferCount, 2 * beacon.attempt);
+}
+
+bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimePoint now) {
   Link* link = find_link(route.link);
-  const std::optional<Beacon> beacon = decode_beacon(datagram);
-  if (link == nullptr || !beacon) {
-    ++drops.malformed_count;
-    return std::nullopt;
-  }
-  const Digest mac = compute_mac(context_.get_identity().beacon_key,
-                                 {datagram.first(datagram.size() - kBeaconTagSize)});
-  if (!is_equal_in_constant_time(ByteView(mac).first(kBeaconTagSize),
-                                 datagram.last(kBeaconTagSize))) {
-    ++drops.unauthenticated_count;
-    return std::nullopt;
-  }
-  if (std::ranges::equal(beacon->certificate, context_.get_encoded_certificate())) {
-    return std::nullopt;  // Multicast loopback.
-  }
-  // A replay cannot put the budget into debt, so this device's queries keep a chance.
-  (void)link->multicast_budget.try_consume(1, now);
-  const bool is_query = beacon->kind == BeaconKind::kQuery;
-  if (!is_query) (void)link->periodic_budget.try_consume(1, now);
-  if (is_query && beacon->target != context_.get_identity().device_id) {
-    return beacon->pool_map_epoch;
+  const bool is_loopback =
+      std::ranges::equal(beacon.certificate, context_.get_encoded_certificate());
+  if (link == nullptr || is_loopback) return false;
+  record_traffic(*link, beacon, now);
+  const bool is_answered = should_answer(*link, beacon);
+  const bool seeks_member = beacon.kind == BeaconKind::kMemberSolicitation && !is_answered;
+  const std::uint64_t epoch = context_.get_pool_map().get_epoch();
+  if (beacon.kind != BeaconKind::kAnnouncement && !is_answered && !seeks_member &&
+      beacon.pool_map_epoch == epoch) {
+    return false;
   }
   if (!link->receive_budget.try_consume(1, now)) {
-    ++drops.rate_limited_count;
-    return std::nullopt;
+    ++context_.get_drop_counters().rate_limited_count;
+    return false;
   }
-  std::optional<Certificate> certificate = context_.verify_device_certificate(beacon->certificate);
-  if (!certificate) return std::nullopt;
-  if (is_query) send_beacon(route, BeaconKind::kAnnouncement, {});
-  context_.raise_event(directory_event::CertificateFound{std::move(*certificate), route});
-  return beacon->pool_map_epoch;
+  std::optional<Certificate> certificate = context_.verify_device_certificate(beacon.certificate);
+  if (!certificate) return false;
+  if (is_answered) {
+    send_beacon(route, {.uplinks = link->uplinks});
+  } else if (beacon.pool_map_epoch < epoch) {
+    schedule_announcements(*link, /*is_optional=*/true, now);
+  }
+  context_.raise_event(directory_event::CertificateFound{
+      std::move(*certificate), route, beacon.uplinks,
+      seeks_member ? std::optional(beacon.target) : std::nullopt});
+  return true;
 }
 
 void BeaconClient::advance(TimePoint now) {
   for (Link& link : links_) {
-    if (now < link.initial_announcement_time) continue;
-    link.initial_announcement_time =
-        --link.remaining_initial_count == 0 ? kNever : now + kInitialInterval;
-    announce_link(link, now);
+    if (now < link.scheduled_time) continue;
+    link.scheduled_time = --link.scheduled_count == 0 ? kNever : now + kScheduledInterval;
+    if (!link.is_scheduled_optional || link.periodic_budget.try_consume(1, now)) {
+      announce_link(link, now);
+    }
   }
 }
 
 TimePoint BeaconClient::get_next_timeout() const {
   TimePoint timeout = kNever;
-  for (const Link& link : links_) timeout = std::min(timeout, link.initial_announcement_time);
+  for (const Link& link : links_) timeout = std::min(timeout, link.scheduled_time);
   return timeout;
 }
 

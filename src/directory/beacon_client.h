@@ -1,10 +1,10 @@
 #pragma once
 
+#include <bitset>
 #include <vector>
 
 #include "base/token_bucket.h"
 #include "directory/directory_context.h"
-#include "wire/beacon.h"
 
 namespace roamlink {
 
@@ -12,6 +12,7 @@ namespace roamlink {
 ///
 /// A device multicasts only while the link's recent multicasts, its own and those that it heard,
 /// are within a budget. The load on a link therefore does not grow with the number of devices.
+/// Methods without a comment are those of DirectoryClient.
 class BeaconClient {
  public:
   /// `context` must outlive the client.
@@ -21,32 +22,51 @@ class BeaconClient {
   void remove_link(LinkId link);
   /// Sends the periodic announcements that are due, while the radios are awake for the proofs.
   void send_burst(TimePoint now);
-  /// Asks `peer` for an announcement, on every link.
-  void send_query(DeviceId peer, TimePoint now);
+  /// Tells the neighbors on every link that this device has a new pool map.
+  void announce_pool_map(TimePoint now);
 
-  /// Processes a beacon. Returns its pool map epoch if it is authentic.
-  std::optional<std::uint64_t> handle_datagram(const Route& route, ByteView datagram,
-                                               TimePoint now);
+  void send_query(DeviceId peer, TimePoint now);
+  void solicit_member(DeviceId peer, TimePoint now);
+  void solicit_uplinks(std::uint8_t attempt, TimePoint now);
+  void set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now);
+
+  /// Returns whether `beacon`, whose MAC is valid, has the certificate of an unrevoked neighbor.
+  /// Beacons that do not concern this device are not checked, and give false.
+  bool handle_beacon(const Route& route, const Beacon& beacon, TimePoint now);
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
   struct Link {
     LinkId id{};
+    bool is_mesh = false;
     std::vector<SocketAddress> addresses;
     TokenBucket multicast_budget;
     TokenBucket periodic_budget;
     /// Limits the signature checks and the answers that other devices can cause.
     TokenBucket receive_budget;
     TimePoint announcement_time = kDistantPast;
-    /// The announcements that follow a new address.
-    TimePoint initial_announcement_time = kNever;
-    unsigned remaining_initial_count = 0;
+    /// The announcements that follow a change.
+    TimePoint scheduled_time = kNever;
+    unsigned scheduled_count = 0;
+    /// They are of use only if the link's periodic budget shows that few others have announced.
+    bool is_scheduled_optional = false;
+
+    UplinkOffers uplinks;
+    TimePoint solicitation_time = kDistantPast;
+    /// Hashes of the devices heard since `census_time`, as an estimate of their number.
+    std::bitset<256> census;
+    TimePoint census_time = kDistantPast;
   };
 
   [[nodiscard]] Link* find_link(LinkId id);
+  void schedule_announcements(Link& link, bool is_optional, TimePoint now);
   void announce_link(Link& link, TimePoint now);
-  void send_beacon(const Route& route, BeaconKind kind, DeviceId target);
+  /// Uses IPv4 if the link has it, or both families if `uses_every_family`.
+  void multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family, TimePoint now);
+  void send_beacon(const Route& route, Beacon beacon);
+  static void record_traffic(Link& link, const Beacon& beacon, TimePoint now);
+  [[nodiscard]] bool should_answer(const Link& link, const Beacon& beacon);
 
   DirectoryContext& context_;
   std::vector<Link> links_;

@@ -29,9 +29,12 @@ std::optional<BindingState::Answer> BindingState::handle_response(const BindResp
     return std::nullopt;
   }
   Answer answer{Outcome::kProven, now - get_send_time(sequence)};
+  min_rtt_ = std::min(min_rtt_, answer.rtt);
+  answer.queueing_delay = answer.rtt - min_rtt_;
   if (response.status == BindStatus::kChallenge) {
     // Repeated challenges mean that the relay holds this id for a route that the device has left.
-    const bool is_lost = is_proven_ || incomplete_count_ > 1 || (address_ && *address_ != response.observed_address);
+    const bool is_lost =
+        is_proven_ || incomplete_count_ > 1 || (address_ && *address_ != response.observed_address);
     if (is_lost) generate_id(random);
     answer.outcome = is_lost ? Outcome::kReplaced : Outcome::kChallenged;
     first_awaited_sequence_ = next_sequence_;

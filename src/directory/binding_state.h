@@ -23,6 +23,7 @@ class BindingState {
   struct Answer {
     Outcome outcome{};
     Duration rtt{};
+    Duration queueing_delay{};  ///< How far `rtt` exceeds the lowest.
   };
 
   BindingState(ServerId server, DeviceId device, RandomSource& random);
@@ -88,6 +89,7 @@ class BindingState {
   /// Responses to earlier requests are outdated.
   std::int64_t first_awaited_sequence_ = 0;
   std::array<TimePoint, kSendTimeCount> send_times_{};
+  Duration min_rtt_ = Duration::max();
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "directory/beacon_client.h"
 #include "directory/burst_timer.h"
+#include "directory/neighbor_map_exchange.h"
 #include "directory/registry_client.h"
 #include "directory/relay_client.h"
 #include "wire/datagram_type.h"
@@ -21,6 +22,7 @@ class DirectoryClient::Implementation {
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
         beacons_(context_),
+        map_exchange_(context_),
         burst_timer_(random, now) {
     if (const PoolKeys* keys = registry_.get_pool_keys()) relays_.set_pool_keys(*keys, now);
     finish_input(now);
@@ -39,12 +41,32 @@ class DirectoryClient::Implementation {
         registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
         break;
       case DatagramProtocol::kLocal:
-        beacons_.handle_datagram(route, datagram, now);
+        handle_local_datagram(route, datagram, now);
         break;
       default:
         ++context_.get_drop_counters().malformed_count;
     }
     finish_input(now);
+  }
+
+  void handle_local_datagram(const Route& route, ByteView datagram, TimePoint now) {
+    const std::optional<LocalMessage> message = context_.open_local_message(datagram);
+    if (!message) return;
+    std::visit(
+        Overloaded{[&](const Beacon& beacon) {
+                     if (beacons_.handle_beacon(route, beacon, now)) {
+                       map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
+                     }
+                   },
+                   [&](const PoolMapRequest& request) {
+                     map_exchange_.handle_request(route, request, now);
+                   },
+                   [&](const PoolMapResponse& response) {
+                     if (const auto encoded = map_exchange_.handle_response(route, response, now)) {
+                       registry_.adopt_pool_map(*encoded, now);
+                     }
+                   }},
+        *message);
   }
 
   void advance(TimePoint now) {
@@ -60,6 +82,7 @@ class DirectoryClient::Implementation {
       beacons_.send_burst(now);
     }
     beacons_.advance(now);
+    map_exchange_.advance(now);
     registry_.advance(now);
     finish_input(now);
   }
@@ -79,13 +102,15 @@ class DirectoryClient::Implementation {
                             },
                             [&](directory_event::PoolMapChanged changed) {
                               relays_.handle_pool_map_change(now);
+                              beacons_.announce_pool_map(now);
                               context_.raise_event(changed);
                             },
                             [&](auto other) { context_.raise_event(std::move(other)); }},
                  std::move(*event));
     }
     next_timeout_ = std::min({registry_.get_next_timeout(), relays_.get_next_timeout(),
-                              beacons_.get_next_timeout(), burst_timer_.get_next_timeout()});
+                              beacons_.get_next_timeout(), map_exchange_.get_next_timeout(),
+                              burst_timer_.get_next_timeout()});
     next_timeout_ = std::max(next_timeout_, now);
   }
 
@@ -96,6 +121,7 @@ class DirectoryClient::Implementation {
   DirectoryContext context_;
   RelayClient relays_;
   BeaconClient beacons_;
+  NeighborMapExchange map_exchange_;
   BurstTimer burst_timer_;
   TimePoint next_timeout_ = kNever;
 };
@@ -109,6 +135,7 @@ DirectoryClient::DirectoryClient(std::shared_ptr<const DeviceIdentity> identity,
 DirectoryClient::~DirectoryClient() = default;
 
 void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
+  if (link == kCrewLinkId) return;  // It carries neither multicast nor datagrams to servers.
   implementation_->relays_.add_link(link, config, now);
   implementation_->registry_.add_link(link, config, now);
   implementation_->beacons_.add_link(link, config, now);
@@ -148,7 +175,28 @@ void DirectoryClient::start_lookup(DeviceId peer, TimePoint now) {
 
 void DirectoryClient::request_certificate(DeviceId peer, TimePoint now) {
   implementation_->relays_.request_certificate(peer);
+  query_local_links(peer, now);
+}
+
+void DirectoryClient::query_local_links(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_query(peer, now);
+}
+
+void DirectoryClient::solicit_member(DeviceId peer, TimePoint now) {
+  implementation_->beacons_.solicit_member(peer, now);
+}
+
+void DirectoryClient::solicit_uplinks(std::uint8_t attempt, TimePoint now) {
+  implementation_->beacons_.solicit_uplinks(attempt, now);
+}
+
+void DirectoryClient::set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now) {
+  implementation_->beacons_.set_offered_uplinks(link, uplinks, now);
+  implementation_->finish_input(now);
+}
+
+std::optional<Certificate> DirectoryClient::verify_device_certificate(ByteView encoded) {
+  return implementation_->context_.verify_device_certificate(encoded);
 }
 
 bool DirectoryClient::send_to_binding(LinkId link, const RelayBinding& binding,

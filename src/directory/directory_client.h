@@ -13,6 +13,7 @@
 #include "roamlink/error.h"
 #include "roamlink/status.h"
 #include "roamlink/tuning.h"
+#include "wire/beacon.h"
 
 namespace roamlink {
 
@@ -32,6 +33,8 @@ struct LinkReachability {
   std::optional<Duration> server_rtt;
   /// False if servers answered on this link before and the last proofs all went unanswered.
   bool is_responsive = true;
+  /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
+  Duration queueing_delay{};
 };
 
 struct DirectoryRecord {
@@ -58,7 +61,9 @@ struct LookupCompleted {
 /// A verified, unrevoked certificate from a home server, a lookup or a beacon.
 struct CertificateFound {
   Certificate certificate;
-  std::optional<Route> local_route;  ///< For a beacon: the peer's socket on that link.
+  std::optional<Route> local_route;       ///< For a beacon: the peer's socket on that link.
+  UplinkOffers uplinks;                   ///< For a beacon: what the peer offers as a gateway.
+  std::optional<DeviceId> sought_member;  ///< For a beacon: whom the peer asks forwarding to.
 };
 /// A relay reported that a peer's binding does not exist.
 struct BindingEnded {
@@ -100,6 +105,18 @@ class DirectoryClient {
   /// Asks the peer's home relays and the local links for its certificate, once, on every link.
   /// Needs no registry quorum. The caller repeats the request.
   void request_certificate(DeviceId peer, TimePoint now);
+
+  /// Asks only the local links for the certificate and the address of `peer`.
+  void query_local_links(DeviceId peer, TimePoint now);
+  /// Asks the neighbors on mesh links to forward to `peer`.
+  void solicit_member(DeviceId peer, TimePoint now);
+  /// Asks the neighbors that offer an uplink for a beacon. On a crowded link, few answer the first
+  /// `attempt`, and more each later one.
+  void solicit_uplinks(std::uint8_t attempt, TimePoint now);
+  /// Sets what this device's beacons on `link` offer.
+  void set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now);
+  /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
+  [[nodiscard]] std::optional<Certificate> verify_device_certificate(ByteView encoded);
 
   /// Sends a packet to a peer through its binding. Returns false if `link` cannot reach that
   /// server or there is no pool key yet.

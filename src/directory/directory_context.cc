@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "crypto/relay_authentication.h"
+
 namespace roamlink {
 
 DirectoryContext::DirectoryContext(std::shared_ptr<const DeviceIdentity> identity,
@@ -36,6 +38,34 @@ std::optional<Certificate> DirectoryContext::verify_device_certificate(ByteView 
   }
   verified_digests_.push_back(digest);
   return certificate;
+}
+
+void DirectoryContext::send_local_message(const Route& route, const LocalMessage& message) {
+  DatagramBuffer buffer;
+  ByteWriter writer(buffer);
+  encode_local_message(message, writer);
+  const Digest mac = compute_mac(identity_->beacon_key, {writer.get_written()});
+  writer.write_bytes(ByteView(mac).first(kBeaconTagSize));
+  sink_.send_datagram(
+      route,
+      std::holds_alternative<Beacon>(message) ? TrafficClass::kCheck : TrafficClass::kRegistration,
+      writer.get_written());
+}
+
+std::optional<LocalMessage> DirectoryContext::open_local_message(ByteView datagram) {
+  std::optional<LocalMessage> message = decode_local_message(datagram);
+  if (!message) {
+    ++drop_counters_.malformed_count;
+    return std::nullopt;
+  }
+  const Digest mac =
+      compute_mac(identity_->beacon_key, {datagram.first(datagram.size() - kBeaconTagSize)});
+  if (!is_equal_in_constant_time(ByteView(mac).first(kBeaconTagSize),
+                                 datagram.last(kBeaconTagSize))) {
+    ++drop_counters_.unauthenticated_count;
+    return std::nullopt;
+  }
+  return message;
 }
 
 void DirectoryContext::raise_event(DirectoryEvent event) { events_.push_back(std::move(event)); }

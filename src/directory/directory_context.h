@@ -26,6 +26,11 @@ class DirectoryContext {
   /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
   [[nodiscard]] std::optional<Certificate> verify_device_certificate(ByteView encoded);
 
+  /// Sends `message` under the beacon key.
+  void send_local_message(const Route& route, const LocalMessage& message);
+  /// Returns the message if its MAC is valid, else counts a drop.
+  [[nodiscard]] std::optional<LocalMessage> open_local_message(ByteView datagram);
+
   void raise_event(DirectoryEvent event);
   [[nodiscard]] std::optional<DirectoryEvent> poll_event();
 

@@ -27,8 +27,8 @@ constexpr unsigned kMaxIncompleteCount = 4;
 constexpr unsigned kMaxInitialProbeCount = 4;
 
 constexpr Duration kIsolatedBurstInterval = 60s;
-// Matches the rate at which an endpoint probes a suspect link.
-constexpr double kRefreshesPerSecond = 2.5;
+// An endpoint probes a suspect link, and a gateway measures its uplink, every 400 ms each.
+constexpr double kRefreshesPerSecond = 5;
 constexpr double kRefreshBurstCount = 3;
 
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
@@ -188,7 +188,7 @@ void LinkBindings::send_request(BindingState& state, const SocketAddress& relay,
   request.device = context_.get_identity().device_id;
   if (state.needs_certificate()) {
     request.certificate = context_.get_encoded_certificate();
-  } else if (relay.get_family() == AddressFamily::kIpv6) {
+  } else if (relay.get_family() == AddressFamily::kIpv6 || config_.is_relay_only) {
     request.padding_size = kIpv6PaddingSize;
   }
   DatagramBuffer buffer;
@@ -248,6 +248,7 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   if (!answer) return false;
   const bool was_unreachable = !reachability_.server_rtt || !reachability_.is_responsive;
   record_rtt(answer->rtt);
+  reachability_.queueing_delay = answer->queueing_delay;
   lone_probe_answer_count_ = 0;
   const bool is_replaced = answer->outcome == BindingState::Outcome::kReplaced;
   if (is_replaced) slot->is_speculative = true;
@@ -332,7 +333,8 @@ bool LinkBindings::is_advertised(const Slot& slot) const {
 
 void LinkBindings::update_reachability() {
   LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
-                           .server_rtt = reachability_.server_rtt};
+                           .server_rtt = reachability_.server_rtt,
+                           .queueing_delay = reachability_.queueing_delay};
   std::optional<SocketAddress> observed;
   for (const Slot& slot : slots_) {
     if (is_advertised(slot)) updated.bindings.push_back(slot.state.get_binding());

@@ -7,6 +7,7 @@
 #include "endpoint/channel.h"
 #include "endpoint/handshake_initiator.h"
 #include "endpoint/peer_directory.h"
+#include "gateway/crew_gateway.h"
 #include "roamlink/transfer_manager.h"
 
 namespace roamlink {
@@ -22,6 +23,7 @@ struct ConnectionContext {
   TransferManager& transfers;
   EventQueue& events;
   DropCounters& drops;
+  CrewGateway& gateway;
 };
 
 /// Everything between this device and one peer: its sessions, and the handshake or the Channel
@@ -39,6 +41,10 @@ class Connection final : private FileChannel::Owner {
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
+  /// Returns whether a session is connecting or held.
+  [[nodiscard]] bool needs_path(TimePoint now) const {
+    return has_sessions() && (!channel_ || now >= hold_time_);
+  }
   /// Returns whether the connection has no state left, so that it can be deleted.
   [[nodiscard]] bool is_finished() const { return !channel_ && !initiator_ && !has_sessions(); }
   /// Returns whether this end has keys from its own initiation that the peer has not used yet.

@@ -13,10 +13,11 @@ Device::Device(std::shared_ptr<const DeviceIdentity> identity,
                TimePoint now)
     : tuning_(settings.tuning),
       keys_(identity),
-      directory_(identity, environment.sink, environment.random, environment.cache, tuning_, drops_,
-                 now),
-      path_context_{identity->device_id, tuning_,    environment.sink,
-                    environment.random,  directory_, links_},
+      gateway_({*identity, settings.gateway, environment.sink, environment.random, drops_,
+                directory_, links_, *this},
+               now),
+      directory_(identity, gateway_, environment.random, environment.cache, tuning_, drops_, now),
+      path_context_{identity->device_id, tuning_, gateway_, environment.random, directory_, links_},
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
@@ -61,6 +62,19 @@ void Device::release_peer(DeviceId peer, TimePoint /*now*/) {
   update_connection(peer, [](Connection& connection) { connection.set_retained(false); });
 }
 
+bool Device::needs_path(DeviceId peer, TimePoint now) const {
+  const Connection* connection = connections_.find_by_peer(peer);
+  return connection != nullptr && connection->needs_path(now);
+}
+
+void Device::handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
+                                TimePoint now) {
+  update_connection(compute_device_id(certificate.name), [&](Connection& connection) {
+    connection.handle_certificate(certificate, now);
+    if (route) connection.add_address(route->remote, route->link, now);
+  });
+}
+
 void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   LocalLink* link = links_.find_link(id);
   if (link != nullptr && link->config.addresses == config.addresses &&
@@ -98,11 +112,14 @@ void Device::close_revoked_connections(TimePoint now) {
 bool Device::process_directory_events(TimePoint now) {
   using namespace directory_event;  // NOLINT(google-build-using-namespace)
   const Overloaded visitor{
-      [&](const ReachabilityChanged&) { links_.handle_reachability_change(); },
+      [&](const ReachabilityChanged&) {
+        links_.handle_reachability_change();
+        gateway_.request_review();
+      },
       [&](const RecordAcknowledged& event) {
-publisher_.handle_acknowledgement();
-events_.emplace_back(RegisteredEvent{event.version});
-},
+        publisher_.handle_acknowledgement();
+        events_.emplace_back(RegisteredEvent{event.version});
+      },
       [&](const LookupCompleted& event) {
         peers_.handle_lookup(event);
         update_connection(event.peer, [&](Connection& connection) {
@@ -110,14 +127,15 @@ events_.emplace_back(RegisteredEvent{event.version});
         });
       },
       [&](const CertificateFound& event) {
-        update_connection(compute_device_id(event.certificate.name), [&](Connection& connection) {
-          connection.handle_certificate(event.certificate, now);
-          if (const auto& route = event.local_route)
-            connection.add_address(route->remote, route->link, now);
-        });
+        gateway_.handle_beacon(event, now);
+        handle_certificate(event.certificate, event.local_route, now);
       },
       // The event does not name the peer, and the peer announces its new bindings anyway.
-      [&](const BindingEnded&) {}, [&](const PoolMapChanged&) { close_revoked_connections(now); }};
+      [&](const BindingEnded&) {},
+      [&](const PoolMapChanged&) {
+        close_revoked_connections(now);
+        gateway_.request_review();
+      }};
   bool has_event = false;
   while (const std::optional<DirectoryEvent> event = directory_.poll_event()) {
     std::visit(visitor, *event);
@@ -130,6 +148,7 @@ void Device::process_candidate_change(TimePoint now) {
   const CandidateChange change = links_.advance(now);
   const bool has_link_change = std::exchange(has_link_change_, false);
   if (change == CandidateChange::kNone) return;
+  gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
                                      now);
   update_connections(
@@ -141,12 +160,14 @@ void Device::advance(TimePoint now) {
   dispatcher_.advance(now);
   process_directory_events(now);
   do {
+    gateway_.advance(now);
     process_candidate_change(now);
     connections_.advance(now);
     publisher_.advance(now);
     transfers_.advance(now);
     if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {
       directory_.set_has_sessions(has_sessions_, now);
+      gateway_.set_has_sessions(has_sessions_);
     }
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
@@ -158,7 +179,8 @@ void Device::advance(TimePoint now) {
 TimePoint Device::get_next_timeout() const {
   return std::min({directory_.get_next_timeout(), dispatcher_.get_next_timeout(),
                    links_.get_next_timeout(), connections_.get_next_timeout(),
-                   publisher_.get_next_timeout(), transfers_.get_next_timeout()});
+                   publisher_.get_next_timeout(), transfers_.get_next_timeout(),
+                   gateway_.get_next_timeout()});
 }
 
 std::optional<Event> Device::poll_event() {

@@ -10,7 +10,7 @@ namespace roamlink {
 
 /// Composes the components of one device and routes the events between them. EndpointCore is its
 /// public face.
-class Device : private PeerConnector {
+class Device : private PeerConnector, private GatewayHost {
  public:
   Device(std::shared_ptr<const DeviceIdentity> identity, const EndpointEnvironment& environment,
          const EndpointSettings& settings, TimePoint now);
@@ -26,10 +26,12 @@ class Device : private PeerConnector {
   [[nodiscard]] Result<Connection*> ensure_connection(std::string_view peer);
 
   /// Precondition: `id` and `config` are valid.
-  void add_link(LinkId id, const LinkConfig& config, TimePoint now);
-  void remove_link(LinkId id, TimePoint now);
+  void add_link(LinkId id, const LinkConfig& config, TimePoint now) override;
+  void remove_link(LinkId id, TimePoint now) override;
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
-    dispatcher_.handle_datagram(route, datagram, now);
+    if (const auto delivery = gateway_.handle_datagram(route, datagram, now)) {
+      dispatcher_.handle_datagram(delivery->route, delivery->datagram, now);
+    }
   }
 
   void advance(TimePoint now);
@@ -39,6 +41,9 @@ class Device : private PeerConnector {
  private:
   Result<void> retain_peer(std::string_view peer, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
+  [[nodiscard]] bool needs_path(DeviceId peer, TimePoint now) const override;
+  void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
+                          TimePoint now) override;
 
   /// Returns whether the directory client had any event.
   bool process_directory_events(TimePoint now);
@@ -53,6 +58,7 @@ class Device : private PeerConnector {
   HandshakeKeys keys_;
   DropCounters drops_;
   EventQueue events_;
+  CrewGateway gateway_;
   DirectoryClient directory_;
   LocalLinks links_{directory_};
   CandidatePublisher publisher_{directory_, links_};
@@ -61,7 +67,7 @@ class Device : private PeerConnector {
   ConnectionTable connections_;
   TransferManager transfers_;
   ConnectionContext context_{path_context_, keys_,   peers_, connections_,
-                             transfers_,    events_, drops_};
+                             transfers_,    events_, drops_, gateway_};
   DatagramDispatcher dispatcher_{context_};
   bool has_link_change_ = false;
   bool has_sessions_ = false;

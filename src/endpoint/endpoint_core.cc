@@ -15,14 +15,15 @@ Result<void> validate_link(LinkId id, const LinkConfig& config) {
   const bool has_distinct_families =
       addresses.size() == 1 ||
       (addresses.size() == 2 && addresses[0].get_family() != addresses[1].get_family());
-  if (to_underlying(id) < kMaxLinkCount && has_distinct_families && config.mtu >= kMinMtu)
+  if (to_underlying(id) < kMaxPhysicalLinkCount && has_distinct_families && config.mtu >= kMinMtu)
     return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       fmt::format(
           "link {:?} has id {}, {} addresses and MTU {}: expected an id below {}, one or two "
           "addresses of distinct families, and an MTU of at least {}",
-          config.name, to_underlying(id), addresses.size(), config.mtu, kMaxLinkCount, kMinMtu));
+          config.name, to_underlying(id), addresses.size(), config.mtu, kMaxPhysicalLinkCount,
+          kMinMtu));
 }
 
 /// Returns `deadline` in the whole milliseconds in which the peer learns it.

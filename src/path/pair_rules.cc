@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/tunnel_messages.h"
+
 namespace roamlink {
 namespace {
 
@@ -64,7 +66,8 @@ bool can_reach_address(const LocalLink& link, const SocketAddress& address) {
   const SocketAddress* source = find_address(link.config.addresses, address.get_family());
   const AddressScope scope = address.get_scope();
   if (source == nullptr || link.config.is_relay_only || scope == AddressScope::kMulticast ||
-      address.get_port() == 0) {
+      address.get_port() == 0 ||
+      find_addressed_member(address).has_value() != (link.get_id() == kCrewLinkId)) {
     return false;
   }
   const AddressScope source_scope = source->get_scope();

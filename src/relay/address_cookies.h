@@ -4,6 +4,7 @@
 
 #include "base/time_util.h"
 #include "crypto/primitives.h"
+#include "relay/relay_types.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -17,11 +18,11 @@ class AddressCookies {
 
   explicit AddressCookies(RandomSource& random);
 
-  [[nodiscard]] AddressCookie issue_cookie(std::uint32_t serial, const SocketAddress& address,
+  [[nodiscard]] AddressCookie issue_cookie(std::uint32_t serial, const RelayRoute& route,
                                            TimePoint now) const;
   /// Returns the time of issue, or `std::nullopt` if the cookie is expired or not for these values.
   [[nodiscard]] std::optional<TimePoint> verify_cookie(AddressCookie cookie, std::uint32_t serial,
-                                                       const SocketAddress& address,
+                                                       const RelayRoute& route,
                                                        TimePoint now) const;
 
  private:

@@ -16,19 +16,11 @@
 namespace roamlink {
 namespace {
 
-// Media must stop 5 s after an address changes owner. The rest is for the transit time of the last
-// proof, the send queue and the transit time of the last packet.
-constexpr Duration kMediaLeaseDuration = 4700ms;
 // Longer than a usual round trip, so that one proof answers a burst of packets.
 constexpr Duration kProofRequestInterval = 150ms;
 constexpr Duration kSweepInterval = 5s;
 // The cache of senders' keys restarts at this size, about 40 MB.
 constexpr std::size_t kMaxCachedKeyCount = 500'000;
-
-bool has_media(ByteView packet) {
-  const std::optional<PacketHeader> header = decode_packet_header(packet);
-  return header && header->has_media;
-}
 
 bool is_newer_sequence(std::uint16_t sequence, std::uint16_t reference) {
   return static_cast<std::int16_t>(sequence - reference) > 0;
@@ -47,8 +39,12 @@ class RelayServer::Implementation {
     bindings_.remove_revoked(*pool_map_);
   }
 
-  void handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now) {
+  void handle_datagram(RelayRoute route, ByteView datagram, TimePoint now) {
     ++stats_.received_count;
+    if (const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram)) {
+      route.channel = envelope->channel;
+      datagram = envelope->datagram;
+    }
     const std::optional<RelayMessage> message = decode_relay_message(datagram);
     if (!message) {
       ++stats_.malformed_count;
@@ -125,7 +121,7 @@ class RelayServer::Implementation {
       if (!forward_to_binding(id, *binding, request, arrival.time)) {
         hold_packet(request, arrival.time);
       }
-    } else if (has_media(request.packet)) {
+    } else if (is_media_packet(request.packet)) {
       // Media follows an answered challenge, so this binding is not one whose proof is in flight.
       ++stats_.undeliverable_count;
       send_reply(UnknownBinding{id}, request.sender_serial, *key, arrival);
@@ -135,7 +131,7 @@ class RelayServer::Implementation {
   }
 
   void forward_to_device(DeviceId device, const ForwardRequest& request, TimePoint now) {
-    if (has_media(request.packet)) {
+    if (is_media_packet(request.packet)) {
       ++stats_.malformed_count;
       return;
     }
@@ -152,7 +148,7 @@ class RelayServer::Implementation {
     if (now >= binding.media_expiry_time) {
       // Also after a handshake, so that an idle device is ready for the media that follows.
       request_proof(id, binding, now);
-      if (has_media(request.packet)) return false;
+      if (is_media_packet(request.packet)) return false;
     }
     enqueue_datagram(request.sender_serial, {binding.route, request.traffic_class, request.packet},
                      now);
@@ -188,7 +184,8 @@ class RelayServer::Implementation {
     if (!status) return;
     const SocketAddress& source = arrival.route.remote;
     BindResponse response{request.binding, request.sequence, *status,
-                          cookies_.issue_cookie(request.serial, source, arrival.time), source};
+                          cookies_.issue_cookie(request.serial, arrival.route, arrival.time),
+                          source};
     if (*status == BindStatus::kChallenge) {
       send_reply(response, request.serial, key, arrival);
       return;
@@ -205,13 +202,14 @@ class RelayServer::Implementation {
   /// Returns the status to report, or `std::nullopt` if the table is full.
   std::optional<BindStatus> apply_bind_request(const BindRequest& request, Binding* binding,
                                                const Arrival& arrival) {
-    if (binding != nullptr && binding->route.remote != arrival.route.remote) {
+    if (binding != nullptr && (binding->route.remote != arrival.route.remote ||
+                               binding->route.channel != arrival.route.channel)) {
       // The device has lost the bound address, which may already belong to another.
       binding->media_expiry_time = kDistantPast;
       return BindStatus::kChallenge;
     }
     const std::optional<TimePoint> cookie_time =
-        cookies_.verify_cookie(request.cookie, request.serial, arrival.route.remote, arrival.time);
+        cookies_.verify_cookie(request.cookie, request.serial, arrival.route, arrival.time);
     if (!cookie_time) return BindStatus::kChallenge;
 
     const Binding proven{.route = arrival.route,
@@ -277,7 +275,12 @@ class RelayServer::Implementation {
     enqueue_datagram(serial, {arrival.route, traffic_class, datagram}, arrival.time);
   }
 
-  void enqueue_datagram(std::uint32_t serial, const RelayOutput& output, TimePoint arrival_time) {
+  void enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time) {
+    if (output.route.channel != 0) {
+      ByteWriter writer(envelope_buffer_);
+      encode_gateway_envelope({output.route.channel, output.payload}, writer);
+      output.payload = writer.get_written();
+    }
     if (!send_queue_.push_datagram(serial, output, arrival_time)) ++stats_.overflow_count;
   }
 
@@ -292,6 +295,8 @@ class RelayServer::Implementation {
   TimePoint sweep_time_ = kNever;
   RelayStats stats_;
   DatagramBuffer buffer_{};
+  /// An envelope is smaller than the header that the relay removes from a packet.
+  DatagramBuffer envelope_buffer_{};
 };
 
 RelayServer::RelayServer(const ServerIdentity& identity, RandomSource& random)

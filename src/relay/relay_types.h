@@ -11,6 +11,8 @@ struct RelayRoute {
   SocketAddress remote;
   /// The server's own address, from which datagrams to `remote` must leave. Opaque to the relay.
   SocketAddress local;
+  /// Names a device behind the crew gateway at `remote`, or is 0. Drivers leave it 0 and ignore it.
+  std::uint16_t channel = 0;
 
   friend bool operator==(const RelayRoute&, const RelayRoute&) = default;
 };

@@ -2,9 +2,44 @@
 
 #include <array>
 
+#include "base/overloaded.h"
 #include "wire/datagram_type.h"
 
 namespace roamlink {
+namespace {
+
+enum MessageType : std::uint8_t { kBeacon = 0x48, kPoolMapRequest = 0x49, kPoolMapResponse = 0x4a };
+constexpr unsigned kMeteredBit = 0x80;
+
+void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
+  writer.write(beacon.kind);
+  if (beacon.kind == BeaconKind::kAnnouncement) {
+    encode_uplink_offers(beacon.uplinks, writer);
+  } else if (beacon.kind == BeaconKind::kUplinkSolicitation) {
+    writer.write(beacon.attempt);
+  } else {
+    writer.write(beacon.target);
+  }
+  writer.write_varint(beacon.pool_map_epoch);
+  writer.write_bytes(beacon.certificate);
+}
+
+Beacon decode_beacon(ByteReader& reader) {
+  Beacon beacon{.kind = reader.read<BeaconKind>()};
+  if (beacon.kind == BeaconKind::kAnnouncement) {
+    beacon.uplinks = decode_uplink_offers(reader);
+  } else if (beacon.kind == BeaconKind::kUplinkSolicitation) {
+    beacon.attempt = reader.read<std::uint8_t>();
+  } else {
+    beacon.target = reader.read<DeviceId>();
+  }
+  if (beacon.kind > BeaconKind::kUplinkSolicitation) reader.invalidate();
+  beacon.pool_map_epoch = reader.read_varint();
+  beacon.certificate = reader.read_remaining();
+  return beacon;
+}
+
+}  // namespace
 
 SocketAddress get_beacon_group(AddressFamily family) {
   static constexpr std::array<std::uint8_t, 4> kIpv4Group{239, 255, 82, 76};
@@ -14,28 +49,54 @@ SocketAddress get_beacon_group(AddressFamily family) {
   return {kIpv6Group, kBeaconPort};
 }
 
-void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
-  writer.write(beacon.kind);
+void encode_local_message(const LocalMessage& message, ByteWriter& writer) {
+  writer.write(kBeacon + message.index(), 1);
   writer.write(kWireVersion);
-  if (beacon.kind == BeaconKind::kQuery) writer.write(beacon.target);
-  writer.write_varint(beacon.pool_map_epoch);
-  writer.write_bytes(beacon.certificate);
+  std::visit(Overloaded{[&](const Beacon& beacon) { encode_beacon(beacon, writer); },
+                        [&](const PoolMapRequest& request) { writer.write_varint(request.offset); },
+                        [&](const PoolMapResponse& response) {
+                          writer.write_varint(response.epoch);
+                          encode_pool_map_chunk(response.chunk, writer);
+                        }},
+             message);
 }
 
-std::optional<Beacon> decode_beacon(ByteView datagram) {
+std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   if (datagram.size() <= kBeaconTagSize) return std::nullopt;
   ByteReader reader(datagram.first(datagram.size() - kBeaconTagSize));
-  Beacon beacon{.kind = reader.read<BeaconKind>()};
+  const auto type = reader.read<std::uint8_t>();
   if (reader.read<std::uint8_t>() != kWireVersion) return std::nullopt;
-  if (beacon.kind == BeaconKind::kQuery) {
-    beacon.target = reader.read<DeviceId>();
-  } else if (beacon.kind != BeaconKind::kAnnouncement) {
-    return std::nullopt;
+  std::optional<LocalMessage> message;
+  if (type == kBeacon) {
+    message = decode_beacon(reader);
+  } else if (type == kPoolMapRequest) {
+    message = PoolMapRequest{reader.read_varint()};
+  } else if (type == kPoolMapResponse) {
+    message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader)};
   }
-  beacon.pool_map_epoch = reader.read_varint();
-  beacon.certificate = reader.read_remaining();
-  if (!reader.is_valid()) return std::nullopt;
-  return beacon;
+  if (!reader.is_complete()) message.reset();
+  return message;
+}
+
+void encode_uplink_offers(const UplinkOffers& offers, ByteWriter& writer) {
+  writer.write(offers.size(), 1);
+  for (const UplinkOffer& offer : offers) {
+    writer.write(to_underlying(offer.kind) | (offer.is_metered ? kMeteredBit : 0), 1);
+    writer.write(offer.network_hash);
+  }
+}
+
+UplinkOffers decode_uplink_offers(ByteReader& reader) {
+  UplinkOffers offers;
+  const auto count = reader.read<std::uint8_t>();
+  if (count > kMaxUplinkOfferCount) reader.invalidate();
+  while (reader.is_valid() && offers.size() < count) {
+    const auto flags = reader.read<std::uint8_t>();
+    offers.push_back({static_cast<LinkKind>(flags & ~kMeteredBit), (flags & kMeteredBit) != 0,
+                      reader.read<std::uint16_t>()});
+    if (offers.back().kind > LinkKind::kWired) reader.invalidate();
+  }
+  return offers;
 }
 
 }  // namespace roamlink

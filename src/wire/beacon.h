@@ -3,33 +3,65 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <variant>
+#include <vector>
 
 #include "base/ids.h"
 #include "roamlink/beacon_group.h"
-#include "wire/byte_io.h"
+#include "wire/registry_messages.h"
 
-// Local discovery (docs/formats/relay.md). A beacon leaves from the link's unicast socket, so its
+// Local discovery (docs/formats/local.md). A message leaves from the link's unicast socket, so its
 // source is the sender's host candidate. On the wire it is followed by a MAC under the beacon key.
 
 namespace roamlink {
 
 inline constexpr std::size_t kBeaconTagSize = 16;
+inline constexpr std::size_t kMaxUplinkOfferCount = 3;
+
+/// A link over which a gateway reaches the pool.
+struct UplinkOffer {
+  LinkKind kind{};
+  bool is_metered = false;
+  /// A hash of the link's public IP address. Links with the same value probably fail together.
+  std::uint16_t network_hash = 0;
+
+  friend bool operator==(const UplinkOffer&, const UplinkOffer&) = default;
+};
+using UplinkOffers = std::vector<UplinkOffer>;
 
 enum class BeaconKind : std::uint8_t {
-  kAnnouncement = 0x48,  ///< Multicast, or unicast in answer to a query.
-  kQuery = 0x49,         ///< Multicast. Asks `target` for an announcement.
+  kAnnouncement,  ///< Multicast, or unicast in answer to one of the others, which are multicast.
+  kQuery,         ///< Asks `target` for an announcement.
+  kMemberSolicitation,  ///< As kQuery, and asks every other device to forward to `target`.
+  kUplinkSolicitation,  ///< Asks the devices that have an uplink to offer for an announcement.
 };
 
 struct Beacon {
   BeaconKind kind{};
-  DeviceId target{};  ///< Only in a query.
+  DeviceId target{};         ///< kQuery and kMemberSolicitation.
+  std::uint8_t attempt = 0;  ///< kUplinkSolicitation: how many before this one had no answer.
+  UplinkOffers uplinks;      ///< kAnnouncement.
   std::uint64_t pool_map_epoch = 0;
-  ByteView certificate;  ///< The sender's. Points into the datagram.
+  ByteView certificate;  ///< The sender's.
 };
 
-/// Writes `beacon` without its tag.
-void encode_beacon(const Beacon& beacon, ByteWriter& writer);
-/// Decodes a whole datagram. Does not verify the tag.
-[[nodiscard]] std::optional<Beacon> decode_beacon(ByteView datagram);
+struct PoolMapRequest {
+  std::uint64_t offset = 0;
+};
+
+struct PoolMapResponse {
+  std::uint64_t epoch = 0;
+  PoolMapChunk chunk;
+};
+
+using LocalMessage = std::variant<Beacon, PoolMapRequest, PoolMapResponse>;
+
+/// Writes `message` without its tag.
+void encode_local_message(const LocalMessage& message, ByteWriter& writer);
+/// Decodes a whole datagram, into which the result points. Does not verify the tag.
+[[nodiscard]] std::optional<LocalMessage> decode_local_message(ByteView datagram);
+
+void encode_uplink_offers(const UplinkOffers& offers, ByteWriter& writer);
+[[nodiscard]] UplinkOffers decode_uplink_offers(ByteReader& reader);
 
 }  // namespace roamlink

@@ -31,4 +31,14 @@ std::optional<PacketHeader> decode_packet_header(ByteView packet) {
   return header;
 }
 
+bool is_media_packet(ByteView packet) {
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  return header && header->has_media;
+}
+
+bool is_file_packet(ByteView packet) {
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  return header && header->space >= PacketSpace::kFirstFile;
+}
+
 }  // namespace roamlink

@@ -38,4 +38,9 @@ struct PacketHeader {
 void encode_packet_header(const PacketHeader& header, ByteWriter& writer);
 [[nodiscard]] std::optional<PacketHeader> decode_packet_header(ByteView packet);
 
+/// Returns whether `packet` is under connection keys and carries frames or file bytes.
+[[nodiscard]] bool is_media_packet(ByteView packet);
+/// Returns whether `packet` is under connection keys and carries file bytes.
+[[nodiscard]] bool is_file_packet(ByteView packet);
+
 }  // namespace roamlink

@@ -14,6 +14,7 @@ enum MessageType : std::uint8_t {
   kUnknownBinding = 0x6b,
   kCertificateRequest = 0x6c,
   kCertificateResponse = 0x6d,
+  kGatewayEnvelope = 0x6e,
   // The low three bits of these two hold the traffic class.
   kForwardToBinding = 0x70,
   kForwardToDevice = 0x78,
@@ -159,6 +160,20 @@ std::optional<RelayMessage> decode_relay_message(ByteView datagram) {
   const RelayMessage message = decode_body(reader);
   if (!reader.is_complete()) return std::nullopt;
   return message;
+}
+
+void encode_gateway_envelope(const GatewayEnvelope& envelope, ByteWriter& writer) {
+  writer.write(kGatewayEnvelope);
+  writer.write(envelope.channel);
+  writer.write_bytes(envelope.datagram);
+}
+
+std::optional<GatewayEnvelope> decode_gateway_envelope(ByteView datagram) {
+  ByteReader reader(datagram);
+  if (reader.read<std::uint8_t>() != kGatewayEnvelope) return std::nullopt;
+  const GatewayEnvelope envelope{reader.read<std::uint16_t>(), reader.read_remaining()};
+  if (envelope.channel == 0 || envelope.datagram.empty()) return std::nullopt;
+  return envelope;
 }
 
 }  // namespace roamlink

@@ -16,6 +16,9 @@ namespace roamlink {
 
 inline constexpr std::size_t kBindingIdSize = 6;
 inline constexpr std::size_t kRelayTagSize = 5;
+/// How long after a proof media may be forwarded to an address. It must stop 5 s after the address
+/// changes owner; the rest is for the transit of the last proof and of the last packet.
+inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
 
 /// A relay's proof that it sent a datagram to an address recently. Opaque to the device.
 enum class AddressCookie : std::uint64_t { kNone = 0 };
@@ -84,6 +87,15 @@ using RelayMessage = std::variant<ForwardRequest, BindRequest, BindResponse, Pro
 void encode_relay_message(const RelayMessage& message, ByteWriter& writer);
 /// Decodes a whole datagram. Does not verify the tag.
 [[nodiscard]] std::optional<RelayMessage> decode_relay_message(ByteView datagram);
+
+/// A datagram between a relay and a device behind a crew gateway. It has no tag of its own.
+struct GatewayEnvelope {
+  std::uint16_t channel = 0;  ///< Names the device among the gateway's clients. Never 0.
+  ByteView datagram;          ///< Not empty.
+};
+
+void encode_gateway_envelope(const GatewayEnvelope& envelope, ByteWriter& writer);
+[[nodiscard]] std::optional<GatewayEnvelope> decode_gateway_envelope(ByteView datagram);
 
 /// Returns the binding id made of the first byte of `device` and 40 of `random_bits`. The second
 /// byte of every request about a device is therefore the same, and selects the relay's thread.

@@ -21,7 +21,8 @@ struct Phone {
       : address(parse_address(fmt::format("10.0.{}.{}:4000", index / 200, index % 200 + 1))),
         context(std::make_shared<DeviceIdentity>(
                     fleet.issue_device(fmt::format("phone{}", index), random)),
-                sink, random, drops, [&fleet]() -> const PoolMap& { return *fleet.get_pool_map(); }) {}
+                sink, random, drops,
+                [&fleet]() -> const PoolMap& { return *fleet.get_pool_map(); }) {}
 
   std::vector<directory_event::CertificateFound> take_events() {
     std::vector<directory_event::CertificateFound> events;
@@ -29,6 +30,12 @@ struct Phone {
       events.push_back(std::get<directory_event::CertificateFound>(*event));
     }
     return events;
+  }
+
+  void handle_datagram(const Route& route, ByteView datagram, TimePoint now) {
+    if (const auto message = context.open_local_message(datagram)) {
+      beacons.handle_beacon(route, std::get<Beacon>(*message), now);
+    }
   }
 
   SocketAddress address;
@@ -53,7 +60,7 @@ class BeaconClientTest : public ::testing::Test {
       multicast_count_ += is_multicast ? 1 : 0;
       for (Phone& phone : phones_) {
         if (is_multicast || phone.address == datagram.route.remote) {
-          phone.beacons.handle_datagram({kLink, sender.address}, datagram.payload, now_);
+          phone.handle_datagram({kLink, sender.address}, datagram.payload, now_);
         }
       }
     }
@@ -108,8 +115,8 @@ TEST_F(BeaconClientTest, IgnoresAnotherFleetARevokedPhoneAndDamagedBeacons) {
   for (std::size_t index = 0; index < query.size(); ++index) {
     Bytes altered = query;
     altered[index] ^= 1;
-    alice.beacons.handle_datagram({kLink, bob.address}, altered, now_);
-    alice.beacons.handle_datagram({kLink, bob.address}, ByteView(query).first(index), now_);
+    alice.handle_datagram({kLink, bob.address}, altered, now_);
+    alice.handle_datagram({kLink, bob.address}, ByteView(query).first(index), now_);
   }
   ASSERT_TRUE(fleet_.revoke_serials({{bob.context.get_identity().certificate.serial}}));
   for (Phone* sender : {&stranger, &bob}) {

@@ -58,7 +58,7 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
       network_(core_, media_loop_, network_loop_, cache_, identity_->device_id, options.network,
                log_) {
   core_.start(identity_, {network_, get_system_random(), cache_, *transfer_storage_},
-              {options.transfer, options.tuning});
+              {options.transfer, options.tuning, options.gateway});
 }
 
 Result<void> EndpointDriver::start(const NetworkOptions& options) {

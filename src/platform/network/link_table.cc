@@ -17,7 +17,7 @@ Result<LinkId> LinkTable::set_link(OpenLink link) {
   if (slot.key != key && slot.link) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("cannot add link {:?}: the limit is {} links", link.config.name,
-                                  kMaxLinkCount));
+                                  kMaxPhysicalLinkCount));
   }
   slot.key = std::move(key);
   slot.uses_nat64 = link.uses_nat64();

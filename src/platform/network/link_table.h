@@ -41,7 +41,7 @@ class LinkTable final : public DatagramSink {
 
   LogFunction log_;
   AddressTranslator translator_;
-  std::array<Slot, kMaxLinkCount> slots_;
+  std::array<Slot, kMaxPhysicalLinkCount> slots_;
   std::uint64_t removal_count_ = 0;
 };
 

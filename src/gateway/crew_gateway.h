@@ -1,0 +1,60 @@
+#pragma once
+
+#include "gateway/member_client.h"
+#include "gateway/member_forwarder.h"
+#include "gateway/uplink_client.h"
+#include "gateway/uplink_forwarder.h"
+
+namespace roamlink {
+
+/// Both sides of crew gateways (docs/gateway.md): uses neighbors as the virtual links
+/// `kGatewayLinkId` and `kCrewLinkId`, and forwards for them. Performs no I/O and reads no clock.
+///
+/// It sits between a device and its driver. The device sends every datagram through it, and passes
+/// every received one to `handle_datagram` first.
+class CrewGateway final : public DatagramSink {
+ public:
+  /// A datagram for the device's own protocols.
+  struct Delivery {
+    Route route;
+    MutableByteView datagram;
+  };
+
+  /// Does not use the references of `context`, so their objects may be constructed later.
+  CrewGateway(const GatewayContext& context, TimePoint now) : context_(context), now_(now) {}
+  CrewGateway(const CrewGateway&) = delete;
+  CrewGateway& operator=(const CrewGateway&) = delete;
+  ~CrewGateway() override = default;
+
+  void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
+  /// Returns `datagram` itself, or what a tunnel carried in it, or nothing if it was consumed.
+  [[nodiscard]] std::optional<Delivery> handle_datagram(const Route& route,
+                                                        MutableByteView datagram, TimePoint now);
+  void handle_beacon(const directory_event::CertificateFound& beacon, TimePoint now);
+  /// Reports a change of a link, its reachability or the pool map.
+  void request_review() { needs_review_ = true; }
+  void set_has_sessions(bool has_sessions);
+  /// Looks for a neighbor that hears `peer`, until the host no longer needs a path to it.
+  void seek_member(DeviceId peer, TimePoint now) { member_client_.seek_member(peer, now); }
+
+  /// Takes constant time if nothing is due.
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  [[nodiscard]] std::optional<Delivery> handle_message(const Tunnel& tunnel,
+                                                       const TunnelMessage& message,
+                                                       MutableByteView datagram);
+
+  GatewayContext context_;
+  TimePoint now_;  ///< Of the last input, for the datagrams that it causes.
+  TunnelTable tunnels_{context_};
+  UplinkClient uplink_client_{context_, tunnels_};
+  MemberClient member_client_{context_, tunnels_};
+  UplinkForwarder uplink_forwarder_{context_, tunnels_};
+  MemberForwarder member_forwarder_{context_, tunnels_};
+  bool has_sessions_ = false;
+  bool needs_review_ = false;
+};
+
+}  // namespace roamlink

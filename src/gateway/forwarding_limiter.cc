@@ -1,0 +1,92 @@
+#include "gateway/forwarding_limiter.h"
+
+namespace roamlink {
+namespace {
+
+constexpr double kIpUdpHeaderSize = 28;
+// A burst is short enough for the queue that it causes not to make frames late, and holds at least
+// a few of the largest datagrams.
+constexpr double kBurstSeconds = 0.06;
+constexpr double kMinBurstSize = 4096;
+// The shares of a burst that a class must leave for the classes above it.
+constexpr double kFileReserve = 0.5;
+constexpr double kVoiceReserve = 0.1;
+// Several times the queue that transfers aim for, and less than their retransmission timeout.
+constexpr double kQueueSeconds = 0.15;
+
+// Above the 20 ms that transfers cause, and the jitter of a radio link.
+constexpr Duration kMaxQueueingDelay = 35ms;
+constexpr double kDecreaseFactor = 0.6;
+constexpr double kIncreaseFactor = 1.05;
+// Keeps the neighbors' checks and bindings alive.
+constexpr double kMinRate = 2000;
+
+double compute_burst_size(double rate) { return std::max(rate * kBurstSeconds, kMinBurstSize); }
+
+}  // namespace
+
+ForwardingLimiter::ForwardingLimiter(double max_bytes_per_second)
+    : max_rate_(std::max(max_bytes_per_second, kMinRate)),
+      rate_(max_rate_),
+      bucket_(rate_, compute_burst_size(rate_)) {}
+
+TimePoint ForwardingLimiter::get_admission_time(std::size_t size, double reserve,
+                                                TimePoint now) const {
+  return bucket_.get_available_time(
+      static_cast<double>(size) + kIpUdpHeaderSize + reserve * compute_burst_size(rate_), now);
+}
+
+void ForwardingLimiter::charge_datagram(std::size_t size, TimePoint now) {
+  const double cost = static_cast<double>(size) + kIpUdpHeaderSize;
+  bucket_.consume(cost, now);
+  admitted_byte_count_ += cost;
+}
+
+bool ForwardingLimiter::admit_datagram(TrafficClass traffic_class, std::size_t size,
+                                       TimePoint now) {
+  if (get_admission_time(size, traffic_class == TrafficClass::kVoice ? kVoiceReserve : 0, now) >
+      now)
+    return false;
+  charge_datagram(size, now);
+  return true;
+}
+
+bool ForwardingLimiter::queue_file_datagram(ByteView datagram, SendFunction send) {
+  if (static_cast<double>(queued_byte_count_) > std::max(rate_ * kQueueSeconds, kMinBurstSize))
+    return false;
+  queue_.push_back({Bytes(datagram.begin(), datagram.end()), std::move(send)});
+  queued_byte_count_ += datagram.size();
+  return true;
+}
+
+void ForwardingLimiter::advance(TimePoint now) {
+  for (; get_next_timeout(now) <= now; queue_.pop_front()) {
+    const QueuedDatagram& queued = queue_.front();
+    queued_byte_count_ -= queued.datagram.size();
+    charge_datagram(queued.datagram.size(), now);
+    queued.send(queued.datagram, now);
+  }
+}
+
+TimePoint ForwardingLimiter::get_next_timeout(TimePoint now) const {
+  return queue_.empty() ? kNever
+                        : get_admission_time(queue_.front().datagram.size(), kFileReserve, now);
+}
+
+void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
+  const double recent_rate = admitted_byte_count_ / to_seconds(now - measurement_time_ + 1ms);
+  set_rate(queueing_delay > kMaxQueueingDelay ? std::min(rate_, recent_rate) * kDecreaseFactor
+                                              : rate_ * kIncreaseFactor,
+           now);
+}
+
+void ForwardingLimiter::restore_rate(TimePoint now) { set_rate(max_rate_, now); }
+
+void ForwardingLimiter::set_rate(double bytes_per_second, TimePoint now) {
+  rate_ = std::clamp(bytes_per_second, kMinRate, max_rate_);
+  bucket_.set_limits(rate_, compute_burst_size(rate_), now);
+  admitted_byte_count_ = 0;
+  measurement_time_ = now;
+}
+
+}  // namespace roamlink

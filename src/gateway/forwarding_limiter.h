@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "base/token_bucket.h"
+#include "roamlink/environment.h"
+
+namespace roamlink {
+
+/// Limits the bytes that a gateway forwards. As tokens run out, it delays files, then refuses
+/// voice, and refuses checks last. Files wait in a queue because their senders react to delay, not
+/// to loss.
+class ForwardingLimiter {
+ public:
+  using SendFunction = std::function<void(ByteView datagram, TimePoint now)>;
+
+  explicit ForwardingLimiter(double max_bytes_per_second);
+
+  /// For datagrams that carry no file bytes.
+  [[nodiscard]] bool admit_datagram(TrafficClass traffic_class, std::size_t size, TimePoint now);
+  /// Calls `send` with a copy of `datagram` in a later `advance`. Returns false if the queue is
+  /// full.
+  [[nodiscard]] bool queue_file_datagram(ByteView datagram, SendFunction send);
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout(TimePoint now) const;
+  /// Lowers the limit below the recent rate if the uplink has a queue, and else raises it a little.
+  void adapt_rate(Duration queueing_delay, TimePoint now);
+  void restore_rate(TimePoint now);
+
+ private:
+  struct QueuedDatagram {
+    Bytes datagram;
+    SendFunction send;
+  };
+
+  /// Returns when `size` bytes can be sent while `reserve`, a share of the burst, remains.
+  [[nodiscard]] TimePoint get_admission_time(std::size_t size, double reserve, TimePoint now) const;
+  void charge_datagram(std::size_t size, TimePoint now);
+  void set_rate(double bytes_per_second, TimePoint now);
+
+  double max_rate_;
+  double rate_;
+  TokenBucket bucket_;
+  std::list<QueuedDatagram> queue_;
+  std::size_t queued_byte_count_ = 0;
+  double admitted_byte_count_ = 0;
+  TimePoint measurement_time_ = kDistantPast;
+};
+
+}  // namespace roamlink

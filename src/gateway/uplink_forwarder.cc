@@ -1,0 +1,286 @@
+#include "gateway/uplink_forwarder.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/random.h"
+#include "crypto/relay_authentication.h"
+#include "wire/datagram_type.h"
+#include "wire/packet_header.h"
+
+namespace roamlink {
+namespace {
+
+// Longer than a registry takes to answer or refuse.
+constexpr Duration kRegistryReplyTimeout = 3s;
+// A client repeats a bind request no sooner than this, except for its hedges.
+constexpr Duration kBindRetryDelay = 110ms;
+// While the gateway talks, it measures its uplink's queue this often.
+constexpr Duration kAdaptationInterval = 400ms;
+// Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
+constexpr Duration kOwnVoiceMemory = 5s;
+
+/// Relays add no traffic class to what they forward, so it is read from the packet's header.
+TrafficClass classify_relayed_packet(ByteView packet) {
+  if (is_file_packet(packet)) return TrafficClass::kFile;
+  if (is_media_packet(packet)) return TrafficClass::kVoice;
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  if (!header) return TrafficClass::kCheck;
+  return header->space == PacketSpace::kRealtime ? TrafficClass::kFeedback : TrafficClass::kFile;
+}
+
+}  // namespace
+
+UplinkForwarder::UplinkForwarder(const GatewayContext& context, TunnelTable& tunnels)
+    : context_(context),
+      tunnels_(tunnels),
+      outbound_limiter_(get_forwarding_rate(context.settings)),
+      inbound_limiter_(get_forwarding_rate(context.settings)) {}
+
+UplinkForwarder::Client* UplinkForwarder::find_client(TunnelId tunnel) {
+  const auto client = std::ranges::find(clients_, tunnel, &Client::tunnel);
+  return client == clients_.end() ? nullptr : &*client;
+}
+
+std::uint16_t UplinkForwarder::generate_channel() const {
+  while (true) {
+    const auto channel = generate_random<std::uint16_t>(context_.random);
+    if (channel != 0 && std::ranges::count(clients_, channel, &Client::channel) == 0)
+      return channel;
+  }
+}
+
+Uplinks UplinkForwarder::list_usable_uplinks(LinkId link) const {
+  Uplinks usable;
+  if (!context_.settings.forwards_for_neighbors) return usable;
+  for (const Uplink& uplink : uplinks_) {
+    if (uplink.is_confirmed && uplink.id != link) usable.push_back(uplink);
+  }
+  // A dependent uplink may run over `link` itself.
+  if (std::ranges::all_of(usable, &Uplink::is_dependent) &&
+      std::ranges::count(uplinks_, link, &Uplink::id) > 0) {
+    usable.clear();
+  }
+  return usable;
+}
+
+void UplinkForwarder::set_uplinks(const Uplinks& uplinks, TimePoint now) {
+  uplinks_ = uplinks;
+  std::erase_if(clients_, [&](const Client& client) {
+    return tunnels_.find_tunnel(client.tunnel) == nullptr;
+  });
+  for (Client& client : clients_) {
+    if (assign_uplink(client, *tunnels_.find_tunnel(client.tunnel))) send_status(client, now);
+  }
+  publish_offers(now);
+}
+
+void UplinkForwarder::publish_offers(TimePoint now) {
+  for (const LocalLink* link : context_.links.get_links()) {
+    UplinkOffers offers;
+    for (const Uplink& uplink : list_usable_uplinks(link->get_id())) {
+      if (offers.size() < kMaxUplinkOfferCount && clients_.size() < kMaxClientCount) {
+        offers.push_back(uplink.offer);
+      }
+    }
+    context_.directory.set_offered_uplinks(link->get_id(), offers, now);
+  }
+}
+
+bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
+  const Uplinks usable = list_usable_uplinks(tunnel.route.link);
+  const std::optional<Uplink> previous = std::exchange(client.uplink, std::nullopt);
+  if (usable.empty()) return previous.has_value();
+  const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
+    return std::tuple(!previous || previous->id != uplink.id, uplink.offer != client.preferred,
+                      uplink.is_dependent, uplink.offer.is_metered);
+  });
+  client.uplink = best;
+  if (previous && previous->id == best.id && previous->offer == best.offer) return false;
+  ++client.generation;
+  return true;
+}
+
+void UplinkForwarder::send_status(const Client& client, TimePoint now) {
+  tunnel::UplinkStatus status{client.generation};
+  if (client.uplink) status.uplink = client.uplink->offer;
+  tunnels_.send_message(client.tunnel, status, now);
+}
+
+void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkRequest& request,
+                                     TimePoint now) {
+  Client* client = find_client(tunnel.id);
+  if (client == nullptr) {
+    // A neighbor has one gateway link, so its earlier tunnel is abandoned.
+    std::erase_if(clients_, [&](const Client& other) {
+      const Tunnel* other_tunnel = tunnels_.find_tunnel(other.tunnel);
+      return other_tunnel == nullptr || other_tunnel->peer == tunnel.peer;
+    });
+    if (clients_.size() == kMaxClientCount) {
+      tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);
+      return;
+    }
+    const ForwardingLimiter limiter(get_forwarding_rate(context_.settings) / 2);
+    client = &clients_.emplace_back(Client{.tunnel = tunnel.id,
+                                           .channel = generate_channel(),
+                                           .preferred = request.preferred,
+                                           .outbound_limiter = limiter,
+                                           .inbound_limiter = limiter});
+    assign_uplink(*client, tunnel);
+    publish_offers(now);
+  }
+  send_status(*client, now);
+}
+
+void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traffic_class,
+                                          TimePoint now) {
+  if (traffic_class == TrafficClass::kRegistration) own_registration_time_ = now;
+  const auto uses_link = [&](const Client& client) {
+    return client.uplink && client.uplink->id == route.link;
+  };
+  if (traffic_class == TrafficClass::kVoice && std::ranges::any_of(clients_, uses_link)) {
+    own_voice_time_ = now;
+  }
+}
+
+void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
+  if (now - adaptation_time_ < kAdaptationInterval) return;
+  const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
+  adaptation_time_ = now;
+  if (now - own_voice_time_ > kOwnVoiceMemory) {
+    outbound_limiter_.restore_rate(now);
+    return;
+  }
+  outbound_limiter_.adapt_rate(
+      has_recent_sample ? context_.directory.get_reachability(uplink).queueing_delay : Duration{},
+      now);
+  context_.directory.refresh_bindings(uplink, now);
+}
+
+void UplinkForwarder::watch_bind_request(Client& client, LinkId uplink, TimePoint now) {
+  // An idle gateway would otherwise notice the loss of its uplink only at its next burst.
+  if (client.unanswered_time != kNever && now - client.unanswered_time > kBindRetryDelay) {
+    context_.directory.refresh_bindings(uplink, now);
+  }
+  client.unanswered_time = std::min(client.unanswered_time, now);
+}
+
+void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::ServerDatagram& carried,
+                                        TimePoint now) {
+  Client* client = find_client(tunnel.id);
+  if (client == nullptr || !client->uplink) {
+    tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);
+    return;
+  }
+  const Uplink uplink = *client->uplink;
+  const std::optional<Route> route =
+      find_server_route(context_.directory, uplink.id, {carried.server, carried.is_registry});
+  const std::optional<RelayMessage> message = decode_relay_message(carried.datagram);
+  const bool is_registry =
+      classify_datagram(carried.datagram.front()) == DatagramProtocol::kRegistry;
+  if (!route || (carried.is_registry ? !is_registry : !message)) {
+    ++context_.drops.malformed_count;
+    return;
+  }
+  const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
+  const bool is_file = forward != nullptr && is_file_packet(forward->packet);
+  if (forward != nullptr && is_media_packet(forward->packet)) protect_own_voice(uplink.id, now);
+  const TrafficClass traffic_class = carried.traffic_class;
+  if (is_file) {
+    const auto send = [this, relay = *route, channel = client->channel](ByteView datagram,
+                                                                        TimePoint /*now*/) {
+      send_to_relay(relay, TrafficClass::kFile, {channel, datagram});
+    };
+    if (uplink.offer.is_metered || !outbound_limiter_.queue_file_datagram(carried.datagram, send)) {
+      ++context_.drops.rate_limited_count;
+    }
+  } else if (!client->outbound_limiter.admit_datagram(traffic_class, carried.datagram.size(),
+                                                      now) ||
+             !outbound_limiter_.admit_datagram(traffic_class, carried.datagram.size(), now)) {
+    ++context_.drops.rate_limited_count;
+  } else if (message) {
+    if (std::holds_alternative<BindRequest>(*message)) watch_bind_request(*client, uplink.id, now);
+    send_to_relay(*route, traffic_class, {client->channel, carried.datagram});
+  } else {
+    client->registry_request_times[carried.server] = now;
+    context_.sink.send_datagram(*route, traffic_class, carried.datagram);
+  }
+}
+
+void UplinkForwarder::send_to_relay(const Route& route, TrafficClass traffic_class,
+                                    const GatewayEnvelope& envelope) {
+  DatagramBuffer buffer;
+  ByteWriter writer(buffer);
+  encode_gateway_envelope(envelope, writer);
+  if (writer.is_valid() && context_.links.find_link(route.link) != nullptr) {
+    context_.sink.send_datagram(route, traffic_class, writer.get_written());
+  }
+}
+
+void UplinkForwarder::send_to_client(Client& client, const tunnel::ServerDatagram& carried,
+                                     TimePoint now) {
+  const std::size_t size = carried.datagram.size();
+  if (client.inbound_limiter.admit_datagram(carried.traffic_class, size, now) &&
+      inbound_limiter_.admit_datagram(carried.traffic_class, size, now)) {
+    tunnels_.send_message(client.tunnel, carried, now);
+  } else {
+    ++context_.drops.rate_limited_count;
+  }
+}
+
+void UplinkForwarder::forward_from_relay(const Route& route, const GatewayEnvelope& envelope,
+                                         TimePoint now) {
+  const auto client = std::ranges::find(clients_, envelope.channel, &Client::channel);
+  const std::optional<ServerId> server = context_.directory.find_relay(route.remote);
+  if (client == clients_.end() || !server || !client->uplink || client->uplink->id != route.link) {
+    ++context_.drops.unauthenticated_count;
+    return;
+  }
+  client->unanswered_time = kNever;
+  tunnel::ServerDatagram carried{/*is_outbound=*/false, classify_relayed_packet(envelope.datagram),
+                                 *server,
+                                 /*is_registry=*/false, envelope.datagram};
+  if (!is_file_packet(envelope.datagram)) {
+    send_to_client(*client, carried, now);
+    return;
+  }
+  const auto send = [this, carried, id = client->tunnel](ByteView datagram,
+                                                         TimePoint send_time) mutable {
+    carried.datagram = datagram;
+    tunnels_.send_message(id, carried, send_time);
+  };
+  if (client->uplink->offer.is_metered ||
+      !inbound_limiter_.queue_file_datagram(envelope.datagram, send)) {
+    ++context_.drops.rate_limited_count;
+  }
+}
+
+void UplinkForwarder::advance(TimePoint now) {
+  outbound_limiter_.advance(now);
+  inbound_limiter_.advance(now);
+}
+
+TimePoint UplinkForwarder::get_next_timeout(TimePoint now) const {
+  return std::min(outbound_limiter_.get_next_timeout(now), inbound_limiter_.get_next_timeout(now));
+}
+
+bool UplinkForwarder::forward_from_registry(const Route& route, ByteView reply, TimePoint now) {
+  if (clients_.empty()) return false;
+  const std::optional<ServerPortId> port = find_server_port(context_.directory, route.remote);
+  if (!port || !port->is_registry) return false;
+  bool is_forwarded = false;
+  for (Client& client : clients_) {
+    const auto request = client.registry_request_times.find(port->server);
+    if (request != client.registry_request_times.end() &&
+        now - request->second < kRegistryReplyTimeout) {
+      send_to_client(client,
+                     {/*is_outbound=*/false, TrafficClass::kRegistration, port->server,
+                      /*is_registry=*/true, reply},
+                     now);
+      is_forwarded = true;
+    }
+  }
+  return is_forwarded && now - own_registration_time_ >= kRegistryReplyTimeout;
+}
+
+}  // namespace roamlink
