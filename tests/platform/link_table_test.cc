@@ -98,10 +98,10 @@ TEST_F(LinkTableTest, GivesReturningLinkItsIdAndOthersUnusedIds) {
 }
 
 TEST_F(LinkTableTest, RefusesLinksBeyondLimit) {
-  for (std::size_t index = 2; index < kMaxLinkCount; ++index) {
+  for (std::size_t index = 2; index < kMaxPhysicalLinkCount; ++index) {
     ASSERT_THAT(add_link(fmt::format("eth{}", index)), IsOk());
   }
-  EXPECT_THAT(add_link("extra"), IsError(ErrorCode::kLimitExceeded, "16 links"));
+  EXPECT_THAT(add_link("extra"), IsError(ErrorCode::kLimitExceeded, "14 links"));
 }
 
 TEST(OpenApplicationLinkTest, RejectsInvalidArguments) {
