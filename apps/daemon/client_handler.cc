@@ -56,6 +56,7 @@ Result<void> ClientHandler::dispatch_request(const Json& request) {
       {"call", &ClientHandler::start_call},
       {"hang_up", &ClientHandler::hang_up},
       {"probe", &ClientHandler::start_probe},
+      {"send_mtu_probe", &ClientHandler::send_mtu_probe},
       {"lookup", &ClientHandler::start_lookup},
       {"send_file", &ClientHandler::send_file},
       {"confirm_transfer", &ClientHandler::confirm_transfer},
@@ -99,6 +100,12 @@ Result<void> ClientHandler::start_probe(const Json& request) {
         probe_call_ = call;
         send_reply(nullptr);
       });
+}
+
+Result<void> ClientHandler::send_mtu_probe(const Json& request) {
+  send_reply(
+      context_.endpoint.send_mtu_probe(request.at("link"), request.at("packet_size")).has_value());
+  return {};
 }
 
 Result<void> ClientHandler::start_lookup(const Json& request) {

@@ -33,6 +33,7 @@ class ClientHandler : public std::enable_shared_from_this<ClientHandler> {
   Result<void> start_call(const Json& request);
   Result<void> hang_up(const Json& request);
   Result<void> start_probe(const Json& request);
+  Result<void> send_mtu_probe(const Json& request);
   Result<void> start_lookup(const Json& request);
   Result<void> send_file(const Json& request);
   Result<void> confirm_transfer(const Json& request);

@@ -23,12 +23,14 @@ Json describe_candidate(const CandidateStatus& candidate) {
 
 Json describe_link(const LinkStatus& link) {
   return {
+      {"id", link.id},
       {"name", link.config.name},
       {"kind", to_string(link.config.kind)},
       {"responsive", link.is_responsive},
       {"metered", link.config.is_metered},
       {"has_symmetric_nat", link.has_symmetric_nat},
       {"mtu", link.config.mtu},
+      {"returned_probe_size", link.returned_probe_size ? Json(*link.returned_probe_size) : Json()},
       {"server_rtt_ms", link.server_rtt ? Json(round_to_milliseconds(*link.server_rtt)) : Json()},
       {"addresses", describe_all(link.config.addresses, std::mem_fn(&SocketAddress::to_string))},
       {"candidates", describe_all(link.candidates, describe_candidate)}};

@@ -31,9 +31,8 @@ Json list_candidate_addresses(const Json& link, std::string_view kind) {
   return addresses;
 }
 
-bool reaches_pool(const Json& link) {
-  return link.at("responsive") && !link.at("server_rtt_ms").is_null();
-}
+/// Relies on the probes, because an idle Endpoint notices a silent failure only after many seconds.
+bool reaches_pool(const Json& link) { return !link.at("path_mtu").is_null(); }
 
 /// Compares the IPv4 address that servers observe with the link's own.
 std::string_view classify_nat(const Json& link) {
@@ -55,11 +54,13 @@ std::string_view classify_nat(const Json& link) {
 Json diagnose_link(const Json& link) {
   const std::string_view nat = classify_nat(link);
   const Json& rtt_ms = link.at("server_rtt_ms");
+  const Json& path_mtu = link.at("path_mtu");
   const Json relays = list_candidate_addresses(link, "relay");
-  const std::string reachability = reaches_pool(link)
-                                       ? fmt::format("pool RTT {} ms, NAT {}, {} relay bindings",
-                                                     format_cell(rtt_ms), nat, relays.size())
-                                       : "no server answers";
+  const std::string reachability =
+      reaches_pool(link)
+          ? fmt::format("pool RTT {} ms, NAT {}, path MTU {}, {} relay bindings",
+                        format_cell(rtt_ms), nat, format_cell(path_mtu), relays.size())
+          : "no server answers";
   Json finding{{"event", "link"},
                {"severity", "ok"},
                {"name", link.at("name")},
@@ -68,14 +69,16 @@ Json diagnose_link(const Json& link) {
                {"nat", nat},
                {"rtt_ms", rtt_ms},
                {"mtu", link.at("mtu")},
+               {"path_mtu", path_mtu},
                {"public_addresses", list_candidate_addresses(link, "reflexive")},
                {"relays", relays},
-               {"message", fmt::format("link {} ({}): {}, MTU {}", format_cell(link.at("name")),
-                                       format_cell(link.at("kind")), reachability,
-                                       format_cell(link.at("mtu")))}};
-  if (link.at("mtu") < kMinMtu) {
+               {"message", fmt::format("link {} ({}): {}", format_cell(link.at("name")),
+                                       format_cell(link.at("kind")), reachability)}};
+  if (reaches_pool(link) && path_mtu < kMinMtu) {
     return add_problem(finding, "warning",
-                       fmt::format("Large packets are lost. Raise the MTU to {}.", kMinMtu));
+                       fmt::format("Packets of {} bytes are lost, so calls may fail. Raise the MTU "
+                                   "of the link or of a tunnel on its route.",
+                                   kMinMtu));
   }
   if (!reaches_pool(link) && link.at("kind") != "mesh") {
     return add_problem(finding, "warning",

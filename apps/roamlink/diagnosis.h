@@ -9,7 +9,8 @@
 
 namespace roamlink {
 
-/// Returns one "link" finding per link, and a "device" finding about the links as a whole.
+/// Returns one "link" finding per link, and a "device" finding about the links as a whole. Each
+/// link also has "path_mtu".
 [[nodiscard]] std::vector<Json> diagnose_links(const Json& links);
 /// `record` is the result of a lookup, or {"error": MESSAGE, "is_unknown": BOOLEAN}.
 [[nodiscard]] Json diagnose_registry(const Json& record);

@@ -6,6 +6,7 @@
 #include "command.h"
 #include "device_session.h"
 #include "diagnosis.h"
+#include "mtu_measurement.h"
 
 namespace roamlink {
 namespace {
@@ -77,6 +78,18 @@ bool has_link_results(const Json& status) {
                      [](const Json& link) { return !link.at("server_rtt_ms").is_null(); });
 }
 
+/// Returns `status` with "path_mtu" in each link.
+Result<Json> add_path_mtus(DeviceSession& session, Json status) {
+  for (Json& link : status.at("links")) {
+    Result<Json> path_mtu = measure_path_mtu(session, link);
+    if (!path_mtu) {
+      return path_mtu;
+    }
+    link["path_mtu"] = *path_mtu;
+  }
+  return Result<Json>(tl::in_place, std::move(status));
+}
+
 Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
   int fault_count = 0;
   const auto print_finding = [&](const Json& finding) {
@@ -90,6 +103,7 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
   };
   Result<void> result =
       wait_for_status(session, has_link_results)
+          .and_then([&](const Json& status) { return add_path_mtus(session, status); })
           .and_then([&](const Json& status) {
             std::ranges::for_each(diagnose_links(status.at("links")), print_finding);
             return look_up_record(session, status.at("name"));

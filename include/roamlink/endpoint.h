@@ -58,6 +58,9 @@ class Endpoint {
 
   /// Asks the pool for the addresses of `peer`. One LookupCompletedEvent follows.
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer);
+  /// Sends one IP packet of `packet_size` bytes through a relay back to `link`. LinkStatus tells
+  /// whether it returned. Fails with kUnavailable if the link has no relay binding.
+  Result<void> send_mtu_probe(LinkId link, std::uint16_t packet_size);
 
   /// Returns the oldest event. After a FrameReadyEvent, call `receive_frame` until it has no frame.
   /// The queue holds one FrameReadyEvent per call and the newest progress event per transfer.

@@ -70,6 +70,9 @@ class EndpointCore {
   [[nodiscard]] Result<CallStats> get_call_stats(CallId call) const;
 
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);
+  /// Sends one IP packet of `packet_size` bytes through a relay back to `link`. LinkStatus tells
+  /// whether it returned. Fails with kUnavailable if the link has no relay binding.
+  Result<void> send_mtu_probe(LinkId link, std::uint16_t packet_size, TimePoint now);
 
   /// Starts, lists and cancels transfers. Its events come from `poll_event` of this class.
   [[nodiscard]] TransferManager& get_transfers();

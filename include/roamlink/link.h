@@ -12,6 +12,9 @@
 namespace roamlink {
 
 inline constexpr std::size_t kMaxLinkCount = 16;
+/// The IP packet sizes that `send_mtu_probe` accepts.
+inline constexpr std::uint16_t kMinMtuProbeSize = 576;
+inline constexpr std::uint16_t kMaxMtuProbeSize = 1500;
 
 /// Identifies a link within one device. Less than `kMaxLinkCount`.
 enum class LinkId : std::uint8_t {};

@@ -54,6 +54,8 @@ struct LinkStatus {
   /// True if servers observe different addresses for the same socket.
   bool has_symmetric_nat = false;
   std::optional<Duration> server_rtt;
+  /// The size of the last `send_mtu_probe` on this link, once that probe has returned.
+  std::optional<std::uint16_t> returned_probe_size;
   std::vector<CandidateStatus> candidates;
 };
 

@@ -42,6 +42,11 @@ void DatagramDispatcher::handle_peer_datagram(Source source, MutableByteView dat
                  },
                  [&](const HandshakeResponse& response) { handle_response(source, response, now); },
                  [&](const StatelessReset& reset) { handle_reset(reset, now); },
+                 [&](const MtuProbe& probe) {
+                   if (!mtu_prober_.handle_probe(source.route.link, probe)) {
+                     ++context_.drops.unauthenticated_count;
+                   }
+                 },
                  [&](const AddressedPacket& addressed) {
                    source.claimed_sender = addressed.sender;
                    handle_packet(source, datagram.last(addressed.packet.size()), now);

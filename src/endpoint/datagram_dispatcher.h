@@ -4,6 +4,7 @@
 
 #include "endpoint/connection_table.h"
 #include "endpoint/handshake_responder.h"
+#include "endpoint/mtu_prober.h"
 
 namespace roamlink {
 
@@ -17,6 +18,8 @@ class DatagramDispatcher {
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   void advance(TimePoint now) { responder_.advance(now); }
   [[nodiscard]] TimePoint get_next_timeout() const { return responder_.get_next_timeout(); }
+  [[nodiscard]] MtuProber& get_mtu_prober() { return mtu_prober_; }
+  [[nodiscard]] const MtuProber& get_mtu_prober() const { return mtu_prober_; }
 
  private:
   struct Source {
@@ -38,6 +41,7 @@ class DatagramDispatcher {
 
   const ConnectionContext& context_;
   HandshakeResponder responder_;
+  MtuProber mtu_prober_{context_.paths};
   /// After a restart, each of a dispatcher's peers needs one reset.
   TokenBucket reset_budget_{2000, 200};
 };

@@ -205,6 +205,7 @@ EndpointStatus Device::get_status(TimePoint now) const {
          .is_responsive = !link->is_silent(),
          .has_symmetric_nat = directory_.get_reachability(link->get_id()).has_symmetric_nat,
          .server_rtt = directory_.get_reachability(link->get_id()).server_rtt,
+         .returned_probe_size = dispatcher_.get_mtu_prober().get_returned_size(link->get_id()),
          .candidates = list_candidates(link->candidates, directory_.get_pool_map())});
   }
   std::ranges::sort(status.links, {}, &LinkStatus::id);

@@ -17,6 +17,7 @@ class Device : private PeerConnector, private GatewayHost {
 
   [[nodiscard]] ConnectionTable& get_connections() { return connections_; }
   [[nodiscard]] PeerDirectory& get_peers() { return peers_; }
+  [[nodiscard]] MtuProber& get_mtu_prober() { return dispatcher_.get_mtu_prober(); }
   [[nodiscard]] TransferManager& get_transfers() { return transfers_; }
   [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;

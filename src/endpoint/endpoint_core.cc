@@ -154,6 +154,10 @@ Result<LookupId> EndpointCore::start_lookup(std::string_view peer, TimePoint now
       [&] { return implementation_->get_peers().start_reported_lookup(peer, now); });
 }
 
+Result<void> EndpointCore::send_mtu_probe(LinkId link, std::uint16_t packet_size, TimePoint now) {
+  return implementation_->get_mtu_prober().send_probe(link, packet_size, now);
+}
+
 TransferManager& EndpointCore::get_transfers() { return implementation_->get_transfers(); }
 const PoolMap& EndpointCore::get_pool_map() const { return implementation_->get_pool_map(); }
 EndpointStatus EndpointCore::get_status(TimePoint now) const {

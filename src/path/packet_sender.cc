@@ -6,9 +6,6 @@
 namespace roamlink {
 namespace {
 
-constexpr std::size_t kIpv4UdpHeaderSize = 28;
-constexpr std::size_t kIpv6UdpHeaderSize = 48;
-
 TrafficClass classify_payload(const RealtimePayload& payload) {
   if (!payload.frames.empty()) return TrafficClass::kVoice;
   const bool is_check = payload.challenge || !payload.responses.empty() ||

@@ -12,6 +12,9 @@
 
 namespace roamlink {
 
+inline constexpr std::size_t kIpv4UdpHeaderSize = 28;
+inline constexpr std::size_t kIpv6UdpHeaderSize = 48;
+
 /// What all connections of one device share.
 struct PathContext {
   DeviceId own_id{};

@@ -7,7 +7,7 @@
 namespace roamlink {
 namespace {
 
-enum class PeerType : std::uint8_t { kInitiation = 0x40, kResponse, kReset, kAddressed };
+enum class PeerType : std::uint8_t { kInitiation = 0x40, kResponse, kReset, kAddressed, kMtuProbe };
 
 template <typename Encoder>
 Bytes encode_to_bytes(const Encoder& encode_fields) {
@@ -28,6 +28,8 @@ std::optional<PeerDatagram> decode_fields(ByteReader& reader) {
       return StatelessReset{reader.read<ConnectionId>(), reader.read_array<sizeof(ResetToken)>()};
     case PeerType::kAddressed:
       return AddressedPacket{reader.read<DeviceId>(), reader.read_remaining()};
+    case PeerType::kMtuProbe:
+      return MtuProbe{reader.read<std::uint64_t>(), reader.read_remaining().size()};
   }
   return std::nullopt;
 }
@@ -56,6 +58,11 @@ Bytes encode_peer_datagram(const PeerDatagram& datagram) {
                             writer.write(PeerType::kAddressed);
                             writer.write(addressed.sender);
                             writer.write_bytes(addressed.packet);
+                          },
+                          [&](const MtuProbe& probe) {
+                            writer.write(PeerType::kMtuProbe);
+                            writer.write(probe.nonce);
+                            writer.write_bytes(Bytes(probe.padding_size));
                           }},
                datagram);
   });

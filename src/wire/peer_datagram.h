@@ -42,8 +42,15 @@ struct AddressedPacket {
 };
 inline constexpr std::size_t kAddressedPacketOverhead = 1 + sizeof(DeviceId);
 
+/// A padded datagram that a device sends to its own relay binding.
+struct MtuProbe {
+  std::uint64_t nonce = 0;
+  std::size_t padding_size = 0;
+};
+inline constexpr std::size_t kMtuProbeOverhead = 1 + sizeof(MtuProbe::nonce);
+
 using PeerDatagram =
-    std::variant<HandshakeInitiation, HandshakeResponse, StatelessReset, AddressedPacket>;
+    std::variant<HandshakeInitiation, HandshakeResponse, StatelessReset, AddressedPacket, MtuProbe>;
 
 [[nodiscard]] Bytes encode_peer_datagram(const PeerDatagram& datagram);
 [[nodiscard]] std::optional<PeerDatagram> decode_peer_datagram(ByteView encoded);

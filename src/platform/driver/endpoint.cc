@@ -84,6 +84,12 @@ Result<LookupId> Endpoint::start_lookup(std::string_view peer) {
       [&](EndpointCore& core, TimePoint now) { return core.start_lookup(peer, now); });
 }
 
+Result<void> Endpoint::send_mtu_probe(LinkId link, std::uint16_t packet_size) {
+  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+    return core.send_mtu_probe(link, packet_size, now);
+  });
+}
+
 std::optional<Event> Endpoint::poll_event() { return wait_event({}); }
 
 std::optional<Event> Endpoint::wait_event(Duration timeout) {

@@ -1,0 +1,70 @@
+#include "mtu_measurement.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+/// At 10% loss, a size that passes is misjudged once in 10,000 times.
+constexpr int kAttemptCount = 4;
+constexpr milliseconds kPollInterval{10};
+/// Added to two round trips, for the time that a full packet takes on a slow link.
+constexpr milliseconds kReplyMargin{60};
+
+Result<bool> wait_for_probe(DeviceSession& session, const Json& link, int packet_size) {
+  const TimePoint deadline = steady_clock::now() + kReplyMargin +
+                             2 * convert_seconds(link.at("server_rtt_ms").get<double>() / 1000);
+  const auto has_returned = [&](const Json& entry) {
+    return entry.at("id") == link.at("id") && entry.at("returned_probe_size") == packet_size;
+  };
+  while (true) {
+    std::this_thread::sleep_for(kPollInterval);
+    const bool is_last_poll = steady_clock::now() > deadline;
+    Result<bool> result =
+        session.execute_request({{"command", "status"}}).map([&](const Json& status) {
+          return std::any_of(status.at("links").begin(), status.at("links").end(), has_returned);
+        });
+    if (!result || *result || is_last_poll) {
+      return result;
+    }
+  }
+}
+
+Result<bool> try_packet_size(DeviceSession& session, const Json& link, int packet_size) {
+  Result<bool> has_passed = false;
+  for (int attempt = 0; attempt < kAttemptCount && has_passed && !*has_passed; ++attempt) {
+    has_passed = session
+                     .execute_request({{"command", "send_mtu_probe"},
+                                       {"link", link.at("id")},
+                                       {"packet_size", packet_size}})
+                     .and_then([&](const Json& is_sent) {
+                       return is_sent ? wait_for_probe(session, link, packet_size) : false;
+                     });
+  }
+  return has_passed;
+}
+
+}  // namespace
+
+Result<Json> measure_path_mtu(DeviceSession& session, const Json& link) {
+  if (link.at("server_rtt_ms").is_null()) {
+    return Json();
+  }
+  int passed_size = kMinMtuProbeSize - 1;
+  int failed_size = std::min<int>(link.at("mtu"), kMaxMtuProbeSize) + 1;
+  // The largest size usually passes, and the smallest shows a dead link. Bisection follows.
+  for (int size = failed_size - 1; passed_size + 1 < failed_size;
+       size = passed_size < kMinMtuProbeSize ? kMinMtuProbeSize : (passed_size + failed_size) / 2) {
+    const Result<bool> has_passed = try_packet_size(session, link, size);
+    if (!has_passed) {
+      return tl::unexpected(has_passed.error());
+    }
+    (*has_passed ? passed_size : failed_size) = size;
+  }
+  return passed_size < kMinMtuProbeSize ? Json() : Json(passed_size);
+}
+
+}  // namespace roamlink

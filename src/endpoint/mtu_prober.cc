@@ -1,0 +1,46 @@
+#include "endpoint/mtu_prober.h"
+
+#include <fmt/format.h>
+
+#include "base/random.h"
+
+namespace roamlink {
+
+Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimePoint now) {
+  if (packet_size < kMinMtuProbeSize || packet_size > kMaxMtuProbeSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("packet_size {} is not from {} to {}", packet_size,
+                                  kMinMtuProbeSize, kMaxMtuProbeSize));
+  }
+  const LocalLink* local_link = context_.links.find_link(link);
+  if (local_link != nullptr && local_link->reaches_pool()) {
+    const RelayBinding& binding = local_link->candidates.bindings.front();
+    if (const auto relay = context_.directory.find_relay_address(link, binding.server)) {
+      const std::size_t overhead =
+          (relay->get_family() == AddressFamily::kIpv4 ? kIpv4UdpHeaderSize : kIpv6UdpHeaderSize) +
+          kRelayHeaderSize + kMtuProbeOverhead;
+      const MtuProbe probe{generate_random<std::uint64_t>(context_.random), packet_size - overhead};
+      probes_[link] = {probe.nonce, packet_size};
+      context_.directory.send_to_binding(link, binding, TrafficClass::kCheck,
+                                         encode_peer_datagram(probe), now);
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    fmt::format("link {} has no relay binding", to_underlying(link)));
+}
+
+bool MtuProber::handle_probe(LinkId link, const MtuProbe& probe) {
+  const auto entry = probes_.find(link);
+  if (entry == probes_.end() || entry->second.nonce != probe.nonce) return false;
+  entry->second.has_returned = true;
+  return true;
+}
+
+std::optional<std::uint16_t> MtuProber::get_returned_size(LinkId link) const {
+  const auto entry = probes_.find(link);
+  if (entry == probes_.end() || !entry->second.has_returned) return std::nullopt;
+  return entry->second.packet_size;
+}
+
+}  // namespace roamlink
