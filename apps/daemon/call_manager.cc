@@ -46,14 +46,24 @@ void CallManager::hang_up(const std::weak_ptr<Conversation>& conversation) {
   remove_finished_conversations();
 }
 
+std::shared_ptr<Conversation> CallManager::find_conversation(CallId call) {
+  std::weak_ptr<Conversation>& route = routes_[call];
+  if (auto cached = route.lock(); cached && cached->has_call(call)) {
+    return cached;
+  }
+  const auto match = std::ranges::find_if(
+      conversations_, [&](const auto& candidate) { return candidate->has_call(call); });
+  route = match != conversations_.end() ? *match : nullptr;
+  return route.lock();
+}
+
 template <typename SpecificEvent>
 void CallManager::route_event(const SpecificEvent& event) {
-  const auto conversation = std::ranges::find_if(
-      conversations_, [&](const auto& candidate) { return candidate->has_call(event.call); });
-  if (conversation != conversations_.end()) {
-    (*conversation)->handle_event(event);
+  if (const auto conversation = find_conversation(event.call)) {
+    conversation->handle_event(event);
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent>) {
+    routes_.erase(event.call);
     remove_finished_conversations();
   }
 }

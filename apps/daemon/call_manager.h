@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "daemon/conversation.h"
@@ -31,6 +32,8 @@ class CallManager {
  private:
   template <typename SpecificEvent>
   void route_event(const SpecificEvent& event);
+  /// Returns null for a call with no Conversation.
+  [[nodiscard]] std::shared_ptr<Conversation> find_conversation(CallId call);
   void answer_call(const IncomingCallEvent& call);
   /// Returns null if the call must be declined.
   [[nodiscard]] std::shared_ptr<Conversation> select_conversation(const IncomingCallEvent& call);
@@ -41,6 +44,8 @@ class CallManager {
   const DaemonOptions& options_;
   EventSink emit_;
   std::list<std::shared_ptr<Conversation>> conversations_;
+  /// Caches `find_conversation`, which runs for each frame of a dispatcher's thousands of calls.
+  std::map<CallId, std::weak_ptr<Conversation>> routes_;
   /// Serves all answered calls if their Media is a bridge or silent. It lasts between calls.
   std::shared_ptr<Conversation> permanent_conversation_;
   /// Serves all answered calls if their Media is an audio device, which is open only during calls.

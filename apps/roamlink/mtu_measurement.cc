@@ -54,7 +54,7 @@ Result<Json> measure_path_mtu(DeviceSession& session, const Json& link) {
     return Json();
   }
   int passed_size = kMinMtuProbeSize - 1;
-  int failed_size = std::min<int>(link.at("mtu"), kMaxMtuProbeSize) + 1;
+  int failed_size = std::min(link.at("mtu").get<std::uint16_t>(), kMaxMtuProbeSize) + 1;
   // The largest size usually passes, and the smallest shows a dead link. Bisection follows.
   for (int size = failed_size - 1; passed_size + 1 < failed_size;
        size = passed_size < kMinMtuProbeSize ? kMinMtuProbeSize : (passed_size + failed_size) / 2) {

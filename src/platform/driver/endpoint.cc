@@ -85,7 +85,7 @@ Result<LookupId> Endpoint::start_lookup(std::string_view peer) {
 }
 
 Result<void> Endpoint::send_mtu_probe(LinkId link, std::uint16_t packet_size) {
-  return driver_->update_core([&](EndpointCore& core, TimePoint now) {
+  return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return core.send_mtu_probe(link, packet_size, now);
   });
 }
