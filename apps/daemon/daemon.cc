@@ -56,6 +56,7 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
 }
 
 Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock) {
+  raise_descriptor_limit();  // Each attached `call` needs two or three.
   Result<std::shared_ptr<Media>> media =
       prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
           .and_then(

@@ -1,6 +1,7 @@
 #include "platform/io/file_descriptor.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -43,6 +44,13 @@ tl::unexpected<Error> make_system_error(std::string_view operation, int error_nu
   return make_error(
       to_error_code(error_number),
       fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 FileDescriptor require_descriptor(int descriptor, const char* operation) {

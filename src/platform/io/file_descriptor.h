@@ -35,6 +35,9 @@ class FileDescriptor {
 [[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation,
                                                       int error_number = errno);
 
+/// Raises the soft limit of open descriptors, usually 1,024, to the hard limit.
+void raise_descriptor_limit();
+
 /// Takes ownership of the result of `operation`. Throws std::system_error if it is negative.
 [[nodiscard]] FileDescriptor require_descriptor(int descriptor, const char* operation);
 

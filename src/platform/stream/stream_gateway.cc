@@ -1,6 +1,5 @@
 #include "platform/stream/stream_gateway.h"
 
-#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -35,14 +34,6 @@ SocketAddress get_service_ip(const SocketAddress& bind_address) {
   return bind_address.get_family() == AddressFamily::kIpv4
              ? to_socket_address(in_addr{htonl(INADDR_LOOPBACK)}, 0)
              : to_socket_address(in6addr_loopback, 0);
-}
-
-// The usual soft limit of 1,024 descriptors would allow only 500 connections.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace
