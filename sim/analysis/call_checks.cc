@@ -15,6 +15,8 @@ constexpr Duration kHoldTime = 30s;
 constexpr Duration kMinPathReturn = 2s;
 /// The deadline is exact while the two directions of a path differ by at most this much.
 constexpr Duration kMaxExactAsymmetry = 30ms;
+/// The most that a receiver subtracts from the deadline for the error of its clock offset.
+constexpr Duration kClockMargin = 16ms;
 /// The time in which a receiver must learn the new offset after either clock has stepped.
 constexpr Duration kClockRecoveryTime = 10s;
 constexpr std::size_t kMinLivenessFrameCount = 50;
@@ -29,13 +31,9 @@ class CallChecker {
         end_(context.record.call_ends[history.get_stream()]) {}
 
   void check_deadlines() {
-    Duration asymmetry = kMaxExactAsymmetry;
-    for (const PathPeriod& period : history_.get_periods()) {
-      for (const TruePath& path : period.paths) {
-        asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
-      }
-    }
-    const Duration limit = scenario_.voice.deadline + (asymmetry - kMaxExactAsymmetry) / 2;
+    const Duration limit =
+        scenario_.voice.deadline +
+        std::max(find_max_asymmetry() - kMaxExactAsymmetry, Duration::zero()) / 2;
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= limit) continue;
       const RunTime time = history_.get_delivery_time(frame);
@@ -62,6 +60,7 @@ class CallChecker {
           history_.list_failures({start - scenario_.measurement.window, interval.end}).empty()) {
         continue;
       }
+      if (count_if_beyond_clock_margin(due_time)) continue;
       report(Check::kSlowResume, start,
              fmt::format("a gap of {:.0f} ms although a path remained",
                          to_milliseconds(gap.get_length())));
@@ -111,7 +110,8 @@ class CallChecker {
     const std::size_t frame_count = history_.find_frame(interval.end) - history_.find_frame(start);
     std::size_t lost_count = 0;
     for (const Gap& gap : history_.list_gaps(interval)) lost_count += gap.frame_count;
-    if (frame_count >= kMinLivenessFrameCount && 2 * lost_count > frame_count) {
+    if (frame_count >= kMinLivenessFrameCount && 2 * lost_count > frame_count &&
+        !count_if_beyond_clock_margin(start)) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }
@@ -121,6 +121,34 @@ class CallChecker {
   void report(Check check, RunTime time, std::string detail) {
     context_.summary.violations.add(
         {check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
+  }
+
+  [[nodiscard]] Duration find_max_asymmetry() const {
+    Duration asymmetry{};
+    for (const PathPeriod& period : history_.get_periods()) {
+      for (const TruePath& path : period.paths)
+        asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
+    }
+    return asymmetry;
+  }
+
+  /// An asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also
+  /// subtracts a margin. If that makes every path at `time` look late, the loss is the price of
+  /// never playing a frame late. It is counted instead of reported.
+  bool count_if_beyond_clock_margin(RunTime time) {
+    const Duration budget = scenario_.voice.deadline - kClockMargin - find_max_asymmetry() / 2;
+    const auto get_jitter = [&](Index phone, const PathEnd& end) {
+      const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
+      return context_.world.get_profile(link.get_epoch(time)).jitter;
+    };
+    const bool is_beyond =
+        std::ranges::all_of(history_.get_period(time).paths, [&](const TruePath& path) {
+          return path.delay + get_jitter(history_.get_sender(), path.sender) +
+                     get_jitter(history_.get_receiver(), path.receiver) >
+                 budget;
+        });
+    if (is_beyond) ++context_.summary.counts["gaps_beyond_clock_margin"];
+    return is_beyond;
   }
 
   [[nodiscard]] bool has_outage(PhoneFaultKind kind, const Interval& interval) const {

@@ -16,7 +16,7 @@ body{font:15px/1.45 system-ui,sans-serif;color:#1c2430;max-width:1180px;margin:2
 .charts{display:grid;grid-template-columns:repeat(auto-fit,minmax(420px,1fr));gap:1.5em}
 figure{margin:0}figcaption{font-weight:600}svg{width:100%}svg text{font-size:12px;fill:#566}
 .grid{stroke:#e2e6ea}.marker{stroke:#444;stroke-dasharray:4 4}polyline{fill:none;stroke-width:1.8}
-.legend span{margin-right:1.2em;font-size:13px}
+.legend span{display:inline-block;margin-right:1.2em;font-size:13px}
 .legend i{display:inline-block;width:14px;height:4px;margin:0 5px 3px 0}
 table{border-collapse:collapse}td,th{padding:3px 14px;text-align:right;border-bottom:1px solid #e2e6ea}
 td:first-child,th:first-child{text-align:left}pre{overflow-x:auto;font-size:12px}
@@ -26,7 +26,7 @@ td:first-child,th:first-child{text-align:left}pre{overflow-x:auto;font-size:12px
 Chart make_tail_chart(const Summary& summary, std::string title,
                       std::initializer_list<std::string_view> names, double target) {
   Chart chart{.title = std::move(title),
-              .x_label = "ms (dashed: the target for p99)",
+              .x_label = fmt::format("ms (dashed: the target for p99 of {})", *names.begin()),
               .is_logarithmic = true,
               .marker_x = target};
   for (const std::string_view name : names) {
@@ -89,8 +89,11 @@ Chart make_time_chart(const World& world, std::string title, std::vector<ChartSe
 }
 
 Chart make_frame_chart(const World& world, const RunRecord& record) {
-  RateSeries submitted(world.scenario.duration);
-  RateSeries on_time(world.scenario.duration);
+  // The last frames of a run are still in flight at its end.
+  const Duration duration =
+      std::max(world.scenario.duration - world.scenario.voice.deadline, Duration::zero());
+  RateSeries submitted(duration);
+  RateSeries on_time(duration);
   for (Index stream = 0; stream < world.get_stream_count(); ++stream) {
     const std::vector<RunTime>& submit_times = record.call_ends[stream].submit_times;
     for (const RunTime time : submit_times) submitted.add(time, 1e-3);

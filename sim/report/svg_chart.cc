@@ -12,7 +12,7 @@ namespace {
 
 // The plot area within a view box of 560 by 280.
 constexpr double kLeft = 56;
-constexpr double kRight = 544;
+constexpr double kRight = 536;
 constexpr double kTop = 10;
 constexpr double kBottom = 240;
 constexpr double kMinLogarithmicValue = 0.01;

@@ -64,6 +64,7 @@ struct LinkProfile {
 
   double rate_mbit_s = 1000;
   double shared_rate_mbit_s = 0;
+  double shared_kbit_s_per_phone = 0;
   double shared_voice_load = 0;
   Duration queue_limit = 300ms;
   std::size_t path_mtu = 1500;

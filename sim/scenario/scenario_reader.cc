@@ -36,6 +36,7 @@ void read_impairments(TableReader& reader, LinkProfile& profile) {
   reader.read("idle_timeout_s", profile.idle_timeout, kTimeBounds);
   reader.read("rate_mbit_s", profile.rate_mbit_s, kRateBounds);
   reader.read("shared_rate_mbit_s", profile.shared_rate_mbit_s, {0, kRateBounds.high});
+  reader.read("shared_kbit_s_per_phone", profile.shared_kbit_s_per_phone);
   reader.read("shared_voice_load", profile.shared_voice_load, {0, 10});
   reader.read("queue_ms", profile.queue_limit, {1, 60'000});
   reader.read("path_mtu", profile.path_mtu, {576, 1500});

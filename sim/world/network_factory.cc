@@ -83,7 +83,9 @@ Index NetworkFactory::add_gateway(const AccessNetwork& network, NatType nat_type
 
 Index NetworkFactory::find_shared_link(Index region, Index profile_index) {
   const LinkProfile& profile = world_.scenario.link_profiles[profile_index];
-  if (profile.shared_rate_mbit_s == 0 && profile.shared_voice_load == 0) return kNoIndex;
+  if (profile.shared_rate_mbit_s == 0 && profile.shared_kbit_s_per_phone == 0 &&
+      profile.shared_voice_load == 0)
+    return kNoIndex;
   const auto [entry, is_new] =
       shared_links_.try_emplace({region, profile_index}, world_.shared_links.size());
   if (is_new) world_.shared_links.push_back({region, profile_index});

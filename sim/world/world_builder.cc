@@ -113,13 +113,22 @@ void size_shared_links(World& world) {
       }
     }
   }
+  std::vector<double> phone_counts(world.shared_links.size());
+  for (const Phone& phone : world.phones) {
+    for (const Index shared_link : list_shared_links(phone)) ++phone_counts[shared_link];
+  }
   for (std::size_t index = 0; index < world.shared_links.size(); ++index) {
     SharedLink& link = world.shared_links[index];
     const LinkProfile& profile = scenario.link_profiles[link.profile];
-    link.bits_per_second = profile.shared_rate_mbit_s > 0
-                               ? profile.shared_rate_mbit_s * 1e6
-                               : std::max(voice_bits_per_second[index] / profile.shared_voice_load,
-                                          kMinSharedBitsPerSecond);
+    if (profile.shared_rate_mbit_s > 0) {
+      link.bits_per_second = profile.shared_rate_mbit_s * 1e6;
+    } else {
+      link.bits_per_second =
+          std::max(profile.shared_kbit_s_per_phone > 0
+                       ? profile.shared_kbit_s_per_phone * 1e3 * phone_counts[index]
+                       : voice_bits_per_second[index] / profile.shared_voice_load,
+                   kMinSharedBitsPerSecond);
+    }
   }
 }
 
