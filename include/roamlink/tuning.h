@@ -33,9 +33,9 @@ struct Tuning {
   /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
   std::uint32_t max_gap_frames = 2;
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
-/// changed. Turn off only to measure its gain; see journal/overload.md.
-bool pairs_frames = true;
-/// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
+  /// changed. Turn off only to measure its gain; see journal/overload.md.
+  bool pairs_frames = true;
+  /// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
   /// but floods shared links. For experiments only; see journal/check-budget.md.
   bool checks_all_pairs = false;
   /// Learns a peer's new addresses only from the registry. Saves announcements, but makes failover

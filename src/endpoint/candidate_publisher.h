@@ -17,11 +17,11 @@ class CandidatePublisher {
     // What the pool reports about a new link follows within a few round trips. Waiting for it saves
     // updates, and does not displace the update with the new address before it is acknowledged.
     constexpr Duration kCoalescingDelay = 4s;
-const bool is_urgent = has_new_address || !is_registered_;
-publish_time_ = std::min(publish_time_, is_urgent ? now : now + kCoalescingDelay);
-}
+    const bool is_urgent = has_new_address || !is_registered_;
+    publish_time_ = std::min(publish_time_, is_urgent ? now : now + kCoalescingDelay);
+  }
 
-void handle_acknowledgement() { is_registered_ = true; }
+  void handle_acknowledgement() { is_registered_ = true; }
 
   void advance(TimePoint now) {
     if (now < publish_time_) return;
@@ -38,7 +38,7 @@ void handle_acknowledgement() { is_registered_ = true; }
   DirectoryClient& directory_;
   const LocalLinks& links_;
   TimePoint publish_time_ = kNever;
-bool is_registered_ = false;
+  bool is_registered_ = false;
 };
 
 }  // namespace roamlink

@@ -34,7 +34,7 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
 }
 
 void Channel::record_voice_activity(TimePoint now) {
-voice_end_time_ = std::max(voice_end_time_, now + kVoiceActivityDuration);
+  voice_end_time_ = std::max(voice_end_time_, now + kVoiceActivityDuration);
 }
 
 bool Channel::is_talking() const {
@@ -48,13 +48,15 @@ PathDemand Channel::get_demand(TimePoint now) const {
   for (const CallState& call : calls_.get_calls()) {
     deadline = std::min(deadline, call.entry.options.deadline);
   }
-  const bool is_connecting = std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting) || !paths_.get_selector().has_confirmed_path_before();
-const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
+  const bool is_connecting = std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting) ||
+                             !paths_.get_selector().has_confirmed_path_before();
+  const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
   return {.has_sessions = has_transfers_ || !calls_.is_empty(),
           .has_transfers = has_transfers_,
           .is_talking = is_talking(),
           .needs_path = is_talking() || is_connecting,
-.has_voice = is_connecting || now < voice_end_time_ || now - frame_receiver_.get_interruption_time() < kInterruptedVoiceDuration,
+          .has_voice = is_connecting || now < voice_end_time_ ||
+                       now - frame_receiver_.get_interruption_time() < kInterruptedVoiceDuration,
           .delay_limit = std::chrono::floor<std::chrono::milliseconds>(delay_limit)};
 }
 

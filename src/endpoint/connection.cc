@@ -265,11 +265,12 @@ TimePoint Connection::advance(TimePoint now) {
   if (needs_path(now)) context_.gateway.seek_member(peer_, now);
   // A call that closes here changes the call list, which the next advance announces.
   const bool has_confirmed_path = channel_ && channel_->has_confirmed_path();
-if (calls_.advance(has_confirmed_path, now >= hold_time_, now)) {
-// Keys over which a call could not even connect may be unknown to the peer by now.
-if (channel_ && !has_confirmed_path && !has_sessions()) handle_reset(CloseReason::kPeerUnreachable, now);
-return now;
-}
+  if (calls_.advance(has_confirmed_path, now >= hold_time_, now)) {
+    // Keys over which a call could not even connect may be unknown to the peer by now.
+    if (channel_ && !has_confirmed_path && !has_sessions())
+      handle_reset(CloseReason::kPeerUnreachable, now);
+    return now;
+  }
   return std::min(timeout, calls_.get_next_timeout());
 }
 

@@ -36,7 +36,9 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   path.challenge_time = path.remote->challenge_time = now;
   if (path.challenge_timeout != kNever) return;
   path.awaited_challenge_time = now;
-path.challenge_timeout = now + get_response_timeout(path.estimate) + (path.is_near_congestion(now) ? kQueueAllowance : Duration{}) + (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
+  path.challenge_timeout = now + get_response_timeout(path.estimate) +
+                           (path.is_near_congestion(now) ? kQueueAllowance : Duration{}) +
+                           (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
   timeout_ = std::min(timeout_, path.challenge_timeout);
 }
 
@@ -50,9 +52,10 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return false;
 
   PathEstimate& estimate = path->estimate;
-  const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay, estimate.get_pool_delay());
+  const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay,
+                                                estimate.get_pool_delay());
   if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
-path->record_delay(delay, now);
+  path->record_delay(delay, now);
   estimate.decay_loss();
 
   const TimePoint expiry_time =

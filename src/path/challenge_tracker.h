@@ -23,9 +23,9 @@ class ChallengeTracker {
   /// `send_time` is the timestamp of its packet. Returns false if no such challenge is pending.
   bool handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);
   /// With `fails_fast`, timeouts are short, and one of them instead of two makes a path overdue.
-void set_fails_fast(bool fails_fast) { fails_fast_ = fails_fast; }
-/// Counts overdue responses, and returns whether there were any.
-bool handle_timeouts(TimePoint now);
+  void set_fails_fast(bool fails_fast) { fails_fast_ = fails_fast; }
+  /// Counts overdue responses, and returns whether there were any.
+  bool handle_timeouts(TimePoint now);
 
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
   /// Returns whether the response to the renewal of a selected path is awaited.
@@ -45,7 +45,7 @@ bool handle_timeouts(TimePoint now);
   RandomSource& random_;
   std::vector<PendingChallenge> pending_;
   TimePoint timeout_ = kNever;
-bool fails_fast_ = false;
+  bool fails_fast_ = false;
 };
 
 }  // namespace roamlink

@@ -6,9 +6,9 @@
 namespace roamlink {
 namespace {
 
-constexpr Duration kFollowerDelay = 250ms;
+constexpr Duration kFollowerDelay = 150ms;
 // While this device talks, a standby that carries no copies is checked this often.
-constexpr Duration kTalkingStandbyInterval = 1s;
+constexpr Duration kTalkingStandbyInterval = 1500ms;
 // New addresses come in storms. A silent connection stays on its relay until that has passed.
 constexpr Duration kSilentExplorationDelay = 8s;
 constexpr Duration kRelayRecoveryTime = 400ms;
@@ -31,7 +31,8 @@ Duration get_backoff(const std::array<Duration, Size>& delays, std::size_t attem
 TimePoint plan_retry(const Path& path, const PathDemand& demand) {
   const TimePoint failure_time = path.was_answered() ? path.answered_send_time : path.overdue_time;
   const Duration outage = path.challenge_time - std::min(failure_time, path.challenge_time);
-  return path.challenge_time + std::clamp<Duration>(outage / 4, demand.is_talking ? 500ms : 3s, 30s);
+  return path.challenge_time +
+         std::clamp<Duration>(outage / 4, demand.is_talking ? 500ms : 3s, 30s);
 }
 
 }  // namespace
@@ -51,15 +52,18 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
           ? escalate_purpose(CheckPurpose::kExploration)
           : CheckPurpose::kExploration;
   const bool is_local = path.priority == PairPriority::kHigh || !path.local->reaches_pool();
-return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_exploration(path)), purpose};
+  return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_exploration(path)),
+          purpose};
 }
 
 TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
-// A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
-const TimePoint recovery_time = selector_.get_recovery_time();
-if (demand_.needs_path && recovery_time != kNever) return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
-const bool is_busy = demand_.has_voice || demand_.has_transfers;
-return std::max(time, table_.get_disturbance_time() + (is_busy ? kBusyExplorationDelay : kSilentExplorationDelay));
+  // A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
+  const TimePoint recovery_time = selector_.get_recovery_time();
+  if (demand_.needs_path && recovery_time != kNever)
+    return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
+  const bool is_busy = demand_.has_voice || demand_.has_transfers;
+  return std::max(time, table_.get_disturbance_time() +
+                            (is_busy ? kBusyExplorationDelay : kSilentExplorationDelay));
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
@@ -74,9 +78,10 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   const bool needs_confirmation = is_active && recovery_time != kNever && !demand_.is_talking &&
                                   path.challenge_time < recovery_time;
   if (path.unanswered_challenge_count > 0 || needs_confirmation) {
-// A relay lease does not expire meanwhile, so its check can wait for the budget.
-return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidation : CheckPurpose::kUrgent};
-}
+    // A relay lease does not expire meanwhile, so its check can wait for the budget.
+    return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidation
+                                                           : CheckPurpose::kUrgent};
+  }
 
   const Duration interval = kRenewalInterval + (follows_peer_ ? kFollowerDelay : Duration{});
   PlannedCheck check{kNever, CheckPurpose::kRenewal};
@@ -86,8 +91,9 @@ return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidati
     check.time = path.answered_send_time + interval;
   }
   const PathSelector::Paths& standbys = selector_.get_standbys();
-  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() && path.avoids_radio_link(*selector_.get_active())) {
-const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
+  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() &&
+      path.avoids_radio_link(*selector_.get_active())) {
+    const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
   check.time = std::max(check.time, path.challenge_time + 200ms);
@@ -96,21 +102,26 @@ const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
 
 PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
-  if (path.has_lease(now_)) return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
+  if (path.has_lease(now_))
+    return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
-return other.is_relayed() && other.remote->link == binding.link && (other.has_lease(now_) || other.challenge_timeout != kNever);
-});
-const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
-const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
-if (is_spare) return {demand_.is_talking ? time : defer_after_disturbance(time), escalate_purpose(CheckPurpose::kExploration)};
-return {time, escalate_purpose(CheckPurpose::kValidation)};
+    return other.is_relayed() && other.remote->link == binding.link &&
+           (other.has_lease(now_) || other.challenge_timeout != kNever);
+  });
+  const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
+  const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
+  if (is_spare)
+    return {demand_.is_talking ? time : defer_after_disturbance(time),
+            escalate_purpose(CheckPurpose::kExploration)};
+  return {time, escalate_purpose(CheckPurpose::kValidation)};
 }
 
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
   const std::size_t attempt_count = path.unanswered_challenge_count;
   if (path.has_silent_link()) {
-    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + 10s) : kNever;
+    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + 10s)
+                               : kNever;
   }
   bool has_direct_sibling = false;
   bool has_relay_substitute = false;

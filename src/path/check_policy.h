@@ -6,8 +6,8 @@
 
 namespace roamlink {
 
-/// The renewal interval of selected paths. It leaves time for two retries within a direct lease.
-inline constexpr Duration kRenewalInterval = 4200ms;
+/// The renewal interval of selected paths. It leaves time for a retry within a direct lease.
+inline constexpr Duration kRenewalInterval = 4350ms;
 /// A path whose file bytes are this recent is kept leased.
 inline constexpr Duration kFileUseDuration = 2s;
 
@@ -44,8 +44,8 @@ class CheckPolicy {
   [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
   /// Postpones an optional check until a storm has passed.
-[[nodiscard]] TimePoint defer_after_disturbance(TimePoint time) const;
-/// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
+  [[nodiscard]] TimePoint defer_after_disturbance(TimePoint time) const;
+  /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
   [[nodiscard]] CheckPurpose escalate_purpose(CheckPurpose purpose) const;
 
   const PathTable& table_;

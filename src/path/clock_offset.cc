@@ -12,6 +12,8 @@ constexpr std::int64_t kDriftDivisor = 5000;
 // Covers directions whose delays differ by up to 30 ms.
 constexpr Duration kMaxErrorMargin = 15ms;
 constexpr Duration kDeliveryMargin = 1ms;
+// A path whose RTT was not measured again within one renewal interval is gone.
+constexpr Duration kRttMemory = 5500ms;
 
 }  // namespace
 
@@ -36,36 +38,44 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   const Duration bound = now.time_since_epoch() - time.since_origin;
   lower_bound_ = std::min(lower_bound_, bound);
   upper_bound_ = std::min(upper_bound_, bound);
-inbound_bound_ = bound;
+  inbound_bound_ = bound;
   return time;
 }
 
-Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time, std::optional<Duration> base_delay) {
+Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                      std::optional<Duration> base_delay) {
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   // The packet that reported the arrival completes a round trip.
-const Duration rtt = inbound_bound_ - bound;
-if (rtt >= Duration{}) lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
+  const Duration rtt = std::min(inbound_bound_ - bound, 2 * base_delay.value_or(1h));
+  if (rtt >= Duration{}) record_rtt(rtt, send_time);
   if (bound > lower_bound_ || !base_delay_) base_delay_ = base_delay;
-lower_bound_ = std::max(lower_bound_, bound);
-if (lower_bound_ > upper_bound_ || suspects_step()) {
-upper_bound_ = inbound_bound_;
-lower_bound_ = std::min(bound, upper_bound_);
-base_delay_ = base_delay;
-}
+  lower_bound_ = std::max(lower_bound_, bound);
+  if (lower_bound_ > upper_bound_ || suspects_step()) {
+    upper_bound_ = inbound_bound_;
+    lower_bound_ = std::min(bound, upper_bound_);
+    base_delay_ = base_delay;
+  }
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
+void ClockOffset::record_rtt(Duration rtt, TimePoint time) {
+  const bool is_forgotten = time - lowest_rtt_time_ > kRttMemory;
+  if (!is_forgotten && rtt > *lowest_rtt_ + kMaxErrorMargin) return;
+  lowest_rtt_ = is_forgotten ? rtt : std::min(*lowest_rtt_, rtt);
+  lowest_rtt_time_ = time;
+}
+
 bool ClockOffset::suspects_step() const {
-return lowest_rtt_ && upper_bound_ - lower_bound_ < *lowest_rtt_ - 2 * kMaxErrorMargin;
+  return lowest_rtt_ && upper_bound_ - lower_bound_ < *lowest_rtt_ - 2 * kMaxErrorMargin;
 }
 
 Duration ClockOffset::get_deadline_margin() const {
-// Until a round trip settles it, the lower bound may be stale.
-if (suspects_step()) return (*lowest_rtt_ - (upper_bound_ - lower_bound_)) / 2 + kMaxErrorMargin;
+  // Until a round trip settles it, the lower bound may be stale.
+  if (suspects_step()) return (*lowest_rtt_ - (upper_bound_ - lower_bound_)) / 2 + kMaxErrorMargin;
   const Duration error = update_time_ ? (upper_bound_ - lower_bound_) / 2 : kMaxErrorMargin;
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
-const Duration queue_error = std::max(error - base_delay_.value_or(error), Duration{});
-return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
+  const Duration queue_error = std::max(error - base_delay_.value_or(error), Duration{});
+  return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 
 }  // namespace roamlink

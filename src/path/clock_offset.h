@@ -33,28 +33,34 @@ class ClockOffset {
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
   PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
-  /// Follows `record_inbound` for a packet which reports that a packet sent at `send_time` arrived no later than `arrival_time`. Returns
-  /// its estimated delay. `base_delay` is half of its path's RTT without queues, if that is known.
-Duration record_outbound(TimePoint send_time, PeerTime arrival_time, std::optional<Duration> base_delay = std::nullopt);
+  /// Follows `record_inbound` for a packet which reports that a packet sent at `send_time` arrived
+  /// no later than `arrival_time`. Returns its estimated delay. `base_delay` is half of its path's
+  /// RTT without queues, if that is known.
+  Duration record_outbound(TimePoint send_time, PeerTime arrival_time,
+                           std::optional<Duration> base_delay = std::nullopt);
 
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
     return TimePoint(time.since_origin + lower_bound_ + (upper_bound_ - lower_bound_) / 2);
   }
-  /// Returns whether the bounds are closer than any round trip allows, as after a clock has stepped.
-/// The next `record_outbound` then starts anew.
-[[nodiscard]] bool suspects_step() const;
-/// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
-/// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
+  /// Returns whether the bounds are closer than any round trip allows, as after a clock has
+  /// stepped.
+  /// The next `record_outbound` then starts anew.
+  [[nodiscard]] bool suspects_step() const;
+  /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
+  /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
   [[nodiscard]] Duration get_deadline_margin() const;
 
  private:
+  void record_rtt(Duration rtt, TimePoint time);
+
   TimePoint handshake_time_;
   std::optional<TimePoint> update_time_;
   std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
-Duration lower_bound_{};
+  Duration lower_bound_{};
   Duration upper_bound_{};
-Duration inbound_bound_{};  ///< Of the last packet.
-std::optional<Duration> lowest_rtt_;
+  Duration inbound_bound_{};            ///< Of the last packet.
+  std::optional<Duration> lowest_rtt_;  ///< Of the paths in use.
+  TimePoint lowest_rtt_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

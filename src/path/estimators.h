@@ -49,13 +49,16 @@ class PathEstimate {
  public:
   [[nodiscard]] bool is_measured() const { return delay_.has_sample(); }
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
-/// Returns whether no recent sample exists.
+  /// Returns whether no recent sample exists.
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
-  /// Returns the lower of the last two samples, which follows a queue without lag and ignores a spike.
-[[nodiscard]] Duration get_current_delay() const { return std::min(latest_delay_, previous_delay_); }
-/// Returns the delay that a packet may achieve.
+  /// Returns the lower of the last two samples, which follows a queue without lag and ignores a
+  /// spike.
+  [[nodiscard]] Duration get_current_delay() const {
+    return std::min(latest_delay_, previous_delay_);
+  }
+  /// Returns the delay that a packet may achieve.
   [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const {
     // The first challenge may have waited for a binding's proof, for ARP or for a radio to wake.
     if (!delay_.is_settled()) return std::min(get_delay(), initial_delay_);
@@ -71,17 +74,23 @@ class PathEstimate {
     return std::max(get_current_delay() - base_delay_, Duration{});
   }
   /// Returns whether the path is within one local network, where capacity is not scarce.
-[[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
-/// Returns whether optional traffic should stay off the path, because it may cause the queue.
-[[nodiscard]] bool is_congested() const { return get_queue_delay() > 10ms; }
-[[nodiscard]] bool is_return_congested() const { return latest_rtt_ - latest_delay_ > base_delay_ + 45ms; }
-/// Returns the delay of the route through the pool, if both links have measured their part.
-[[nodiscard]] std::optional<Duration> get_pool_delay() const { return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt; }
-[[nodiscard]] Duration get_rtt() const {
+  [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
+  /// Returns whether optional traffic should stay off the path, because it may cause the queue.
+  [[nodiscard]] bool is_congested() const { return get_queue_delay() > 10ms; }
+  [[nodiscard]] bool is_return_congested() const {
+    return latest_rtt_ - latest_delay_ > base_delay_ + 45ms;
+  }
+  /// Returns the delay of the route through the pool, if both links have measured their part.
+  [[nodiscard]] std::optional<Duration> get_pool_delay() const {
+    return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt;
+  }
+  [[nodiscard]] Duration get_rtt() const {
     return rtt_.has_sample() ? rtt_.get_mean() : 2 * get_delay();
   }
   /// Returns the RTT without queues.
-  [[nodiscard]] Duration get_base_rtt() const { return std::min({get_rtt(), 2 * base_delay_, 2 * get_pool_delay().value_or(base_delay_)}); }
+  [[nodiscard]] Duration get_base_rtt() const {
+    return std::min({get_rtt(), 2 * base_delay_, 2 * get_pool_delay().value_or(base_delay_)});
+  }
   /// Returns the time after which an immediate reply is overdue.
   [[nodiscard]] Duration get_reply_timeout() const {
     return std::max(get_rtt(), latest_rtt_) + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
@@ -89,13 +98,13 @@ class PathEstimate {
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
 
   void set_initial_delay(Duration delay, bool is_pool_delay_known) {
-is_pool_delay_known_ = is_pool_delay_known;
+    is_pool_delay_known_ = is_pool_delay_known;
     initial_delay_ = delay;
     delay_.set_initial_mean(delay);
   }
 
   void add_delay_sample(Duration delay, TimePoint now) {
-const bool is_sparse = is_stale(now);
+    const bool is_sparse = is_stale(now);
     // The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
     const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
@@ -105,9 +114,9 @@ const bool is_sparse = is_stale(now);
   }
 
   /// Must precede the delay sample of the same packet.
-void add_rtt_sample(Duration rtt, TimePoint now) {
-const bool is_sparse = is_stale(now);
-latest_rtt_ = rtt;
+  void add_rtt_sample(Duration rtt, TimePoint now) {
+    const bool is_sparse = is_stale(now);
+    latest_rtt_ = rtt;
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
 
@@ -121,11 +130,11 @@ latest_rtt_ = rtt;
   Duration initial_delay_ = 60ms;
   Duration latest_delay_{};
   Duration previous_delay_{};
-Duration latest_rtt_{};
-Duration base_delay_{};
+  Duration latest_rtt_{};
+  Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;
-bool is_pool_delay_known_ = false;
+  bool is_pool_delay_known_ = false;
 };
 
 }  // namespace roamlink

@@ -55,15 +55,15 @@ CandidateChange classify_change(const LinkCandidates& before, const LinkCandidat
 }  // namespace
 
 TimePoint LocalLink::reserve_check(bool is_optional, TimePoint now) {
-const double reserve = is_optional ? check_budget.get_capacity() / 2 : 0;
-const TimePoint time = check_budget.get_available_time(kCheckCost + reserve, now);
-if (time <= now) check_budget.consume(kCheckCost, now);
-return time;
+  const double reserve = is_optional ? check_budget.get_capacity() / 2 : 0;
+  const TimePoint time = check_budget.get_available_time(kCheckCost + reserve, now);
+  if (time <= now) check_budget.consume(kCheckCost, now);
+  return time;
 }
 
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   if (last_generation_ > 0 && std::ranges::all_of(links_, &LocalLink::is_silent)) loss_time_ = now;
-// A new link often replaces one that has failed silently.
+  // A new link often replaces one that has failed silently.
   for (LocalLink* link : links_) probe_link(*link, now);
   std::unique_ptr<LocalLink>& slot = slots_.at(to_underlying(id));
   slot = std::make_unique<LocalLink>(
@@ -83,7 +83,7 @@ void LocalLinks::remove_link(LinkId id, TimePoint now) {
   std::erase(links_, find_link(id));
   slots_.at(to_underlying(id)).reset();
   directory_.remove_link(id, now);
-loss_time_ = now;
+  loss_time_ = now;
   is_stale_ = true;
 }
 
@@ -97,8 +97,9 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 }
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
-  const bool is_heard = now - link.receive_time < kRecentReceptionAge || now - link.congestion_time < kCongestionHoldTime;
-if (now - link.probe_time < (is_heard ? kHeardProbeInterval : kMinProbeInterval)) return;
+  const bool is_heard = now - link.receive_time < kRecentReceptionAge ||
+                        now - link.congestion_time < kCongestionHoldTime;
+  if (now - link.probe_time < (is_heard ? kHeardProbeInterval : kMinProbeInterval)) return;
   link.probe_time = now;
   directory_.refresh_bindings(link.get_id(), now);
   const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
@@ -135,7 +136,8 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
   }
   const Duration known_delay = link.candidates.pool_delay;
   // A higher value is a queue, unless it is far higher.
-if (known_delay != Duration{} && candidates.pool_delay > known_delay - kPoolDelayTolerance && candidates.pool_delay < known_delay + kMaxPoolQueueDelay) {
+  if (known_delay != Duration{} && candidates.pool_delay > known_delay - kPoolDelayTolerance &&
+      candidates.pool_delay < known_delay + kMaxPoolQueueDelay) {
     candidates.pool_delay = known_delay;
   }
   return candidates;
@@ -154,11 +156,12 @@ CandidateChange LocalLinks::advance(TimePoint now) {
       link->binding_version = candidate_set_.version + 1;
     }
     LinkCandidates previous = link->candidates;
-previous.is_silent = candidates.is_silent;
-if (previous != candidates || link->address_version == 0) link->address_version = candidate_set_.version + 1;
-if (candidates.is_silent && !link->is_silent()) {
+    previous.is_silent = candidates.is_silent;
+    if (previous != candidates || link->address_version == 0)
+      link->address_version = candidate_set_.version + 1;
+    if (candidates.is_silent && !link->is_silent()) {
       link->probe_time = loss_time_ = now;
-link->probe_timeout = kNever;
+      link->probe_timeout = kNever;
     }
     link->candidates = std::move(candidates);
     candidate_set_.links.push_back(link->candidates);

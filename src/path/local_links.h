@@ -26,13 +26,13 @@ struct LocalLink {
   /// The first candidate set version from which peers know a current binding of the link.
   std::uint32_t binding_version = 0;
   /// The first version with the link's current addresses, bindings and delay.
-std::uint32_t address_version = 0;
-TimePoint receive_time = kDistantPast;
+  std::uint32_t address_version = 0;
+  TimePoint receive_time = kDistantPast;
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
-/// When a path of any connection on this link last measured a queue.
-TimePoint congestion_time = kDistantPast;
+  /// When a path of any connection on this link last measured a queue.
+  TimePoint congestion_time = kDistantPast;
   /// Limits the bytes of all checks except renewals and those of connections that carry voice.
   TokenBucket check_budget{1, 1};
 
@@ -40,9 +40,9 @@ TimePoint congestion_time = kDistantPast;
   [[nodiscard]] bool is_silent() const { return candidates.is_silent; }
   [[nodiscard]] bool reaches_pool() const { return !candidates.bindings.empty(); }
 
-/// Charges one packet and its replies to the budget and returns `now`, or returns when to try
-/// again. Optional packets leave half of the budget to the others.
-[[nodiscard]] TimePoint reserve_check(bool is_optional, TimePoint now);
+  /// Charges one packet and its replies to the budget and returns `now`, or returns when to try
+  /// again. Optional packets leave half of the budget to the others.
+  [[nodiscard]] TimePoint reserve_check(bool is_optional, TimePoint now);
 };
 
 /// How soon peers need a new version of the candidate set.
@@ -67,9 +67,9 @@ class LocalLinks {
   [[nodiscard]] ByteView get_encoded_candidate_set() const { return encoded_candidate_set_; }
 
   /// Returns when a link was last removed or fell silent, or replaced the last such link.
-[[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
+  [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
-/// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
+  /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
   void add_link(LinkId id, const LinkConfig& config, TimePoint now);
   /// Precondition: the link exists and `config` has the same addresses.
   void update_link(LinkId id, const LinkConfig& config, TimePoint now);
@@ -103,7 +103,7 @@ class LocalLinks {
   std::uint32_t last_generation_ = 0;
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
-TimePoint loss_time_ = kDistantPast;
+  TimePoint loss_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

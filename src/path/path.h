@@ -29,7 +29,7 @@ struct RemoteCandidate {
   /// If `kind` is kRelay: the last challenge from any local link, and how many are unanswered.
   TimePoint challenge_time = kDistantPast;
   std::uint8_t unanswered_challenge_count = 0;
-TimePoint congestion_time = kDistantPast;
+  TimePoint congestion_time = kDistantPast;
 };
 
 /// How likely a direct pair is to work and to be needed, which sets how often it is checked.
@@ -88,26 +88,30 @@ struct Path {
   }
 
   /// Returns whether this path avoids a radio link of `other`. Only then does a copy on it guard
-/// against a likely failure, and add no load to the link that carries the original.
-[[nodiscard]] bool avoids_radio_link(const Path& other) const {
-return (local != other.local && other.local->config.kind != LinkKind::kWired) ||
-(remote->link != other.remote->link && other.remote->link_kind != LinkKind::kWired);
-}
+  /// against a likely failure, and add no load to the link that carries the original.
+  [[nodiscard]] bool avoids_radio_link(const Path& other) const {
+    return (local != other.local && other.local->config.kind != LinkKind::kWired) ||
+           (remote->link != other.remote->link && other.remote->link_kind != LinkKind::kWired);
+  }
 
-/// Returns when a queue was last measured at either end.
-[[nodiscard]] TimePoint get_congestion_time() const { return std::max(local->congestion_time, remote->congestion_time); }
-[[nodiscard]] bool is_near_congestion(TimePoint now) const { return now - get_congestion_time() < kCongestionHoldTime; }
+  /// Returns when a queue was last measured at either end.
+  [[nodiscard]] TimePoint get_congestion_time() const {
+    return std::max(local->congestion_time, remote->congestion_time);
+  }
+  [[nodiscard]] bool is_near_congestion(TimePoint now) const {
+    return now - get_congestion_time() < kCongestionHoldTime;
+  }
 
-/// Records the one-way delay of a packet on this path.
-void record_delay(Duration delay, TimePoint now) {
-estimate.add_delay_sample(delay, now);
-if (!estimate.is_congested() && !estimate.is_return_congested()) return;
-remote->congestion_time = now;
-// A wired link has thousands of peers, one of which is always congested.
-if (local->config.kind != LinkKind::kWired) local->congestion_time = now;
-}
+  /// Records the one-way delay of a packet on this path.
+  void record_delay(Duration delay, TimePoint now) {
+    estimate.add_delay_sample(delay, now);
+    if (!estimate.is_congested() && !estimate.is_return_congested()) return;
+    remote->congestion_time = now;
+    // A wired link has thousands of peers, one of which is always congested.
+    if (local->config.kind != LinkKind::kWired) local->congestion_time = now;
+  }
 
-/// Records that the peer answered a packet that was sent at `send_time`.
+  /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time, TimePoint now) {
     answered_send_time = std::max(answered_send_time, send_time);
     get_lease().record_answer(send_time, now);

@@ -8,7 +8,6 @@
 namespace roamlink {
 namespace {
 
-
 // Renewals that are due this soon join one that is due now, so that the radio wakes once.
 constexpr Duration kRenewalAlignment = 1500ms;
 constexpr Duration kAllPairsInterval = 2500ms;
@@ -18,7 +17,8 @@ constexpr std::uint32_t kInitialChallengeCount = 8;
 
 // The time from the start of a recovery to the search, if there is a path to try first.
 constexpr Duration kVoiceSearchDelay = 100ms;
-// The delay after each round. Even the fastest rate is far below that of the voice that it replaces.
+// The delay after each round. Even the fastest rate is far below that of the voice that it
+// replaces.
 constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
 constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
@@ -35,8 +35,8 @@ constexpr Duration kSearchRotationTime = 2s;
 }  // namespace
 
 void PathChecker::handle_new_link(TimePoint now) {
-restart_search();
-announcement_end_time_ = background_search_time_ = now + kAnnouncementWait;
+  restart_search();
+  announcement_end_time_ = background_search_time_ = now + kAnnouncementWait;
 }
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
@@ -87,11 +87,14 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
     const bool is_congested = due.path->is_near_congestion(now);
-const bool is_exempt = !is_congested && (demand.has_voice || challenge_count_ < kInitialChallengeCount);
-const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
-if (is_congested && check.purpose == CheckPurpose::kExploration) check.time = std::max(check.time, due.path->get_congestion_time() + kCongestionHoldTime);
-if (is_budgeted && due.path->local->reaches_pool()) check.time = std::max(check.time, announcement_end_time_);
-if (is_budgeted && check.time <= now) {
+    const bool is_exempt =
+        !is_congested && (demand.has_voice || challenge_count_ < kInitialChallengeCount);
+    const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
+    if (is_congested && check.purpose == CheckPurpose::kExploration)
+      check.time = std::max(check.time, due.path->get_congestion_time() + kCongestionHoldTime);
+    if (is_budgeted && due.path->local->reaches_pool())
+      check.time = std::max(check.time, announcement_end_time_);
+    if (is_budgeted && check.time <= now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
     if (check.time <= now) {
@@ -102,34 +105,43 @@ if (is_budgeted && check.time <= now) {
   }
 }
 
-
-
 TimePoint PathChecker::get_search_start_time(const PathDemand& demand) const {
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (recovery_time == kNever) return kNever;
-  if (!demand.needs_path) return recovery_time + (demand.has_transfers ? kBackgroundSearchInterval : kBackgroundSearchDelay);
+  if (!demand.needs_path)
+    return recovery_time +
+           (demand.has_transfers ? kBackgroundSearchInterval : kBackgroundSearchDelay);
   return selector_.get_active() == nullptr ? recovery_time : recovery_time + kVoiceSearchDelay;
 }
 
 void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   const TimePoint start_time = get_search_start_time(demand);
-  if (start_time == kNever || std::exchange(is_voice_search_, demand.needs_path) != demand.needs_path) {
+  if (start_time == kNever ||
+      std::exchange(is_voice_search_, demand.needs_path) != demand.needs_path) {
     search_round_count_ = 0;
   }
-  if (search_round_count_ == 0) search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
+  if (search_round_count_ == 0)
+    search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
   // The proofs show whether a link has failed or its NAT mapping has changed.
   const TimePoint recovery_time = selector_.get_recovery_time();
-if (recovery_time != kNever && !demand.needs_path && std::exchange(probed_recovery_time_, recovery_time) != recovery_time) probe_links(now);
+  if (recovery_time != kNever && !demand.needs_path &&
+      std::exchange(probed_recovery_time_, recovery_time) != recovery_time)
+    probe_links(now);
   if (now < search_time_) return;
 
-  if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0)) probe_links(now);
-  const bool is_congested = std::ranges::any_of(table_.get_paths(), [now](const Path& path) { return now - path.remote->congestion_time < kCongestionHoldTime; });
-if (demand.needs_path && is_congested && search_round_count_ == 0) {
-// The answers are probably waiting in a queue, which more checks would lengthen.
-search_time_ = now + kCongestedSearchDelay;
-} else if (demand.needs_path) {
-search_for_voice(now);
-    search_time_ = now + (is_congested ? kCongestedSearchDelay : Duration{}) + kVoiceSearchIntervals.at(std::min<std::size_t>(search_round_count_, kVoiceSearchIntervals.size() - 1));
+  if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))
+    probe_links(now);
+  const bool is_congested = std::ranges::any_of(table_.get_paths(), [now](const Path& path) {
+    return now - path.remote->congestion_time < kCongestionHoldTime;
+  });
+  if (demand.needs_path && is_congested && search_round_count_ == 0) {
+    // The answers are probably waiting in a queue, which more checks would lengthen.
+    search_time_ = now + kCongestedSearchDelay;
+  } else if (demand.needs_path) {
+    search_for_voice(now);
+    search_time_ = now + (is_congested ? kCongestedSearchDelay : Duration{}) +
+                   kVoiceSearchIntervals.at(std::min<std::size_t>(
+                       search_round_count_, kVoiceSearchIntervals.size() - 1));
   } else {
     search_in_background(now);
     search_time_ = background_search_time_ = now + kBackgroundSearchInterval;
@@ -140,8 +152,8 @@ search_for_voice(now);
 void PathChecker::probe_links(TimePoint now) {
   if (!selector_.has_confirmed_path_before()) return;
   for (LocalLink* link : context_.links.get_links()) {
-if (selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
-}
+    if (selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
+  }
 }
 
 void PathChecker::search_for_voice(TimePoint now) {
@@ -150,9 +162,9 @@ void PathChecker::search_for_voice(TimePoint now) {
   for (LocalLink* link : links) {
     if (link->is_silent() && has_heard_link && search_round_count_ % 4 != 1) continue;
     if (search_round_count_ % 2 == 1) request_challenge(*link, now);
-for (const bool is_relayed : {true, false}) {
-if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
-}
+    for (const bool is_relayed : {true, false}) {
+      if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
+    }
   }
 }
 
@@ -162,7 +174,9 @@ void PathChecker::search_in_background(TimePoint now) {
   const bool prefers_direct = search_round_count_ % 2 == 1;
   for (LocalLink* link : context_.links.get_links()) {
     Path* path = select_search_path(*link, false, now);
-    if ((path == nullptr && !link->reaches_pool()) || (!is_final && link->reserve_check(false, now) > now)) continue;
+    if ((path == nullptr && !link->reaches_pool()) ||
+        (!is_final && link->reserve_check(false, now) > now))
+      continue;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
     if (is_direct || (is_final && path != nullptr)) send_challenge(*path, false, now);
     if (!is_direct || is_final) request_challenge(*link, now);
@@ -173,7 +187,7 @@ void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
   if (!link.reaches_pool()) return;
   RealtimePayload payload{.requests_challenge = true};
   announcer_.attach_all_state(payload, now);
-sender_.send_addressed_realtime(link, payload, now);
+  sender_.send_addressed_realtime(link, payload, now);
 }
 
 Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, TimePoint now) const {

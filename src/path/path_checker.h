@@ -27,10 +27,10 @@ class PathChecker {
   /// Makes the next `advance` plan again, because a path or the selection changed.
   void invalidate_plan() { plan_time_ = kDistantPast; }
   /// Starts the search again at its fastest rate, because a link has changed.
-void restart_search() { search_round_count_ = 0; }
-/// Restarts the search. A silent connection first waits for the reply to its announcement, which
-/// validates the new link in both directions with the fewest packets.
-void handle_new_link(TimePoint now);
+  void restart_search() { search_round_count_ = 0; }
+  /// Restarts the search. A silent connection first waits for the reply to its announcement, which
+  /// validates the new link in both directions with the fewest packets.
+  void handle_new_link(TimePoint now);
 
   void advance(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return std::min(plan_time_, search_time_); }
@@ -38,14 +38,14 @@ void handle_new_link(TimePoint now);
  private:
   void send_planned_checks(const PathDemand& demand, TimePoint now);
   [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
-  
-void advance_search(const PathDemand& demand, TimePoint now);
+
+  void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
   void probe_links(TimePoint now);
-void search_for_voice(TimePoint now);
-void search_in_background(TimePoint now);
-/// Asks the peer, wherever it is bound now, to challenge `link`.
-void request_challenge(const LocalLink& link, TimePoint now);
+  void search_for_voice(TimePoint now);
+  void search_in_background(TimePoint now);
+  /// Asks the peer, wherever it is bound now, to challenge `link`.
+  void request_challenge(const LocalLink& link, TimePoint now);
   [[nodiscard]] Path* select_search_path(const LocalLink& link, bool is_relayed,
                                          TimePoint now) const;
   void send_challenge(Path& path, bool is_urgent, TimePoint now);
@@ -58,11 +58,11 @@ void request_challenge(const LocalLink& link, TimePoint now);
   PacketSender& sender_;
   bool follows_peer_;
   bool is_voice_search_ = false;
-std::uint32_t challenge_count_ = 0;
-std::uint32_t search_round_count_ = 0;
-TimePoint probed_recovery_time_ = kNever;
-TimePoint background_search_time_ = kDistantPast;
-TimePoint announcement_end_time_ = kDistantPast;
+  std::uint32_t challenge_count_ = 0;
+  std::uint32_t search_round_count_ = 0;
+  TimePoint probed_recovery_time_ = kNever;
+  TimePoint background_search_time_ = kDistantPast;
+  TimePoint announcement_end_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
 };

@@ -34,8 +34,8 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
-table_.mark_disturbance(context_.links.get_loss_time());
-announcer_.handle_candidate_change(change, now);
+  table_.mark_disturbance(context_.links.get_loss_time());
+  announcer_.handle_candidate_change(change, now);
   if (change == CandidateChange::kReachability) checker_.handle_new_link(now);
 }
 
@@ -45,8 +45,8 @@ void PathManager::handle_link_event(const LocalLink& link) {
 }
 
 void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
-if (set.version <= table_.get_remote_set().version) return;
-if (table_.set_remote_candidates(std::move(set))) table_.mark_disturbance(now);
+  if (set.version <= table_.get_remote_set().version) return;
+  if (table_.set_remote_candidates(std::move(set))) table_.mark_disturbance(now);
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
@@ -117,7 +117,9 @@ bool PathManager::should_challenge_back(const Path& path, const RealtimePayload&
   if (!path.has_lease(now) || path.is_overdue() || is_recovering || payload.requests_challenge) {
     // The peer's own check may just have opened its NAT, or may have come from where it has just
     // moved to, so an earlier challenge does not count. A reply must not start an endless exchange.
-    const bool is_new_route = payload.responses.empty() && (payload.requests_challenge || (payload.challenge && !path.has_lease(now)));
+    const bool is_new_route =
+        payload.responses.empty() &&
+        (payload.requests_challenge || (payload.challenge && !path.has_lease(now)));
     return is_new_route || path.challenge_timeout == kNever;
   }
   if (payload.is_urgent && path.is_relayed()) {
@@ -153,7 +155,7 @@ void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payl
       !payload.requests_challenge) {
     return;
   }
-  
+
   Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);
   attach_deferred_responses(reply, now);
   if (path != nullptr && should_challenge_back(*path, payload, now)) {
@@ -190,6 +192,10 @@ void PathManager::record_timeout(Path& path, TimePoint send_time, TimePoint now)
   if (path.is_overdue() != was_overdue) selector_.invalidate_selection();
 }
 
+void PathManager::probe_link(LinkId id, TimePoint now) {
+  if (LocalLink* link = context_.links.find_link(id)) context_.links.probe_link(*link, now);
+}
+
 void PathManager::request_check(Path& path, TimePoint now) {
   if (now - path.challenge_time < path.estimate.get_reply_timeout()) return;
   path.is_check_requested = true;
@@ -214,7 +220,7 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   }
   demand_ = demand;
   challenges_.set_fails_fast(demand.needs_path);
-if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();
+  if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();
   if (context_.tuning.skips_leases) {
     for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
   }

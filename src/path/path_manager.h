@@ -72,6 +72,8 @@ class PathManager {
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);
   void record_timeout(Path& path, TimePoint send_time, TimePoint now);
+  /// Proves the bindings of the local link `id`.
+  void probe_link(LinkId id, TimePoint now);
   /// Challenges `path` soon, unless that was done within the last RTT.
   void request_check(Path& path, TimePoint now);
 

@@ -151,9 +151,10 @@ bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
 }
 
 bool PathSelector::is_suspect_link(const LocalLink& link) const {
-return std::ranges::any_of(table_.get_paths(), [&](const Path& path) {
-return path.local == &link && path.is_overdue() && path.was_answered() && path.overdue_time >= get_recovery_time();
-});
+  return std::ranges::any_of(table_.get_paths(), [&](const Path& path) {
+    return path.local == &link && path.is_overdue() && path.was_answered() &&
+           path.overdue_time >= get_recovery_time();
+  });
 }
 
 void PathSelector::restart_recovery(TimePoint now) {
@@ -165,11 +166,11 @@ void PathSelector::select_active(TimePoint now) {
   if (!recovery_ && (active_ == nullptr || !active_->is_healthy(now))) {
     const bool is_overdue = active_ != nullptr && active_->is_overdue();
     // In silence, a path whose renewal is not due yet needs no further confirmation.
-const TimePoint failure_time = is_overdue ? active_->overdue_send_time : now;
-recovery_ = Recovery{now, demand_.has_voice ? failure_time : now - kMaxAnswerAge};
+    const TimePoint failure_time = is_overdue ? active_->overdue_send_time : now;
+    recovery_ = Recovery{now, demand_.has_voice ? failure_time : now - kMaxAnswerAge};
   }
   if (recovery_) {
-recover_active(now);
+    recover_active(now);
   } else {
     improve_active(now);
   }

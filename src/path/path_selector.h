@@ -16,9 +16,9 @@ struct PathDemand {
   /// This device submitted a frame within the last moments.
   bool is_talking = false;
   /// This device talks or is setting up a call, so that every moment without a path costs audio.
-bool needs_path = false;
-/// Either end talks, or did a moment ago.
-bool has_voice = false;
+  bool needs_path = false;
+  /// Either end talks, or did a moment ago.
+  bool has_voice = false;
   /// The longest one-way delay with which the frames of every call are delivered.
   Duration delay_limit = 95ms;
 
@@ -72,8 +72,8 @@ class PathSelector {
     return !recovery_ || recovery_->failure_time != kDistantPast;
   }
   /// Returns whether a path on `link` has failed during the current recovery.
-[[nodiscard]] bool is_suspect_link(const LocalLink& link) const;
-/// Returns when the selection changes if nothing is answered, or `kNever`.
+  [[nodiscard]] bool is_suspect_link(const LocalLink& link) const;
+  /// Returns when the selection changes if nothing is answered, or `kNever`.
   [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
 
   /// Returns the cost of using `path`, as a delay. Includes its health, but not its lease.

@@ -15,8 +15,8 @@ constexpr std::ptrdiff_t kMaxLearnedCandidateCount = 12;
 constexpr Duration kDefaultPoolDelay = 28ms;
 
 std::optional<Duration> get_pool_delay(const LinkCandidates* link) {
-if (link == nullptr || link->pool_delay == Duration{}) return std::nullopt;
-return link->pool_delay;
+  if (link == nullptr || link->pool_delay == Duration{}) return std::nullopt;
+  return link->pool_delay;
 }
 
 template <typename List, typename Item>
@@ -61,13 +61,13 @@ void PathTable::remove_candidates(const Predicate& should_remove) {
 }
 
 bool PathTable::set_remote_candidates(CandidateSet set) {
-for (LinkCandidates& link : set.links) {
-const LinkCandidates* known = link.is_unchanged ? remote_set_.find_link(link.id) : nullptr;
-if (known == nullptr) continue;
-const bool is_silent = link.is_silent;
-link = *known;
-link.is_silent = is_silent;
-}
+  for (LinkCandidates& link : set.links) {
+    const LinkCandidates* known = link.is_unchanged ? remote_set_.find_link(link.id) : nullptr;
+    if (known == nullptr) continue;
+    const bool is_silent = link.is_silent;
+    link = *known;
+    link.is_silent = is_silent;
+  }
   remove_candidates([&](const RemoteCandidate& candidate) {
     if (!candidate.has_known_link) return false;
     const LinkCandidates* link = set.find_link(candidate.link);
@@ -76,11 +76,16 @@ link.is_silent = is_silent;
     const LinkCandidates* previous = remote_set_.find_link(candidate.link);
     return previous != nullptr && previous->host_addresses != link->host_addresses;
   });
-  const bool has_lost_link = std::ranges::any_of(remote_set_.links, [&](const LinkCandidates& link) {
-const LinkCandidates* current = set.find_link(link.id);
-return !link.is_silent && (current == nullptr || current->is_silent || current->host_addresses != link.host_addresses);
-}) || std::ranges::all_of(remote_set_.links, &LinkCandidates::is_silent);
-remote_set_ = std::move(set);
+  const bool has_lost_link =
+      std::ranges::any_of(remote_set_.links,
+                          [&](const LinkCandidates& link) {
+                            const LinkCandidates* current = set.find_link(link.id);
+                            return !link.is_silent &&
+                                   (current == nullptr || current->is_silent ||
+                                    current->host_addresses != link.host_addresses);
+                          }) ||
+      std::ranges::all_of(remote_set_.links, &LinkCandidates::is_silent);
+  remote_set_ = std::move(set);
   for (const LinkCandidates& link : remote_set_.links) {
     for (const RelayBinding& binding : link.bindings) {
       announce_candidate(link, {.kind = CandidateKind::kRelay, .binding = binding});
@@ -93,8 +98,8 @@ remote_set_ = std::move(set);
     }
   }
   for (const auto& candidate : candidates_) describe_remote_link(*candidate);
-update_pairs();
-return has_lost_link;
+  update_pairs();
+  return has_lost_link;
 }
 
 void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate) {
@@ -140,9 +145,12 @@ void PathTable::update_pairs() {
 }
 
 void PathTable::set_initial_delay(Path& path) const {
-const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
-const std::optional<Duration> remote_delay = get_pool_delay(remote_set_.find_link(path.remote->link));
-path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay), local_delay && remote_delay);
+  const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
+  const std::optional<Duration> remote_delay =
+      get_pool_delay(remote_set_.find_link(path.remote->link));
+  path.estimate.set_initial_delay(
+      local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay),
+      local_delay && remote_delay);
 }
 
 void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {
@@ -201,13 +209,13 @@ Path& PathTable::ensure_direct_path(LocalLink& link, const SocketAddress& addres
       candidate = std::prev(candidates_.end());
     }
     path = &add_path(link, **candidate);
-set_initial_delay(*path);
+    set_initial_delay(*path);
   }
   if (remote_link && !path->remote->has_known_link) {
     path->remote->link = *remote_link;
     path->remote->has_known_link = true;
     describe_remote_link(*path->remote);
-set_initial_delay(*path);
+    set_initial_delay(*path);
   }
   return *path;
 }

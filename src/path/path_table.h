@@ -26,12 +26,12 @@ class PathTable {
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
   /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
-[[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
-void mark_disturbance(TimePoint time) { disturbance_time_ = std::max(disturbance_time_, time); }
+  [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
+  void mark_disturbance(TimePoint time) { disturbance_time_ = std::max(disturbance_time_, time); }
 
-/// Replaces the announced candidates with those of `set`. Returns whether the peer has lost a
-/// link or its addresses.
-bool set_remote_candidates(CandidateSet set);
+  /// Replaces the announced candidates with those of `set`. Returns whether the peer has lost a
+  /// link or its addresses.
+  bool set_remote_candidates(CandidateSet set);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);
@@ -48,7 +48,7 @@ bool set_remote_candidates(CandidateSet set);
   void announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate);
   void describe_remote_link(RemoteCandidate& candidate);
   void set_initial_delay(Path& path) const;
-void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
+  void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
   Path& add_path(LocalLink& link, RemoteCandidate& candidate);
   void evict_learned_candidate();
   template <typename Predicate>
@@ -60,7 +60,7 @@ void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
   std::vector<std::unique_ptr<Path>> paths_;
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
-TimePoint disturbance_time_ = kDistantPast;
+  TimePoint disturbance_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -23,13 +23,14 @@ bool StateAnnouncer::has_new_candidates() const {
 }
 
 ByteView StateAnnouncer::encode_candidate_update() {
-CandidateSet set = context_.links.get_candidate_set();
-for (LinkCandidates& link : set.links) {
-const LocalLink* local = context_.links.find_link(link.id);
-link.is_unchanged = local != nullptr && local->address_version <= acknowledged_.candidate_version;
-}
-candidate_update_ = encode_candidate_set(set);
-return candidate_update_;
+  CandidateSet set = context_.links.get_candidate_set();
+  for (LinkCandidates& link : set.links) {
+    const LocalLink* local = context_.links.find_link(link.id);
+    link.is_unchanged =
+        local != nullptr && local->address_version <= acknowledged_.candidate_version;
+  }
+  candidate_update_ = encode_candidate_set(set);
+  return candidate_update_;
 }
 
 void StateAnnouncer::schedule_announcement(TimePoint time) {
@@ -68,16 +69,16 @@ void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
 void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
   attach_call_list(payload);
   if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval / 2) return;
-const ByteView candidate_set = encode_candidate_update();
-if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
+  const ByteView candidate_set = encode_candidate_update();
+  if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
     payload.candidate_set = candidate_set;
     candidate_send_time_ = now;
   }
 }
 
 void StateAnnouncer::attach_all_state(RealtimePayload& payload, TimePoint now) {
-candidate_send_time_ = kDistantPast;
-attach_state(payload, now);
+  candidate_send_time_ = kDistantPast;
+  attach_state(payload, now);
 }
 
 const LocalLink* StateAnnouncer::find_unannounced_link() const {
@@ -89,13 +90,15 @@ const LocalLink* StateAnnouncer::find_unannounced_link() const {
   return link == links.end() ? nullptr : *link;
 }
 
-void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand, TimePoint now) {
+void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
+                             TimePoint now) {
   if (has_deferred_addition_ && (demand.has_voice || demand.has_transfers)) {
     has_deferred_addition_ = false;
     announce_time_ = std::min(announce_time_, now + kAdditionDelay);
   }
   if (now < announce_time_) return;
-  const bool is_needed = demand.has_sessions ? has_new_candidates() || has_new_calls()
+  const bool is_needed = demand.has_sessions
+                             ? has_new_candidates() || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
   if (!is_needed) {
     announce_time_ = kNever;
@@ -103,8 +106,10 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   }
   const bool is_urgent = demand.has_voice || has_new_calls();
   // While paths are searched, those packets carry the state.
-  if (attempt_count_ == 0 || is_urgent || selector.get_recovery_time() == kNever) send_announcement(selector, now);
-  const Duration interval = is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
+  if (attempt_count_ == 0 || is_urgent || selector.get_recovery_time() == kNever)
+    send_announcement(selector, now);
+  const Duration interval =
+      is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
   const bool is_hedged = attempt_count_++ == 0 && demand.has_voice;
   announce_time_ = now + (is_hedged ? kHedgeDelay : std::min(interval, kMaxRetryInterval));
 }

@@ -27,9 +27,9 @@ class StateAnnouncer {
   void attach_state(RealtimePayload& payload, TimePoint now);
 
   /// Adds all unacknowledged state that fits.
-void attach_all_state(RealtimePayload& payload, TimePoint now);
+  void attach_all_state(RealtimePayload& payload, TimePoint now);
 
-/// Sends the announcement that is due.
+  /// Sends the announcement that is due.
   void advance(const PathSelector& selector, const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return announce_time_; }
 
@@ -38,8 +38,8 @@ void attach_all_state(RealtimePayload& payload, TimePoint now);
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
   [[nodiscard]] const LocalLink* find_unannounced_link() const;
   /// Encodes the candidate set, without the addresses that the peer has acknowledged.
-[[nodiscard]] ByteView encode_candidate_update();
-void schedule_announcement(TimePoint time);
+  [[nodiscard]] ByteView encode_candidate_update();
+  void schedule_announcement(TimePoint time);
   void send_announcement(const PathSelector& selector, TimePoint now);
 
   const PathContext& context_;
@@ -50,8 +50,8 @@ void schedule_announcement(TimePoint time);
   TimePoint candidate_send_time_ = kDistantPast;
   TimePoint announce_time_ = kNever;
   std::uint32_t attempt_count_ = 0;
-bool has_deferred_addition_ = false;
-Bytes candidate_update_;  ///< What the last payload's `candidate_set` points to.
+  bool has_deferred_addition_ = false;
+  Bytes candidate_update_;  ///< What the last payload's `candidate_set` points to.
 };
 
 }  // namespace roamlink

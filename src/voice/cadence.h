@@ -20,8 +20,9 @@ class Cadence {
   /// `is_consecutive` is false if frames were lost since the last call.
   void record_frame(bool is_consecutive, TimePoint now) {
     // Opus packets hold at most 120 ms, so a longer interval is a pause. Frames that come together
-// count as one.
-if (is_consecutive && now != frame_time_ && now - frame_time_ <= 130ms) interval_.add_sample(now - frame_time_);
+    // count as one.
+    if (is_consecutive && now != frame_time_ && now - frame_time_ <= 130ms)
+      interval_.add_sample(now - frame_time_);
     frame_time_ = now;
     is_in_talkspurt_ = true;
   }

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kMaxFeedbackDelay = 115ms;
 // Feedback must not let packets slide out of its window.
 constexpr std::uint32_t kMaxUnreportedCount = kFeedbackWindowSize / 2;
-// A held frame is released one frame interval before it expires, which is when its predecessor does.
+// A held frame is released one frame interval before it expires, which is when its predecessor
+// does.
 constexpr Duration kReleaseLead = 20ms;
 // When each report is sent, after the next frame is overdue. The second follows a loss burst, and
 // the third concludes that the paths have failed.
@@ -27,7 +28,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   const TimePoint submit_time = clock.to_local_time(peer_submit_time);
   const TimePoint expiry_time =
       submit_time + call->entry.options.deadline - clock.get_deadline_margin();
-  
+
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
       frame, peer_submit_time, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
@@ -36,7 +37,8 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   // A very late frame may mean that a clock has stepped, which the response to a check reveals.
   Path* active = paths_.get_selector().get_active();
-  if ((now > expiry_time + 500ms || clock.suspects_step()) && active != nullptr) paths_.request_check(*active, now);
+  if ((now > expiry_time + 500ms || clock.suspects_step()) && active != nullptr)
+    paths_.request_check(*active, now);
   return true;
 }
 
@@ -59,7 +61,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
   if (has_newest_frame) {
     frame_arrival_ = arrival;
     frame_send_time_ = send_time;
-interruption_time_ = kDistantPast;
+    interruption_time_ = kDistantPast;
     report_count_ = 0;
   }
   const bool is_requested = payload.requests_feedback || retracts_report;
@@ -86,10 +88,12 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   const PathSelector& selector = paths_.get_selector();
   if (++report_count_ == kReportMargins.size()) {
     end_talkspurts();
-interruption_time_ = now;
-if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
+    interruption_time_ = now;
+    if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
     return;
   }
+  // This device's own link may have failed, or its NAT may have changed its mappings.
+  if (report_count_ == 2) paths_.probe_link(frame_arrival_.link, now);
   const auto count_shared_links = [this](const Path* path) {
     return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
            (path->remote->link == frame_arrival_.sender_link ? 1 : 0);

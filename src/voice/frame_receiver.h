@@ -25,9 +25,10 @@ class FrameReceiver {
   /// have just become overdue. Precondition: the path selection is current.
   bool advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
-  /// Returns when the peer's frames stopped without the end of a talkspurt, unless they have resumed.
-[[nodiscard]] TimePoint get_interruption_time() const { return interruption_time_; }
-[[nodiscard]] FrameSender::PeerActivity get_peer_activity() const;
+  /// Returns when the peer's frames stopped without the end of a talkspurt, unless they have
+  /// resumed.
+  [[nodiscard]] TimePoint get_interruption_time() const { return interruption_time_; }
+  [[nodiscard]] FrameSender::PeerActivity get_peer_activity() const;
 
  private:
   /// Returns whether `frame` is the newest of its call.
@@ -43,7 +44,7 @@ class FrameReceiver {
   Arrival frame_arrival_;       ///< Of the newest frame.
   PeerTime frame_send_time_{};  ///< Of the newest frame's packet.
   TimePoint feedback_time_ = kNever;
-TimePoint interruption_time_ = kDistantPast;
+  TimePoint interruption_time_ = kDistantPast;
   std::uint32_t report_count_ = 0;  ///< The overdue reports since the newest frame.
 };
 

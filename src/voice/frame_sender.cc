@@ -14,8 +14,6 @@ constexpr Duration kTalkspurtEndMargin = 1500us;
 // `deadline_unreachable` is raised when this many consecutive frames were too slow for every path.
 constexpr std::uint32_t kInfeasibleFrameLimit = 25;
 
-
-
 bool is_doubted(const Path& path, const FrameSender::PeerActivity& peer) {
   return peer.overdue_arrival && (path.local->get_id() == peer.overdue_arrival->link ||
                                   path.remote->link == peer.overdue_arrival->sender_link);
@@ -35,24 +33,28 @@ Duration FrameSender::get_time_left(const PendingFrame& frame, TimePoint now) co
 }
 
 bool FrameSender::defer_newest_frame(TimePoint now) {
-const std::vector<PendingFrame>& frames = queue_.get_frames();
-const PendingFrame& frame = frames.back();
-const CallState* call = calls_.find_call(frame.call);
-const bool has_partner = frames.size() > 1 && frames[frames.size() - 2].is_new;
-if (has_partner || call == nullptr || !call->send_cadence.is_in_talkspurt() || now >= pairing_timeout_) return false;
-if (pairing_timeout_ != kNever) return true;
-const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
-if (!policy_.should_pair_frame(get_time_left(frame, now), interval, paths_.get_table().get_disturbance_time(), now)) return false;
-pairing_timeout_ = now + interval;
-return true;
+  const std::vector<PendingFrame>& frames = queue_.get_frames();
+  const PendingFrame& frame = frames.back();
+  const CallState* call = calls_.find_call(frame.call);
+  const bool has_partner = frames.size() > 1 && frames[frames.size() - 2].is_new;
+  if (has_partner || call == nullptr || !call->send_cadence.is_in_talkspurt() ||
+      now >= pairing_timeout_)
+    return false;
+  if (pairing_timeout_ != kNever) return true;
+  const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
+  if (!policy_.should_pair_frame(get_time_left(frame, now), interval,
+                                 paths_.get_table().get_disturbance_time(), now))
+    return false;
+  pairing_timeout_ = now + interval;
+  return true;
 }
 
 void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {
   std::vector<PendingFrame>& frames = queue_.get_frames();
   const bool has_new_frame = !frames.empty() && frames.back().is_new;
-const bool defers_frame = has_new_frame && defer_newest_frame(now);
-if (!defers_frame) pairing_timeout_ = kNever;
-if (needs_review_ || (has_new_frame && !defers_frame)) {
+  const bool defers_frame = has_new_frame && defer_newest_frame(now);
+  if (!defers_frame) pairing_timeout_ = kNever;
+  if (needs_review_ || (has_new_frame && !defers_frame)) {
     queue_.drop_expired_frames(calls_, now);
     Transmissions transmissions;
     for (std::size_t index = 0; index < frames.size(); ++index) {
@@ -126,9 +128,9 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
   paths_.request_check(active, now);
   if (!active.is_healthy(now) || frame.submit_time + kMinFrameDeadline / 2 < now) return;
   const std::uint32_t frame_count = ++calls_.find_call(frame.call)->infeasible_frame_count;
-// The peer must not take the missing frames for a failure.
-if (frame_count == 1) send_talkspurt_end(active, now);
-if (frame_count != kInfeasibleFrameLimit) return;
+  // The peer must not take the missing frames for a failure.
+  if (frame_count == 1) send_talkspurt_end(active, now);
+  if (frame_count != kInfeasibleFrameLimit) return;
   const Duration required_deadline =
       active.estimate.get_pessimistic_delay() + paths_.get_clock().get_deadline_margin() + 20ms;
   events_.emplace_back(DeadlineUnreachableEvent{
@@ -140,13 +142,13 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
   const PathSelector& selector = paths_.get_selector();
   if (frame.packet_numbers.size() >= kMaxCopyCount || selector.get_active() == nullptr) return;
   absl::InlinedVector<const Path*, kMaxCopyCount> doubted_paths;
-const Path* unconfirmed_path = nullptr;  // A copy on it may only be waiting in a queue.
+  const Path* unconfirmed_path = nullptr;  // A copy on it may only be waiting in a queue.
   for (const std::uint64_t number : frame.packet_numbers) {
     const SentPacketLog::SentPacket* packet = sent_packets_.find_packet(number);
     if (packet == nullptr) return;
     const Path* path = paths_.get_table().find_path(packet->path);
     if (path != nullptr && path->answered_send_time < packet->send_time) unconfirmed_path = path;
-if (packet->is_lost || path == nullptr) continue;
+    if (packet->is_lost || path == nullptr) continue;
     if (path->is_healthy(now) && !is_doubted(*path, peer)) return;
     doubted_paths.push_back(path);
   }
@@ -157,9 +159,11 @@ if (packet->is_lost || path == nullptr) continue;
       return false;
     }
     // Another copy over the same radio links would wait in the same queue, and lengthen it.
-const bool may_be_queued = unconfirmed_path != nullptr && !path->avoids_radio_link(*unconfirmed_path);
-if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_congested()) return false;
-const bool is_urgent = path != selector.get_active() || path->is_overdue();
+    const bool may_be_queued =
+        unconfirmed_path != nullptr && !path->avoids_radio_link(*unconfirmed_path);
+    if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_congested())
+      return false;
+    const bool is_urgent = path != selector.get_active() || path->is_overdue();
     add_copy(frame, {path, is_urgent, is_urgent}, transmissions);
     return true;
   };
@@ -219,7 +223,7 @@ void FrameSender::end_stopped_talkspurts(TimePoint now) {
 }
 
 void FrameSender::send_talkspurt_end(Path& path, TimePoint now) {
-RealtimePayload payload{.ends_talkspurt = true};
+  RealtimePayload payload{.ends_talkspurt = true};
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.get_sender().send_realtime(path, payload, now);
 }

@@ -55,12 +55,12 @@ class FrameSender {
   void schedule_rescue(PendingFrame& frame, const PeerActivity& peer, Transmissions& transmissions,
                        TimePoint now);
   /// Returns whether the newest frame, which is new, waits for the next one.
-[[nodiscard]] bool defer_newest_frame(TimePoint now);
-void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
+  [[nodiscard]] bool defer_newest_frame(TimePoint now);
+  void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
   void send_transmission(const Transmission& transmission, const PeerActivity& peer, TimePoint now);
   void end_stopped_talkspurts(TimePoint now);
-void send_talkspurt_end(Path& path, TimePoint now);
+  void send_talkspurt_end(Path& path, TimePoint now);
 
   PathManager& paths_;
   const CallTable& calls_;
@@ -70,7 +70,7 @@ void send_talkspurt_end(Path& path, TimePoint now);
   RedundancyPolicy policy_;
   SentPacketLog sent_packets_;
   bool needs_review_ = false;
-TimePoint pairing_timeout_ = kNever;
+  TimePoint pairing_timeout_ = kNever;
 };
 
 /// How long feedback may wait for a frame to ride on, while its sender talks.

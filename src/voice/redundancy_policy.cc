@@ -27,8 +27,9 @@ constexpr float kMaxUnprotectedLoss = 0.03F;
 
 /// Returns the most frames per feedback with which the lease survives the loss of one feedback.
 std::uint32_t get_slow_feedback_period(const Path& path) {
-const Duration spare_time = kUnansweredMediaLimit - path.estimate.get_base_rtt();
-return static_cast<std::uint32_t>(std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), 3, 6));
+  const Duration spare_time = kUnansweredMediaLimit - path.estimate.get_base_rtt();
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), 3, 6));
 }
 
 /// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
@@ -57,19 +58,24 @@ RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, Time
   return choice;
 }
 
-bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint disturbance_time, TimePoint now) const {
-const Path* active = selector_.get_active();
-if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever) return false;
-const PathEstimate& estimate = active->estimate;
-const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
-// In a storm the headroom is being used, and single frames would only lengthen the queue.
-const bool is_disturbed = now - disturbance_time < kDisturbanceMemory;
-const Duration delay = is_congested && is_disturbed ? estimate.get_current_delay() + 2ms : estimate.get_pessimistic_delay() + kPairingHeadroom;
-if ((!is_congested && !is_disturbed) || estimate.is_local() ||
-delay + interval > time_left) return false;
-// Pairing slows the detection of a failure, which matters while a standby could take over.
-const PathSelector::Paths& standbys = selector_.get_standbys();
-return standbys.empty() || !standbys.front()->avoids_radio_link(*active) || estimate.is_congested();
+bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
+                                         TimePoint disturbance_time, TimePoint now) const {
+  const Path* active = selector_.get_active();
+  if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever)
+    return false;
+  const PathEstimate& estimate = active->estimate;
+  const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
+  // In a storm the headroom is being used, and single frames would only lengthen the queue.
+  const bool is_disturbed = now - disturbance_time < kDisturbanceMemory;
+  const Duration delay = is_congested && is_disturbed
+                             ? estimate.get_current_delay() + 2ms
+                             : estimate.get_pessimistic_delay() + kPairingHeadroom;
+  if ((!is_congested && !is_disturbed) || estimate.is_local() || delay + interval > time_left)
+    return false;
+  // Pairing slows the detection of a failure, which matters while a standby could take over.
+  const PathSelector::Paths& standbys = selector_.get_standbys();
+  return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||
+         estimate.is_congested();
 }
 
 FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
@@ -96,11 +102,14 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
 
 void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
   const std::uint32_t index = unconfirmed_frame_count_;
-const bool is_overloaded = index >= kFullRecoveryFrameCount || choice.primary->is_near_congestion(now);
-const bool has_other_radio = !choice.alternatives.empty() && choice.alternatives.front()->avoids_radio_link(*choice.primary);
-const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
-if (index % copy_period != 0) return;
-if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now))) plan.copies.push_back({choice.alternatives.front()});
+  const bool is_overloaded =
+      index >= kFullRecoveryFrameCount || choice.primary->is_near_congestion(now);
+  const bool has_other_radio = !choice.alternatives.empty() &&
+                               choice.alternatives.front()->avoids_radio_link(*choice.primary);
+  const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
+  if (index % copy_period != 0) return;
+  if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
+    plan.copies.push_back({choice.alternatives.front()});
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (has_other_radio && recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
     PathSelector::Paths others = selector_.get_link_pair_paths(now);
@@ -124,8 +133,10 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
       tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
-  if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) && (index != 2 || choice.primary->is_near_congestion(now))) return;
-// The first standby may have failed during the silence too, so the second takes turns with it.
+  if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) &&
+      (index != 2 || choice.primary->is_near_congestion(now)))
+    return;
+  // The first standby may have failed during the silence too, so the second takes turns with it.
   const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
   plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],
                          .requests_feedback = index % 3 == 2 || index == 0});
@@ -143,7 +154,8 @@ void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
 
   const Duration timeout_rescue_time = primary.estimate.get_rtt() + primary.estimate.get_delay();
   const bool is_timeout_useful = timeout_rescue_time + kFrameInterval < choice.time_left;
-  std::uint32_t period = is_timeout_useful && is_independent ? kFastFeedbackPeriod : get_slow_feedback_period(primary);
+  std::uint32_t period =
+      is_timeout_useful && is_independent ? kFastFeedbackPeriod : get_slow_feedback_period(primary);
   if (needs_copies) period = tuning_.max_gap_frames + 1;
   plan.copies.front().requests_feedback = frames_since_request_ + 1 >= std::max(period, 2U);
 

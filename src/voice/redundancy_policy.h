@@ -37,10 +37,11 @@ class RedundancyPolicy {
   [[nodiscard]] FramePlan plan_frame(Duration time_left, bool is_active_doubted, TimePoint now);
 
   /// Returns whether a frame should wait `interval` for the next one, and share its packet.
-/// `disturbance_time` is when either end last lost or changed a link.
-[[nodiscard]] bool should_pair_frame(Duration time_left, Duration interval, TimePoint disturbance_time, TimePoint now) const;
+  /// `disturbance_time` is when either end last lost or changed a link.
+  [[nodiscard]] bool should_pair_frame(Duration time_left, Duration interval,
+                                       TimePoint disturbance_time, TimePoint now) const;
 
-/// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
+  /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
   [[nodiscard]] static bool can_meet_deadline(const Path& path, Duration time_left, TimePoint now) {
     return path.has_lease(now) && path.estimate.get_optimistic_delay(now) <= time_left;
   }

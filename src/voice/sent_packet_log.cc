@@ -28,10 +28,11 @@ const SentPacketLog::SentPacket* SentPacketLog::find_packet(std::uint64_t number
 void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
                                   const ArrivalReport& arrival, PeerTime report_time,
                                   TimePoint now) {
-  const Duration delay =
-      paths_.get_clock().record_outbound(packet.send_time, report_time - arrival.age, path.estimate.get_pool_delay());
-  if (packet.requests_feedback) path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, now);
-path.record_delay(delay, now);
+  const Duration delay = paths_.get_clock().record_outbound(
+      packet.send_time, report_time - arrival.age, path.estimate.get_pool_delay());
+  if (packet.requests_feedback)
+    path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, now);
+  path.record_delay(delay, now);
 }
 
 bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedback& feedback,
@@ -71,10 +72,15 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
     Path* path = paths_.get_table().find_path(packet.path);
     if (path == nullptr) continue;
     // While a queue grows, replies are late but keep their cadence.
-if (packet.feedback_timeout != kNever) packet.feedback_timeout = std::max(packet.feedback_timeout, packet.send_time + path->estimate.get_reply_timeout());
-const Duration delay = reports_overdue_frame ? path->estimate.get_delay() + 2ms : path->estimate.get_pessimistic_delay();
-const bool is_merely_queued = !reports_overdue_frame && path->answered_send_time < packet.send_time && path->estimate.get_sample_time() == now;
-if (packet.send_time + delay >= local_report_time || is_merely_queued) continue;
+    if (packet.feedback_timeout != kNever)
+      packet.feedback_timeout =
+          std::max(packet.feedback_timeout, packet.send_time + path->estimate.get_reply_timeout());
+    const Duration delay = reports_overdue_frame ? path->estimate.get_delay() + 2ms
+                                                 : path->estimate.get_pessimistic_delay();
+    const bool is_merely_queued = !reports_overdue_frame &&
+                                  path->answered_send_time < packet.send_time &&
+                                  path->estimate.get_sample_time() == now;
+    if (packet.send_time + delay >= local_report_time || is_merely_queued) continue;
     packet.is_lost = has_loss = true;
     packet.feedback_timeout = kNever;
     path->estimate.add_loss_sample(true);

@@ -29,10 +29,10 @@ void encode_link(const LinkCandidates& link, ByteWriter& writer) {
                    (link.is_metered ? kMeteredBit : 0) | (link.is_silent ? kSilentBit : 0),
                1);
   if (link.is_unchanged) {
-writer.write(kUnchangedMarker);
-return;
-}
-writer.write(link.host_addresses.size() | link.reflexive_addresses.size() << 2 |
+    writer.write(kUnchangedMarker);
+    return;
+  }
+  writer.write(link.host_addresses.size() | link.reflexive_addresses.size() << 2 |
                    link.bindings.size() << 4 | (link.has_symmetric_nat ? kSymmetricNatBit : 0) |
                    (link.is_dependent ? kDependentBit : 0),
                1);
@@ -64,8 +64,10 @@ LinkCandidates decode_link(ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
   const unsigned sizes = reader.read<std::uint8_t>();
   const auto id = static_cast<LinkId>(flags % kMaxLinkCount);
-if (sizes == kUnchangedMarker) return {.id = id, .is_silent = (flags & kSilentBit) != 0, .is_unchanged = true};
-LinkCandidates link{ .id = id,
+  if (sizes == kUnchangedMarker)
+    return {.id = id, .is_silent = (flags & kSilentBit) != 0, .is_unchanged = true};
+  LinkCandidates link{
+      .id = id,
       .kind = static_cast<LinkKind>(flags >> kKindShift & 3),
       .is_metered = (flags & kMeteredBit) != 0,
       .is_dependent = (sizes & kDependentBit) != 0,

@@ -26,9 +26,10 @@ struct LinkCandidates {
   bool is_silent = false;
   /// Only servers can use the reflexive IPv4 address.
   bool has_symmetric_nat = false;
-  /// Only `id` and `is_silent` are valid; the rest is as in the last set that the peer acknowledged.
-bool is_unchanged = false;
-/// Half of the RTT to the pool, in whole milliseconds; zero if unknown.
+  /// Only `id` and `is_silent` are valid; the rest is as in the last set that the peer
+  /// acknowledged.
+  bool is_unchanged = false;
+  /// Half of the RTT to the pool, in whole milliseconds; zero if unknown.
   Duration pool_delay{};
   absl::InlinedVector<SocketAddress, 2> host_addresses;
   /// Equal to a host address if there is no NAT.
