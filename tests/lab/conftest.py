@@ -4,6 +4,8 @@ import pytest
 
 from lab import Fleet, Lab
 
+pytest.register_assert_rewrite("call_checks")
+
 
 @pytest.fixture
 def lab(tmp_path):
