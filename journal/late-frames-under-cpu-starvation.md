@@ -31,3 +31,5 @@ Three alternating runs of 40 s each, with the workload of `bench/lab/cpu_starvat
 
 A process can still be descheduled in the few instructions between the last check and the system
 call. Only the player can close that window, from the frame's own timestamp.
+One frame in about 450 SIGSTOP pauses of the random fault test was delivered at the end of its pause,
+which fits that window; the cause was not confirmed.

@@ -2,6 +2,7 @@
 
 import enum
 import itertools
+import time
 from collections.abc import Iterator
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_interface, ip_network
 
@@ -75,22 +76,21 @@ class Router(Node):
     def rebind_nat(self, *, change_address: bool, new_owner: Port | None) -> float:
         if self.nat is Nat.NONE:
             raise ValueError(f"{self.name} has no NAT to rebind")
-        script = ""
-        if change_address:
-            script = f"ip address del {self.public_address}/32 dev wan\n"
-            self.public_address = next(self._public_addresses)
-            script = f"ip address add {self.public_address} dev wan\n{script}"
-            self.wan_port.routes[0] = ip_network(self.public_address)
-        # A port-preserving NAT would choose the same port again, so it gets a new port range.
-        script += self._format_nat_script(None if change_address else next(self._port_ranges))
-        time = self.sandbox.configure_ports(self.wan_port, *([new_owner] if new_owner else []))
-        self.run_script(f"{script}\nconntrack --flush")
-        return time
-
-    def move_to_subnet(self, subnet: IPv4Network) -> None:
-        """Take the public address from `subnet`, now and at later rebinds."""
-        self._public_addresses = iter(subnet.hosts())
-        self.rebind_nat(change_address=True, new_owner=None)
+        if not change_address:
+            # A port-preserving NAT would choose the same port again, so it gets a new port range.
+            self.run_script(self._format_nat_script(next(self._port_ranges)))
+            change_time = time.monotonic()
+            self.run_script("conntrack --flush")
+            return change_time
+        old_address, self.public_address = self.public_address, next(self._public_addresses)
+        # Existing mappings keep the old address until the flush, so this step is not yet visible.
+        add_address = f"ip address add {self.public_address} dev wan"
+        self.run_script(f"{add_address}\n{self._format_nat_script(port_range=None)}")
+        self.wan_port.routes[0] = ip_network(self.public_address)
+        ports = [self.wan_port, new_owner] if new_owner else [self.wan_port]
+        change_time = self.sandbox.configure_ports(*ports)
+        self.run_script(f"conntrack --flush\nip address del {old_address}/32 dev wan")
+        return change_time
 
     def _format_nat_script(self, port_range: str | None) -> str:
         if self.nat is Nat.NONE:

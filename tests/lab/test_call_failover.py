@@ -1,12 +1,19 @@
 """A call continues on the same keys while links and servers fail."""
 
 import itertools
+import random
 import time
 
 import pytest
-from call_checks import add_pair, assert_call_continues, print_gaps, wait_for_direct_path
+from call_checks import (
+    add_pair,
+    assert_call_continues,
+    kill_servers,
+    print_gaps,
+    wait_for_direct_path,
+)
 
-from lab import Direction, LinkProfile, Nat
+from lab import Direction, LinkProfile, Nat, wait_until
 
 LINK_PAIRS = [*itertools.product(["wlan0", "lte0"], repeat=2), ("mesh0", "mesh0")]
 
@@ -27,6 +34,7 @@ def test_only_one_link_pair_survives(lab, fleet, nat, alice_link, bob_link):
 @pytest.mark.parametrize(
     "start_fault",
     [
+        pytest.param(lambda link: link.fail(), id="silent"),
         pytest.param(lambda link: link.fail(Direction.UPLINK), id="uplink"),
         pytest.param(lambda link: link.fail(Direction.DOWNLINK), id="downlink"),
         pytest.param(lambda link: link.set_down(), id="signalled"),
@@ -113,4 +121,41 @@ def test_relayed_call_survives_any_server_crash(lab, fleet, server_index):
     fault_time = time.monotonic()
     fleet.servers[server_index].process.kill()
     assert_call_continues(call)
+    print_gaps(call, fault_time)
+
+
+def test_direct_call_outlives_a_pool_outage_of_60_s(lab, fleet):
+    alice, bob = add_pair(fleet)
+    call = alice.start_call(bob)
+    wait_for_direct_path(call, link="wlan0")
+    kill_servers(fleet.servers)
+    new_network = lab.add_lte()
+    alice.lte.attach(new_network)
+    time.sleep(60)
+    assert_call_continues(call)
+    assert call.process.get_events("call_held") == []
+    fleet.start_servers()
+
+    def is_new_address_visible():
+        lookup = bob.start_command("lookup", "alice")
+        lookup.wait_for_exit()
+        return f'"{new_network.public_address}:' in lookup.stdout_path.read_text()
+
+    wait_until(is_new_address_visible, "alice's new address in a lookup", timeout_s=60)
+
+
+def test_transfer_yields_to_the_call_when_the_rate_drops(lab, fleet, tmp_path):
+    alice = fleet.add_phone("alice", lte=lab.add_lte())
+    bob = fleet.add_phone("bob", wired=lab.internet)
+    alice.lte.set_profile(LinkProfile(delay_ms=25, rate_mbit_s=2, queue_ms=1000))
+    call = alice.start_call(bob)
+    source_path = tmp_path / "survey.bin"
+    source_path.write_bytes(random.Random(1).randbytes(20_000_000))
+    transfer = alice.start_transfer(bob, source_path)
+    transfer.wait_for_event("progress")
+    time.sleep(3)
+    fault_time = alice.lte.set_profile(LinkProfile(delay_ms=25, rate_mbit_s=0.3, queue_ms=1000))
+    time.sleep(2)
+    assert_call_continues(call)
+    transfer.wait_for_event("progress", since=time.monotonic())
     print_gaps(call, fault_time)
