@@ -53,7 +53,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
 
   PathEstimate& estimate = path->estimate;
   const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay,
-                                                estimate.get_pool_delay());
+                                                estimate.get_baseline());
   if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
   path->record_delay(delay, now);
   estimate.decay_loss();

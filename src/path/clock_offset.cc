@@ -43,23 +43,26 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
 }
 
 Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
-                                      std::optional<Duration> base_delay) {
+                                      const PathBaseline& baseline) {
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   // The packet that reported the arrival completes a round trip.
-  const Duration rtt = std::min(inbound_bound_ - bound, 2 * base_delay.value_or(1h));
-  if (rtt >= Duration{}) record_rtt(rtt, send_time);
-  if (bound > lower_bound_ || !base_delay_) base_delay_ = base_delay;
+  if (inbound_bound_ >= bound) record_rtt(inbound_bound_ - bound, baseline, send_time);
+  if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
   if (lower_bound_ > upper_bound_ || suspects_step()) {
     upper_bound_ = inbound_bound_;
     lower_bound_ = std::min(bound, upper_bound_);
-    base_delay_ = base_delay;
+    base_delay_ = baseline.pool_delay;
   }
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
-void ClockOffset::record_rtt(Duration rtt, TimePoint time) {
-  const bool is_forgotten = time - lowest_rtt_time_ > kRttMemory;
+void ClockOffset::record_rtt(Duration sample, const PathBaseline& baseline, TimePoint time) {
+  const Duration rtt = std::min(
+      {sample, baseline.lowest_rtt.value_or(sample), 2 * baseline.pool_delay.value_or(sample)});
+  // Without its path's history, a higher sample could be a mere queue.
+  const bool is_forgotten =
+      !lowest_rtt_ || (baseline.lowest_rtt && time - lowest_rtt_time_ > kRttMemory);
   if (!is_forgotten && rtt > *lowest_rtt_ + kMaxErrorMargin) return;
   lowest_rtt_ = is_forgotten ? rtt : std::min(*lowest_rtt_, rtt);
   lowest_rtt_time_ = time;

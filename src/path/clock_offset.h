@@ -17,6 +17,12 @@ struct PeerTime {
   }
 };
 
+/// What is known of a path's delay without queues.
+struct PathBaseline {
+  std::optional<Duration> pool_delay;  ///< One way, from what both links measured to the pool.
+  std::optional<Duration> lowest_rtt;
+};
+
 /// Estimates the offset from the peer's clock to the local one.
 ///
 /// No packet arrives before it is sent, so each inbound packet bounds the offset from above and
@@ -33,11 +39,10 @@ class ClockOffset {
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
   PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
-  /// Follows `record_inbound` for a packet which reports that a packet sent at `send_time` arrived
-  /// no later than `arrival_time`. Returns its estimated delay. `base_delay` is half of its path's
-  /// RTT without queues, if that is known.
+  /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
+  /// its estimated delay. Follows `record_inbound` for the packet that reported this.
   Duration record_outbound(TimePoint send_time, PeerTime arrival_time,
-                           std::optional<Duration> base_delay = std::nullopt);
+                           const PathBaseline& baseline = {});
 
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
     return TimePoint(time.since_origin + lower_bound_ + (upper_bound_ - lower_bound_) / 2);
@@ -51,7 +56,7 @@ class ClockOffset {
   [[nodiscard]] Duration get_deadline_margin() const;
 
  private:
-  void record_rtt(Duration rtt, TimePoint time);
+  void record_rtt(Duration sample, const PathBaseline& baseline, TimePoint time);
 
   TimePoint handshake_time_;
   std::optional<TimePoint> update_time_;

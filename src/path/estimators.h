@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/time_util.h"
+#include "path/clock_offset.h"
 
 namespace roamlink {
 
@@ -84,6 +85,9 @@ class PathEstimate {
   [[nodiscard]] std::optional<Duration> get_pool_delay() const {
     return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt;
   }
+  [[nodiscard]] PathBaseline get_baseline() const {
+    return {get_pool_delay(), rtt_.has_sample() ? std::optional(lowest_rtt_) : std::nullopt};
+  }
   [[nodiscard]] Duration get_rtt() const {
     return rtt_.has_sample() ? rtt_.get_mean() : 2 * get_delay();
   }
@@ -117,6 +121,7 @@ class PathEstimate {
   void add_rtt_sample(Duration rtt, TimePoint now) {
     const bool is_sparse = is_stale(now);
     latest_rtt_ = rtt;
+    lowest_rtt_ = std::min(lowest_rtt_, rtt);
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
 
@@ -131,6 +136,7 @@ class PathEstimate {
   Duration latest_delay_{};
   Duration previous_delay_{};
   Duration latest_rtt_{};
+  Duration lowest_rtt_ = Duration::max();
   Duration base_delay_{};
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;
