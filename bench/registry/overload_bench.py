@@ -12,7 +12,7 @@ from bench.registry.load_runs import create_pool, run_load
 from bench.run import EXIT_SKIPPED
 from lab.sandbox import find_program
 
-DEVICE_COUNT = 200_000
+DEVICE_COUNT = 100_000
 WINDOW_SECONDS = range(23, 28)
 """The seconds of the scenario's window after its first."""
 MIN_CORE_COUNT = 16
@@ -31,8 +31,8 @@ def run_overload(updates_per_s: int, is_naive: bool) -> dict[str, Any]:
             # Naive clients could not even start at the scenario's rate, so there are fewer.
             overrides = [
                 "tuning.uses_naive_registry_client=true",
-                f"populations.phone.count={DEVICE_COUNT // 20}",
-                f"registry_load.updates_per_phone_per_s={updates_per_s * 20 / DEVICE_COUNT}",
+                f"populations.phone.count={DEVICE_COUNT // 10}",
+                f"registry_load.updates_per_phone_per_s={updates_per_s * 10 / DEVICE_COUNT}",
             ]
         return run_load("registry_overload", overrides, f"--fleet-dir={pool.fleet_directory}")
 
@@ -42,7 +42,7 @@ def main() -> int:
         print(f"needs {MIN_CORE_COUNT} cores")
         return EXIT_SKIPPED
     for is_naive, rates in (
-        (False, (20_000, 40_000, 60_000, 120_000, 250_000)),
+        (False, (20_000, 40_000, 100_000, 200_000)),
         (True, (1_000, 20_000)),
     ):
         for rate in rates:

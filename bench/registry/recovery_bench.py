@@ -1,5 +1,6 @@
 """Memory per record and the time to recover an empty disk, with 400,000 records on each server."""
 
+import re
 import shutil
 import time
 
@@ -20,16 +21,24 @@ def recover_server(pool: LoopbackPool, index: int, has_empty_disk: bool) -> floa
     start_time = time.monotonic()
     server = pool.start_process(find_program("roamlink-server"), "--state-dir", directory)
     pool.servers[index] = server
-    expected_line = f"recovery_completed record_count={DEVICE_COUNT}"
-    wait_until(lambda: expected_line in server.read_stderr(), expected_line, 120)
+    pattern = re.compile(r"recovery_completed record_count=(\d+)")
+    match = wait_until(lambda: pattern.search(server.read_stderr()), "the recovery", 60)
+    if int(match[1]) != DEVICE_COUNT:
+        raise RuntimeError(f"recovered {match[1]} records, expected {DEVICE_COUNT}")
     return time.monotonic() - start_time
 
 
 def main() -> None:
     with create_pool() as pool:
         pool.start_servers()
-        overrides = [f"populations.phone.count={DEVICE_COUNT}", "measurement.window_s=0.1"]
-        run_load("registry_overload", overrides, f"--fleet-dir={pool.fleet_directory}")
+        overrides = [
+            f"populations.phone.count={DEVICE_COUNT}",
+            "populations.phone.start_s=[0, 60]",
+            "duration_s=61",
+            "registry_load.updates_per_phone_per_s=0",
+        ]
+        summary = run_load("registry_overload", overrides, f"--fleet-dir={pool.fleet_directory}")
+        print(f"registered {summary['start_registration_ms']['count']} devices", flush=True)
         resident_size = pool.servers[0].get_system_process().memory_info().rss
         print(f"resident memory per record: {resident_size / DEVICE_COUNT:.0f} bytes")
         for index in range(RUN_COUNT):

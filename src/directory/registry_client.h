@@ -12,7 +12,8 @@ namespace roamlink {
 
 namespace registry_event {
 
-/// `get_pool_keys()` is no longer null. Not raised for keys that the constructor found in the cache.
+/// `get_pool_keys()` is no longer null. Not raised for keys that the constructor found in the
+/// cache.
 struct PoolKeysAcquired {};
 
 }  // namespace registry_event

@@ -63,7 +63,7 @@ void Coordinator::restart_operations(TimePoint now) {
   }
 }
 
-void Coordinator::start_operation(Operation operation, TimePoint now) {
+void Coordinator::start_operation(Operation&& operation, TimePoint now) {
   const std::uint64_t request_id = context_.generate_request_id();
   ticks_.push_back({now + kTickInterval, request_id});
   send_requests(request_id, operations_.emplace(request_id, std::move(operation)).first->second,

@@ -57,7 +57,7 @@ class Coordinator {
     std::uint64_t request_id = 0;
   };
 
-  void start_operation(Operation operation, TimePoint now);
+  void start_operation(Operation&& operation, TimePoint now);
   /// Sends the request of the current phase to each replica that has not answered it.
   void send_requests(std::uint64_t request_id, Operation& operation, TimePoint now);
   void send_forwards(std::uint64_t request_id, const Operation& operation, TimePoint now);

@@ -17,8 +17,9 @@ constexpr Duration kMaxFirstRoundDelay = 10ms;
 constexpr Duration kReplyTimeout = 200ms;
 /// How long a page may trail the last page of its burst before it counts as lost.
 constexpr Duration kReorderTimeout = 5ms;
-/// Two requests yield about 100 KB in flight, which a default socket buffer holds.
-constexpr std::size_t kMaxFetchRequestCount = 2;
+/// A request yields about 50 KB. The initial window fits in a default socket buffer.
+constexpr std::size_t kInitialFetchWindow = 2;
+constexpr std::size_t kMaxFetchWindow = 24;
 
 }  // namespace
 
@@ -46,10 +47,13 @@ void MergeStream::handle_page(const replication::ListPage& page, TimePoint now) 
 }
 
 void MergeStream::handle_fetch_end(const replication::FetchEnd& end, TimePoint now) {
-  const auto* id = std::ranges::find(fetch_ids_, end.request_id);
+  const auto id = std::ranges::find(fetch_ids_, end.request_id);
   if (phase_ != Phase::kFetching || id == fetch_ids_.end()) return;
   if (detect_restart(end.start_id)) return start_round(now);
-  fetch_ids_.erase(id);
+  // Replies are rarely reordered, so earlier requests were lost. The next pass repeats them.
+  fetch_window_ = id == fetch_ids_.begin() ? std::min(fetch_window_ + 1, kMaxFetchWindow)
+                                           : std::max(fetch_window_ / 2, kInitialFetchWindow);
+  fetch_ids_.erase(fetch_ids_.begin(), std::next(id));
   request_records(now);
   if (fetch_ids_.empty()) start_fetch_pass(now);
 }
@@ -113,12 +117,13 @@ void MergeStream::start_fetch_pass(TimePoint now) {
   std::ranges::shuffle(missing_records_, generator);
   phase_ = Phase::kFetching;
   fetch_index_ = 0;
+  fetch_window_ = kInitialFetchWindow;
   request_records(now);
 }
 
 void MergeStream::request_records(TimePoint now) {
   timeout_ = now + kReplyTimeout;
-  while (fetch_ids_.size() < kMaxFetchRequestCount) {
+  while (fetch_ids_.size() < fetch_window_) {
     replication::FetchRequest request;
     while (fetch_index_ < missing_records_.size() &&
            request.devices.size() < kMaxFetchDeviceCount) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -64,7 +62,9 @@ class MergeStream {
   std::map<std::uint64_t, PageExtent> unconsumed_pages_;  ///< By their begin cursor.
   std::vector<replication::ListEntry> missing_records_;
   std::size_t fetch_index_ = 0;
-  absl::InlinedVector<std::uint64_t, 2> fetch_ids_;
+  std::vector<std::uint64_t> fetch_ids_;  ///< Of the requests in flight.
+  /// The limit for `fetch_ids_`. Grows with each answered request, and halves after a loss.
+  std::size_t fetch_window_ = 0;
   std::optional<CompletedRound> last_round_;
   std::optional<std::uint64_t> merge_sequence_;
 };

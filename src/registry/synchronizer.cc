@@ -7,8 +7,8 @@ namespace {
 
 using replication::PageEnd;
 
-/// About 30 datagrams, which a default socket buffer holds.
-constexpr std::size_t kMaxPageCountPerRequest = 32;
+/// About 80 KB, which a default socket buffer holds.
+constexpr std::size_t kMaxPageCountPerRequest = 96;
 
 }  // namespace
 
