@@ -88,6 +88,12 @@ class CallChecker {
       if (has_outage(PhoneFaultKind::kPowerOff,
                      {std::max(lifetime.start, call_.start), lifetime.end}))
         continue;
+      // A call is not established if its caller gave up while the callee's answer was in flight.
+      const CallEndRecord& other_end = context_.record.call_ends[history_.get_stream() ^ 1U];
+      if (history_.get_stream() % 2 == 1 &&
+          std::ranges::none_of(other_end.connect_times,
+                               [&](RunTime time) { return lifetime.contains(time); }))
+        continue;
       const Duration outage = find_longest_outage(lifetime);
       if (outage > kHoldTime) continue;
       report(Check::kEarlyClose, closure.time,

@@ -125,8 +125,8 @@ Population read_population(const std::string& name, TableReader& reader, const S
   reader.read("start_s", population.start, kTimeBounds);
   reader.require_key("links");
   reader.read_choices("links", population.link_profiles, list_names(scenario.link_profiles));
-  if (population.link_profiles.size() > kMaxLinkCount) {
-    reader.throw_error("links", fmt::format("a phone has at most {} links", kMaxLinkCount));
+  if (population.link_profiles.size() > kMaxPhysicalLinkCount) {
+    reader.throw_error("links", fmt::format("a phone has at most {} links", kMaxPhysicalLinkCount));
   }
   return population;
 }

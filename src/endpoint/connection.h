@@ -48,7 +48,10 @@ class Connection final : private FileChannel::Owner {
   /// Returns whether the connection has no state left, so that it can be deleted.
   [[nodiscard]] bool is_finished() const { return !channel_ && !initiator_ && !has_sessions(); }
   /// Returns whether this end has keys from its own initiation that the peer has not used yet.
-  [[nodiscard]] bool awaits_confirmation() const { return channel_ && !is_confirmed_; }
+  /// Without a session it sends nothing, so the peer would never use them.
+  [[nodiscard]] bool awaits_confirmation() const {
+    return channel_ && !is_confirmed_ && has_sessions();
+  }
   /// Returns the serial of the peer's certificate, if that is known.
   [[nodiscard]] std::optional<std::uint32_t> get_peer_serial() const;
   [[nodiscard]] PeerStatus get_status(TimePoint now) const;

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "sim/analysis/stream_history.h"
@@ -123,7 +125,7 @@ TEST(FieldTest, BridgesWithoutRoutesCostLittle) {
   Overrides with_bridges = quiet_call;
   with_bridges.emplace_back("links.bridge={kind='wired', has_uplink=false}");
   std::string links = "populations.phone.links=[";
-  for (std::size_t index = 2; index < kMaxLinkCount; ++index) links += "'bridge', ";
+  for (std::size_t index = 2; index < kMaxPhysicalLinkCount; ++index) links += "'bridge', ";
   with_bridges.push_back(links + "'wifi', 'lte']");
   const FieldRun run(with_bridges);
   EXPECT_LT(run.record.call_ends[0].connect_times.at(0), 1600ms);
@@ -131,7 +133,7 @@ TEST(FieldTest, BridgesWithoutRoutesCostLittle) {
   // No bridge costs more than a real link does.
   const double bits_per_real_link =
       *FieldRun(quiet_call).summary.find_ratio("check_bits_per_s") / 2;
-  EXPECT_LE(run.summary.find_ratio("check_bits_per_s"), kMaxLinkCount * bits_per_real_link);
+  EXPECT_LE(run.summary.find_ratio("check_bits_per_s"), kMaxPhysicalLinkCount * bits_per_real_link);
 }
 
 TEST(FieldTest, PhonesBehindOneRouterTalkLocallyOrThroughTheRelay) {
@@ -196,6 +198,24 @@ TEST(FieldTest, IdlePhoneSendsRareBurstsAndStaysReachable) {
     EXPECT_GE(burst_times[index] - burst_times[index - 1], 20s - kBucketLength);
   }
   EXPECT_EQ(run.find_longest_gap({601s}), 0ms);
+}
+
+TEST(FieldTest, HandshakeThatWasCutOffDoesNotBlockTheNextCall) {
+  for (const auto& [caller, callee] : {std::pair("phone", "other"), std::pair("other", "phone")}) {
+    for (int failure_ms = 5000; failure_ms <= 5300; failure_ms += 20) {
+      SCOPED_TRACE(fmt::format("{} fails at {} ms", callee, failure_ms));
+      const FieldRun run(
+          {"duration_s=25", "voice.talk_share=0", "populations.phone={count=1, links=['lte']}",
+           "populations.other.links=['lte']",
+           fmt::format("calls.pair={{from='{}', to='{}', start_s=5, duration_s=0.5}}", caller,
+                       callee),
+           fmt::format("calls.reply={{from='{}', to='{}', start_s=22}}", callee, caller),
+           fmt::format(
+               "faults.a={{type='link_failure', population='{}', start_s={}, duration_s=15}}",
+               callee, failure_ms / 1e3)});
+      EXPECT_THAT(run.record.call_ends[2].connect_times, ElementsAre(testing::Lt(23500ms)));
+    }
+  }
 }
 
 TEST(FieldTest, CallOutlivesAPoolOutage) {
