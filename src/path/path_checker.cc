@@ -24,7 +24,7 @@ constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
 constexpr Duration kBackgroundSearchDelay = 2500ms;
-constexpr Duration kAnnouncementWait = 1s;
+constexpr Duration kAnnouncementWait = 2500ms;
 constexpr Duration kFinalSearchAge = 22s;
 constexpr std::uint32_t kRoundsPerProbe = 8;
 // A path that was challenged this recently is not searched, and one challenged within the rotation

@@ -164,7 +164,8 @@ void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payl
   } else if (path != nullptr) {
     attach_renewal(*path, reply, now);
   }
-  announcer_.attach_state(reply, now);
+  // A reply to a reply would only repeat what the announcement just carried.
+  if (demand_.has_voice || !payload.acknowledgement) announcer_.attach_state(reply, now);
   send_on_route(path, arrival.link, reply, now);
 }
 

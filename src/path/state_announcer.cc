@@ -44,6 +44,7 @@ void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint n
   if (change != CandidateChange::kReachability) return;
   schedule_announcement(now);
   candidate_send_time_ = kDistantPast;
+  reachable_version_ = context_.links.get_candidate_set().version;
 }
 
 void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoint now) {
@@ -97,16 +98,20 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
     announce_time_ = std::min(announce_time_, now + kAdditionDelay);
   }
   if (now < announce_time_) return;
+  const bool is_busy = demand.has_voice || demand.has_transfers;
+  const bool needs_candidates =
+      has_new_candidates() && (is_busy || acknowledged_.candidate_version < reachable_version_);
   const bool is_needed = demand.has_sessions
-                             ? has_new_candidates() || has_new_calls()
+                             ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
   if (!is_needed) {
+    has_deferred_addition_ |= has_new_candidates() && !is_busy;
     announce_time_ = kNever;
     return;
   }
   const bool is_urgent = demand.has_voice || has_new_calls();
   // While paths are searched, those packets carry the state.
-  if (attempt_count_ == 0 || is_urgent || selector.get_recovery_time() == kNever)
+  if (attempt_count_ < 2 || is_urgent || selector.get_recovery_time() == kNever)
     send_announcement(selector, now);
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;

@@ -45,6 +45,7 @@ class StateAnnouncer {
   const PathContext& context_;
   PacketSender& sender_;
   StateAcknowledgement acknowledged_;
+  std::uint32_t reachable_version_ = 0;  ///< The newest version that the peer needs at once.
   std::uint32_t call_version_ = 0;
   Bytes call_list_;
   TimePoint candidate_send_time_ = kDistantPast;
