@@ -40,8 +40,8 @@ struct EndpointSettings {
 /// input it calls `advance`, drains `poll_event`, and sets a timer for `get_next_timeout()`.
 class EndpointCore {
  public:
-  EndpointCore(std::shared_ptr<const DeviceIdentity> identity, EndpointEnvironment environment,
-               const EndpointSettings& settings, TimePoint now);
+  EndpointCore(const std::shared_ptr<const DeviceIdentity>& identity,
+               EndpointEnvironment environment, const EndpointSettings& settings, TimePoint now);
   ~EndpointCore();
 
   /// Adds the link `id`, or replaces its configuration.

@@ -15,7 +15,7 @@ class TokenBucket {
 
   [[nodiscard]] double get_capacity() const { return capacity_; }
 
-void set_limits(double tokens_per_second, double capacity, TimePoint now) {
+  void set_limits(double tokens_per_second, double capacity, TimePoint now) {
     refill(now);
     tokens_per_second_ = tokens_per_second;
     capacity_ = capacity;

@@ -8,7 +8,7 @@
 
 namespace roamlink {
 
-Device::Device(std::shared_ptr<const DeviceIdentity> identity,
+Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                const EndpointEnvironment& environment, const EndpointSettings& settings,
                TimePoint now)
     : tuning_(settings.tuning),

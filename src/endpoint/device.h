@@ -12,8 +12,8 @@ namespace roamlink {
 /// public face.
 class Device : private PeerConnector, private GatewayHost {
  public:
-  Device(std::shared_ptr<const DeviceIdentity> identity, const EndpointEnvironment& environment,
-         const EndpointSettings& settings, TimePoint now);
+  Device(const std::shared_ptr<const DeviceIdentity>& identity,
+         const EndpointEnvironment& environment, const EndpointSettings& settings, TimePoint now);
 
   [[nodiscard]] ConnectionTable& get_connections() { return connections_; }
   [[nodiscard]] PeerDirectory& get_peers() { return peers_; }

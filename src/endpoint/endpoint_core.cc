@@ -58,11 +58,10 @@ class EndpointCore::Implementation final : public Device {
   FramePayload received_payload;  ///< Of the last frame that `receive_frame` returned.
 };
 
-EndpointCore::EndpointCore(std::shared_ptr<const DeviceIdentity> identity,
+EndpointCore::EndpointCore(const std::shared_ptr<const DeviceIdentity>& identity,
                            EndpointEnvironment environment, const EndpointSettings& settings,
                            TimePoint now)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(identity), environment, settings, now)) {}
+    : implementation_(std::make_unique<Implementation>(identity, environment, settings, now)) {}
 
 EndpointCore::~EndpointCore() = default;
 
@@ -135,12 +134,13 @@ Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, Tim
 
 void EndpointCore::close_call(CallId call, TimePoint now) {
   ConnectionTable& connections = implementation_->get_connections();
-  if (Connection* connection = connections.find_by_call(call)) {
-    // Frames that were submitted since the last advance are sent first.
-    if (Channel* channel = connection->get_channel()) channel->send_frames(now);
-    connection->get_calls().close_call(call, CloseReason::kLocalClose);
-    connections.request_advance(*connection);
-  }
+  const Result<OpenCall> open = find_open_call(connections, call);
+  if (!open) return;
+  // Frames that were submitted but not sent yet go first.
+  open->call.send_cadence.end_talkspurt();
+  if (Channel* channel = open->connection.get_channel()) channel->send_frames(now);
+  open->connection.get_calls().close_call(call, CloseReason::kLocalClose);
+  connections.request_advance(open->connection);
 }
 
 Result<CallStats> EndpointCore::get_call_stats(CallId call) const {

@@ -76,10 +76,14 @@ class PathEstimate {
   }
   /// Returns whether the path is within one local network, where capacity is not scarce.
   [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
-  /// Returns whether optional traffic should stay off the path, because it may cause the queue.
-  [[nodiscard]] bool is_congested() const { return get_queue_delay() > 10ms; }
+  /// Returns whether the path has a queue that jitter does not explain.
+  [[nodiscard]] bool is_congested() const { return get_queue_delay() > get_queue_threshold(); }
+  /// Returns whether the queue is longer than transfers make it, so that copies should stay away.
+  [[nodiscard]] bool is_overloaded() const {
+    return get_queue_delay() > get_queue_threshold() + 12ms;
+  }
   [[nodiscard]] bool is_return_congested() const {
-    return latest_rtt_ - latest_delay_ > base_delay_ + 45ms;
+    return latest_rtt_ - latest_delay_ > base_delay_ + get_queue_threshold() + 35ms;
   }
   /// Returns the delay of the route through the pool, if both links have measured their part.
   [[nodiscard]] std::optional<Duration> get_pool_delay() const {
@@ -113,6 +117,8 @@ class PathEstimate {
     const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
     sample_time_ = now;
+    if (delay_.is_settled())
+      sample_noise_ += (std::chrono::abs(delay - latest_delay_) - sample_noise_) / 32;
     previous_delay_ = std::exchange(latest_delay_, delay);
     is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
   }
@@ -130,11 +136,17 @@ class PathEstimate {
   void decay_loss() { loss_ratio_ *= 0.75F; }
 
  private:
+  [[nodiscard]] Duration get_queue_threshold() const {
+    return std::max<Duration>(10ms, 3 * sample_noise_);
+  }
+
   DurationEstimator delay_{60ms, 3ms};
   DurationEstimator rtt_{120ms, 5ms};
   Duration initial_delay_ = 60ms;
   Duration latest_delay_{};
   Duration previous_delay_{};
+  /// The mean difference between consecutive samples, which a growing queue barely changes.
+  Duration sample_noise_ = 2ms;
   Duration latest_rtt_{};
   Duration lowest_rtt_ = Duration::max();
   Duration base_delay_{};

@@ -161,7 +161,7 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
     // Another copy over the same radio links would wait in the same queue, and lengthen it.
     const bool may_be_queued =
         unconfirmed_path != nullptr && !path->avoids_radio_link(*unconfirmed_path);
-    if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_congested())
+    if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_overloaded())
       return false;
     const bool is_urgent = path != selector.get_active() || path->is_overdue();
     add_copy(frame, {path, is_urgent, is_urgent}, transmissions);

@@ -75,7 +75,7 @@ bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
   // Pairing slows the detection of a failure, which matters while a standby could take over.
   const PathSelector::Paths& standbys = selector_.get_standbys();
   return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||
-         estimate.is_congested();
+         estimate.is_overloaded();
 }
 
 FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
@@ -103,7 +103,7 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
 void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now) {
   const std::uint32_t index = unconfirmed_frame_count_;
   const bool is_overloaded =
-      index >= kFullRecoveryFrameCount || choice.primary->is_near_congestion(now);
+      index >= kFullRecoveryFrameCount || choice.primary->estimate.is_overloaded();
   const bool has_other_radio = !choice.alternatives.empty() &&
                                choice.alternatives.front()->avoids_radio_link(*choice.primary);
   const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
@@ -149,7 +149,7 @@ void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
   const std::int64_t gap_frames =
       standby == nullptr ? 0 : predict_gap_frames(primary, *standby, choice.time_left);
   const bool is_adaptive = tuning_.redundancy_mode == RedundancyMode::kAdaptive;
-  const bool can_copy = is_adaptive && is_independent && !standby->estimate.is_congested();
+  const bool can_copy = is_adaptive && is_independent && !standby->estimate.is_overloaded();
   const bool needs_copies = can_copy && gap_frames > tuning_.max_gap_frames;
 
   const Duration timeout_rescue_time = primary.estimate.get_rtt() + primary.estimate.get_delay();
