@@ -70,6 +70,9 @@ void ConnectionTable::advance_connection(std::uint32_t serial, TimePoint now) {
   session_connection_count_ -= entry.has_sessions ? 1 : 0;
   entry.has_sessions = connection.has_sessions();
   session_connection_count_ += entry.has_sessions ? 1 : 0;
+  call_connection_count_ -= entry.has_calls ? 1 : 0;
+  entry.has_calls = !connection.get_calls().is_empty();
+  call_connection_count_ += entry.has_calls ? 1 : 0;
   if (timeout != entry.timeout) {
     timers_.erase({entry.timeout, serial});
     if (timeout != kNever) timers_.emplace(timeout, serial);

@@ -23,6 +23,7 @@ class ConnectionTable {
 
   [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
   [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
+  [[nodiscard]] std::size_t count_call_peers() const { return call_connection_count_; }
   /// Returns all connections, oldest first.
   [[nodiscard]] std::vector<Connection*> list_connections() const;
 
@@ -62,6 +63,7 @@ class ConnectionTable {
     TimePoint timeout = kNever;
     bool is_requested = false;
     bool has_sessions = false;
+    bool has_calls = false;
   };
 
   template <typename Map, typename Key>
@@ -80,6 +82,7 @@ class ConnectionTable {
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
   std::vector<std::uint32_t> requested_serials_;
   std::size_t session_connection_count_ = 0;
+  std::size_t call_connection_count_ = 0;
   std::uint32_t last_serial_ = 0;
 };
 

@@ -8,19 +8,23 @@
 namespace roamlink {
 namespace {
 
-/// After a network fails, thousands of paths start together on links that voice almost fills, so
-/// a path starts with about the rate of one call. Only a path with a short round trip is faster.
+/// Many paths may start together on a link that voice almost fills, so a path starts with about
+/// the rate of one call. Only a path with a short round trip is faster.
 constexpr double kInitialBytesPerRoundTrip = 1200;
+constexpr double kGroupInitialRate = 4000;
 constexpr double kMinInitialRate = 8000;
 constexpr double kMaxInitialRate = 125'000;
 
 }  // namespace
 
 std::unique_ptr<CongestionController> create_congestion_controller(FileCongestionControl algorithm,
-                                                                   Duration rtt, TimePoint now) {
+                                                                   Duration rtt, bool is_in_group,
+                                                                   TimePoint now) {
   const double rtt_seconds = to_seconds(std::max<Duration>(rtt, 1ms));
   const double rate =
-      std::clamp(kInitialBytesPerRoundTrip / rtt_seconds, kMinInitialRate, kMaxInitialRate);
+      is_in_group && rtt_seconds > kMaxLocalRtt
+          ? kGroupInitialRate
+          : std::clamp(kInitialBytesPerRoundTrip / rtt_seconds, kMinInitialRate, kMaxInitialRate);
   if (algorithm == FileCongestionControl::kDeliveryRate) {
     return std::make_unique<DeliveryRateController>(rate, rtt_seconds, now);
   }

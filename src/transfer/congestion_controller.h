@@ -13,6 +13,18 @@ namespace roamlink {
 /// 8 kbit/s: a few small packets per second, enough to notice that the queue has drained.
 inline constexpr double kMinFileRate = 1000;
 
+/// A shorter round trip stays within one local network, where calls have delay to spare.
+inline constexpr double kMaxLocalRtt = 0.035;
+
+/// What else uses the links of a path.
+struct LinkUsage {
+  /// The number of paths that are sending on the same local link; at least 1.
+  unsigned path_count = 1;
+  /// Whether either end has calls with several peers. The voice load of a group rises by many
+  /// streams at once, so files must leave unused capacity instead of waiting for a queue.
+  bool is_in_group = false;
+};
+
 /// What one acknowledgement tells about its largest packet.
 struct AcknowledgementSample {
   TimePoint now;
@@ -24,8 +36,7 @@ struct AcknowledgementSample {
   double min_rtt = 0;
   /// Whether the path ran out of data while the packet was in flight.
   bool is_application_limited = false;
-  /// The number of paths that are sending on the same local link; at least 1.
-  unsigned link_path_count = 1;
+  LinkUsage link_usage;
 };
 
 /// The packets of a few round trips.
@@ -53,6 +64,6 @@ class CongestionController {
 };
 
 [[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(
-    FileCongestionControl algorithm, Duration rtt, TimePoint now);
+    FileCongestionControl algorithm, Duration rtt, bool is_in_group, TimePoint now);
 
 }  // namespace roamlink

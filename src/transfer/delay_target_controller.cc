@@ -59,6 +59,20 @@ constexpr double kMaxCompetingGrowth = 0.3;
 constexpr double kCompetingLossFactor = 0.8;
 constexpr unsigned kMaxOverloadedIntervalCount = 3;
 
+// In a group, a queue is the rare exception: the rate falls far below the capacity, and takes about
+// ten seconds to return. See journal/file-headroom.md.
+constexpr double kHeadroomFactor = 0.5;
+/// 2 Mbit/s, the capacity for about 35 further voice streams.
+constexpr double kMaxHeadroom = 250'000;
+/// The relative growth per second at kHeadroomReferenceRate; it falls with the fourth root.
+constexpr double kHeadroomGrowth = 0.06;
+constexpr double kHeadroomReferenceRate = 25'000;
+constexpr Duration kHeadroomQuietTime = 10s;
+constexpr double kHeadroomAcceleration = 0.05;
+constexpr double kMaxGroupGrowth = 1;
+/// A shorter queue may be jitter, and causes only the ordinary decrease.
+constexpr Duration kQueueConfirmationTime = 40ms;
+
 double get_packet_interval(const AcknowledgementSample& sample) {
   return static_cast<double>(sample.packet_size) / sample.send_rate;
 }
@@ -76,6 +90,7 @@ DelayTargetController::DelayTargetController(double initial_rate, double rtt, Ti
 void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& sample,
                                                    QueueDelayEstimator& queue) {
   min_rtt_ = sample.min_rtt;
+  leaves_headroom_ = sample.link_usage.is_in_group && min_rtt_ > kMaxLocalRtt;
   rtt_ = sample.rtt;
   threshold_ = queue.get_threshold();
   const double elapsed_time =
@@ -116,7 +131,13 @@ void DelayTargetController::increase_rate(const AcknowledgementSample& sample,
 }
 
 double DelayTargetController::get_steady_growth(const AcknowledgementSample& sample) const {
-  const double link_rate = rate_ * sample.link_path_count;
+  const double link_rate = rate_ * sample.link_usage.path_count;
+  if (leaves_headroom_ && headroom_time_ > mode_time_) {
+    const double excess_time = to_seconds(sample.now - headroom_time_ - kHeadroomQuietTime);
+    return std::min(kHeadroomGrowth * std::sqrt(std::sqrt(kHeadroomReferenceRate / link_rate)) +
+                        kHeadroomAcceleration * std::max(excess_time, 0.0),
+                    get_max_growth());
+  }
   const double probing =
       std::min(kSteadyGrowth * std::sqrt(kReferenceRate / link_rate), kMaxSteadyGrowth);
   const double time_scale = std::max(get_feedback_delay() / kReferenceFeedbackDelay, kMinTimeScale);
@@ -164,6 +185,10 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
   if (!standing_queue_) standing_queue_ = {sample.now, delay, delay};
   StandingQueue& standing = *standing_queue_;
   const Duration duration = sample.now - standing.start_time;
+  if (leaves_headroom_ && duration >= kQueueConfirmationTime &&
+      !std::exchange(standing.is_confirmed, true)) {
+    make_headroom(sample.now);
+  }
   // Only the second half counts, when this sender's own packets have left the queue.
   if (duration < kStandingQueueTimeout / 2) standing.min_delay = standing.max_delay = delay;
   standing.min_delay = std::min(standing.min_delay, delay);
@@ -172,6 +197,7 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
   if (standing.max_delay - standing.min_delay < threshold_ &&
       standing.min_delay < kMaxRouteChange) {
     queue.raise_base(standing.min_delay);  // A constant delay is a longer route.
+
     handle_restart(sample.now);
   } else if (standing.min_delay > kMinCompetingDelay) {
     rate_ = std::max(recovery_rate_ / 2, initial_rate_);
@@ -179,6 +205,13 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
     enter_mode(Mode::kCompeting, sample.now);
   }
   standing_queue_.reset();
+}
+
+void DelayTargetController::make_headroom(TimePoint now) {
+  recovery_rate_ = rate_ = std::max({rate_ * kHeadroomFactor, rate_ - kMaxHeadroom, kMinFileRate});
+  headroom_time_ = now;
+  queue_checkpoint_.reset();
+  loss_test_.reset();
 }
 
 void DelayTargetController::compete(const AcknowledgementSample& sample,
@@ -266,7 +299,8 @@ double DelayTargetController::get_feedback_delay() const { return min_rtt_ + kFe
 double DelayTargetController::get_max_growth() const {
   const double delay = get_feedback_delay();
   const double budget = kOvershootBudget + std::max(min_rtt_ - kMaxVoiceRtt, 0.0) / 2;
-  return std::min(2 * budget / (delay * delay), std::numbers::ln2 / delay);
+  const double growth = std::min(2 * budget / (delay * delay), std::numbers::ln2 / delay);
+  return leaves_headroom_ ? std::min(growth, kMaxGroupGrowth) : growth;
 }
 
 double DelayTargetController::get_pacing_rate() const {

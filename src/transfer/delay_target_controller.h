@@ -15,6 +15,7 @@ class DelayTargetController final : public CongestionController {
                               QueueDelayEstimator& queue) override;
   void handle_loss_interval(const LossInterval& interval, TimePoint now) override;
   void handle_restart(TimePoint now) override;
+
   [[nodiscard]] double get_pacing_rate() const override;
   [[nodiscard]] double get_window() const override;
 
@@ -31,6 +32,7 @@ class DelayTargetController final : public CongestionController {
     TimePoint start_time;
     double min_delay = 0;
     double max_delay = 0;
+    bool is_confirmed = false;
   };
 
   /// The state before a decrease, which is restored if the decrease proves unnecessary.
@@ -50,6 +52,7 @@ class DelayTargetController final : public CongestionController {
   void increase_rate(const AcknowledgementSample& sample, double elapsed_time);
   void decrease_rate(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void track_standing_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
+  void make_headroom(TimePoint now);
   void compete(const AcknowledgementSample& sample, const QueueDelayEstimator& queue,
                double elapsed_time);
   [[nodiscard]] Checkpoint create_checkpoint(TimePoint now) const;
@@ -60,10 +63,13 @@ class DelayTargetController final : public CongestionController {
   [[nodiscard]] double get_steady_growth(const AcknowledgementSample& sample) const;
 
   Mode mode_ = Mode::kStartup;
+
   TimePoint mode_time_;
   double initial_rate_;
   double rate_;
   double recovery_rate_ = 0;  ///< The estimated share when the last queue began.
+  bool leaves_headroom_ = false;
+  TimePoint headroom_time_ = kDistantPast;  ///< Of the last decrease that made headroom.
   double max_competing_delay_ = 0;
   unsigned overloaded_interval_count_ = 0;
   double drain_factor_ = 1;  ///< Scales `rate_` while a queue exists.

@@ -12,8 +12,9 @@ constexpr std::size_t kMaxPendingStreamSize = 2 << 20;
 /// Added to the round trip before an offer or a query is repeated; covers the receiver's fsyncs.
 constexpr Duration kAnswerMargin = 60ms;
 constexpr Duration kMaxMessageInterval = 2s;
-/// The receiver reports progress by itself every 100 ms, so a longer silence suggests a loss.
-constexpr Duration kProgressTimeout = 250ms;
+/// The receiver reports progress by itself, even at the lowest rate, so a longer silence suggests
+/// a loss.
+constexpr Duration kProgressTimeout = 600ms;
 
 /// Returns whether sending again can resume after `reason`. `saved_size` is what would be lost.
 bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {

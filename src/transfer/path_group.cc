@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRefreshInterval = 100ms;
 /// Covers a burst of loss, and the validation of the other paths of a new connection.
 constexpr Duration kMeteredDelay = 1s;
+/// Longer than it takes to confirm that a path has failed.
+constexpr Duration kRecentUseTime = 2s;
 constexpr Duration kDefaultRtt = 100ms;
 
 }  // namespace
@@ -33,10 +35,10 @@ void PathGroup::suspend(TimePoint now) {
   replace_selection({}, now);
   invalidate_paths();
   unmetered_time_ = kNever;
+  failover_guard_.reset();
 }
 
-std::vector<FilePath> PathGroup::choose_paths(TimePoint now) {
-  const std::span<const FilePath> paths = channel_.get_file_paths(now);
+std::vector<FilePath> PathGroup::choose_paths(std::span<const FilePath> paths, TimePoint now) {
   const auto is_responsive = [&](const FilePath& path) {
     const PathSender* sender = find_sender(path.id);
     return sender == nullptr || sender->is_responsive();
@@ -64,7 +66,17 @@ std::vector<FilePath> PathGroup::choose_paths(TimePoint now) {
 
 void PathGroup::refresh_selection(TimePoint now) {
   refresh_time_ = now + kRefreshInterval;
-  const std::vector<FilePath> paths = choose_paths(now);
+  const std::span<const FilePath> available_paths = channel_.get_file_paths(now);
+  const std::vector<FilePath> paths = choose_paths(available_paths, now);
+  if (!failover_guard_) failover_guard_.emplace(now);
+  failover_guard_->handle_observation(
+      {.paths = available_paths,
+       .has_unresponsive_path = !std::ranges::all_of(selected_, &PathSender::is_responsive),
+       .has_new_path = std::ranges::any_of(
+           paths, [&](const FilePath& path) { return find_sender(path.id) == nullptr; }),
+       .is_in_group = is_in_group(),
+       .remote_rate = get_remote_rate(now)},
+      context_.random, now);
   std::vector<PathSender*> selection;
   for (const FilePath& path : paths) {
     if (PathSender* sender = find_sender(path.id)) selection.push_back(sender);
@@ -76,6 +88,18 @@ void PathGroup::refresh_selection(TimePoint now) {
     replace_selection(selection, now);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
+  for (PathSender* sender : selected_) {
+    if (!sender->is_local()) sender->pause_until(failover_guard_->get_pause_end());
+  }
+}
+
+double PathGroup::get_remote_rate(TimePoint now) const {
+  double rate = 0;
+  for (const auto& sender : senders_) {
+    if (sender && !sender->is_local() && now - sender->get_data_time() < kRecentUseTime)
+      rate += sender->get_pacing_rate();
+  }
+  return rate;
 }
 
 void PathGroup::replace_selection(std::vector<PathSender*> selection, TimePoint now) {
@@ -104,8 +128,10 @@ PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   });
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
-  *slot = std::make_unique<PathSender>(path, space, context_.tuning.file_congestion_control,
-                                       channel_, lost_segments_, now);
+  auto controller = create_congestion_controller(context_.tuning.file_congestion_control, path.rtt,
+                                                 is_in_group(), now);
+  *slot = std::make_unique<PathSender>(path, space, std::move(controller), channel_, lost_segments_,
+                                       now);
   return slot->get();
 }
 
@@ -113,8 +139,10 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
   const auto& sender =
       senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
   if (!sender) return;
-  sender->handle_acknowledgement(
-      message, context_.busy_path_counts.at(to_underlying(sender->get_path().local_link)), now);
+  is_peer_in_group_ = message.is_in_group;
+  const unsigned path_count =
+      context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
+  sender->handle_acknowledgement(message, {std::max(path_count, 1U), is_in_group()}, now);
 }
 
 void PathGroup::send_message(const TransferMessage& message, TimePoint now) {

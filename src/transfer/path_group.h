@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "transfer/failover_guard.h"
 #include "transfer/path_sender.h"
 #include "transfer/transfer_context.h"
 
@@ -46,7 +47,9 @@ class PathGroup {
 
  private:
   void refresh_selection(TimePoint now);
-  [[nodiscard]] std::vector<FilePath> choose_paths(TimePoint now);
+  [[nodiscard]] std::vector<FilePath> choose_paths(std::span<const FilePath> paths, TimePoint now);
+  [[nodiscard]] bool is_in_group() const { return context_.is_in_group || is_peer_in_group_; }
+  [[nodiscard]] double get_remote_rate(TimePoint now) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
   void replace_selection(std::vector<PathSender*> selection, TimePoint now);
@@ -64,6 +67,8 @@ class PathGroup {
   /// When a path without a metered link last worked, or when the search for one began.
   TimePoint unmetered_time_;
   std::size_t message_count_ = 0;
+  std::optional<FailoverGuard> failover_guard_;  ///< Has a value unless suspended.
+  bool is_peer_in_group_ = false;
 };
 
 }  // namespace roamlink

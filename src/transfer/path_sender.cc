@@ -27,13 +27,14 @@ constexpr unsigned kBlackHoleLossCount = 4;
 
 }  // namespace
 
-PathSender::PathSender(const FilePath& path, PacketSpace space, FileCongestionControl algorithm,
-                       PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now)
+PathSender::PathSender(const FilePath& path, PacketSpace space,
+                       std::unique_ptr<CongestionController> controller, PeerChannel& channel,
+                       std::vector<LostSegment>& lost_segments, TimePoint now)
     : path_(path),
       space_(space),
       channel_(channel),
       lost_segments_(lost_segments),
-      controller_(create_congestion_controller(algorithm, path.rtt, now)),
+      controller_(std::move(controller)),
       mtu_(path.max_payload_size + path.overhead_size),
       delivered_time_(now),
       smoothed_rtt_(path.rtt),
@@ -101,7 +102,7 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
 }
 
 void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
-                                        unsigned link_path_count, TimePoint now) {
+                                        const LinkUsage& link_usage, TimePoint now) {
   const std::uint64_t largest = message.ranges.front().end - 1;
   if (packets_.empty() || largest > packets_.back().number) return;
   const SentPacket* largest_packet = nullptr;
@@ -118,7 +119,7 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
     channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
     // One timeout is usually the loss of the last packets, not an outage.
     if (std::exchange(timeout_count_, 0) > 1) controller_->handle_restart(now);
-    sample_packet(*largest_packet, message, link_path_count, now);
+    sample_packet(*largest_packet, message, link_usage, now);
   }
   detect_losses(now);
   report_loss_interval(now);
@@ -150,7 +151,7 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
 }
 
 void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
-                               unsigned link_path_count, TimePoint now) {
+                               const LinkUsage& link_usage, TimePoint now) {
   const Duration delay =
       std::min<Duration>(std::chrono::microseconds(message.delay_us), kMaxAcknowledgementDelay);
   update_rtt(std::max<Duration>(now - packet.send_time - delay, 1us));
@@ -170,7 +171,7 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
        .rtt = to_seconds(smoothed_rtt_),
        .min_rtt = to_seconds(min_rtt_),
        .is_application_limited = application_limited_time_ >= packet.delivered_time,
-       .link_path_count = std::max(link_path_count, 1U)},
+       .link_usage = link_usage},
       queue_);
 }
 

@@ -21,13 +21,18 @@ struct LostSegment {
 class PathSender {
  public:
   /// The references must outlive this object.
-  PathSender(const FilePath& path, PacketSpace space, FileCongestionControl algorithm,
-             PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now);
+  PathSender(const FilePath& path, PacketSpace space,
+             std::unique_ptr<CongestionController> controller, PeerChannel& channel,
+             std::vector<LostSegment>& lost_segments, TimePoint now);
 
   [[nodiscard]] const FilePath& get_path() const { return path_; }
   [[nodiscard]] PacketSpace get_space() const { return space_; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
+  [[nodiscard]] double get_pacing_rate() const { return controller_->get_pacing_rate(); }
+  [[nodiscard]] bool is_local() const {
+    return to_seconds(std::min(min_rtt_, path_.rtt)) <= kMaxLocalRtt;
+  }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
 
@@ -36,10 +41,11 @@ class PathSender {
   /// Returns false, and reports the bytes as lost, if the path has lost its lease.
   /// Precondition: `data` is not empty and fits `get_segment_size`.
   bool send_segment(TransferHandle handle, std::uint64_t offset, ByteView data, TimePoint now);
+  void pause_until(TimePoint time) { pacing_time_ = std::max(pacing_time_, time); }
   /// Records that the path could have sent, but no transfer had bytes for it.
   void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
 
-  void handle_acknowledgement(const PacketAcknowledgement& message, unsigned link_path_count,
+  void handle_acknowledgement(const PacketAcknowledgement& message, const LinkUsage& link_usage,
                               TimePoint now);
   /// Detects losses and probes an unresponsive path.
   void handle_timeout(TimePoint now);
@@ -69,7 +75,7 @@ class PathSender {
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
   void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
   void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
-                     unsigned link_path_count, TimePoint now);
+                     const LinkUsage& link_usage, TimePoint now);
   void update_rtt(Duration rtt);
   void detect_losses(TimePoint now);
   void report_loss_interval(TimePoint now);

@@ -34,20 +34,20 @@ TEST_P(DelayTargetTest, UsesTheLinkAndProtectsVoice) {
 }
 
 // CUBIC itself fills the 300 ms queue, and no call fits a satellite path.
-INSTANTIATE_TEST_SUITE_P(Cases, DelayTargetTest,
-                         testing::Values(Expectation{"two_links_1_percent_loss", 0.85, 30ms},
-                                         Expectation{"two_links_5_percent_loss", 0.75, 30ms},
-                                         Expectation{"jitter_8_ms", 0.85, 38ms},
-                                         Expectation{"stalls_of_30_ms", 0.75, 40ms},
-                                         Expectation{"one_megabit", 0.85, 30ms},
-                                         Expectation{"rate_falls_tenfold", 0.75, 30ms},
-                                         Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
-                                         Expectation{"route_grows_40_ms", 0.6, 30ms},
-                                         Expectation{"ten_senders", 0.85, 30ms},
-                                         Expectation{"ten_senders_after_cubic", 0.8, 30ms},
-                                         Expectation{"beside_cubic", 0.1, 301ms},
-                                         Expectation{"satellite", 0.75, 300ms}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Cases, DelayTargetTest,
+    testing::Values(
+        Expectation{"two_links_1_percent_loss", 0.85, 30ms},
+        Expectation{"two_links_5_percent_loss", 0.75, 30ms}, Expectation{"jitter_8_ms", 0.85, 38ms},
+        Expectation{"stalls_of_30_ms", 0.75, 40ms}, Expectation{"one_megabit", 0.85, 30ms},
+        Expectation{"rate_falls_tenfold", 0.75, 30ms},
+        Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
+        Expectation{"route_grows_40_ms", 0.6, 30ms}, Expectation{"ten_senders", 0.85, 30ms},
+        Expectation{"ten_senders_after_cubic", 0.8, 30ms},
+        Expectation{"twenty_in_groups_90_percent_voice", 0.4, 25ms},
+        Expectation{"two_links_in_group", 0.6, 30ms}, Expectation{"beside_cubic", 0.1, 301ms},
+        Expectation{"satellite", 0.75, 300ms}),
+    testing::PrintToStringParamName());
 
 TEST(ShortQueueTest, DelayTargetKeepsLossLow) {
   const CongestionResult result =

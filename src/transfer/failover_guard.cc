@@ -1,0 +1,50 @@
+#include "transfer/failover_guard.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace roamlink {
+namespace {
+
+/// A burst of loss removes a path for less than this.
+constexpr Duration kFailureConfirmationTime = 600ms;
+/// A connection that gets more, 4 Mbit/s, is on links with capacity for dozens of further calls.
+constexpr double kMaxCrowdedRate = 500'000;
+/// Before this, a low rate shows only that the transfer is starting.
+constexpr Duration kMinConnectionAge = 6s;
+/// Phones take several seconds to attach and call again. The jitter spreads the restarts.
+constexpr Duration kMinPause = 8s;
+constexpr Duration kPauseJitter = 4s;
+/// A flapping link stops files for at most about half of the time.
+constexpr Duration kMinPauseInterval = 10s;
+
+}  // namespace
+
+void FailoverGuard::handle_observation(const Observation& observation, RandomSource& random,
+                                       TimePoint now) {
+  if (detect_failover(observation, now) && observation.is_in_group &&
+      observation.remote_rate < kMaxCrowdedRate && now - start_time_ >= kMinConnectionAge &&
+      now - pause_end_ >= kMinPauseInterval) {
+    pause_end_ = now + kMinPause + generate_jitter(random, kPauseJitter);
+  }
+}
+
+bool FailoverGuard::detect_failover(const Observation& observation, TimePoint now) {
+  decltype(known_link_pairs_) link_pairs;
+  for (const FilePath& path : observation.paths) {
+    link_pairs.set(to_underlying(path.local_link) * kMaxLinkCount +
+                   to_underlying(path.remote_link));
+  }
+  known_link_pairs_ |= link_pairs;
+  const bool is_pair_missing = known_link_pairs_ != link_pairs;
+  missing_time_ = is_pair_missing ? std::min(missing_time_, now) : kNever;
+  if (is_pair_missing || observation.has_unresponsive_path) suspicion_time_ = now;
+  if (is_pair_missing && now - missing_time_ >= kFailureConfirmationTime) {
+    known_link_pairs_ = link_pairs;
+    return true;
+  }
+  return observation.has_new_path && now - suspicion_time_ < kFailureConfirmationTime;
+}
+
+}  // namespace roamlink

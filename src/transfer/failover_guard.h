@@ -1,0 +1,43 @@
+#pragma once
+
+#include <bitset>
+#include <span>
+
+#include "base/time_util.h"
+#include "roamlink/environment.h"
+#include "transfer/peer_channel.h"
+
+namespace roamlink {
+
+/// Pauses the files of one connection when a network fails under a crowd. All calls of that
+/// network then move to the remaining ones, which they may fill by themselves, and even the lowest
+/// file rate would leave a queue there. See journal/file-headroom.md.
+class FailoverGuard {
+ public:
+  /// The state of the connection's paths.
+  struct Observation {
+    std::span<const FilePath> paths;
+    bool has_unresponsive_path = false;
+    bool has_new_path = false;
+    bool is_in_group = false;
+    /// The sum of the pacing rates of the paths that were recently used and are not local.
+    double remote_rate = 0;
+  };
+
+  explicit FailoverGuard(TimePoint now) : start_time_(now) {}
+
+  void handle_observation(const Observation& observation, RandomSource& random, TimePoint now);
+  /// Returns the time until which paths that are not local send no file bytes.
+  [[nodiscard]] TimePoint get_pause_end() const { return pause_end_; }
+
+ private:
+  [[nodiscard]] bool detect_failover(const Observation& observation, TimePoint now);
+
+  std::bitset<kMaxLinkCount * kMaxLinkCount> known_link_pairs_;
+  TimePoint start_time_;
+  TimePoint missing_time_ = kNever;  ///< Since when a known pair of links has had no path.
+  TimePoint suspicion_time_ = kDistantPast;
+  TimePoint pause_end_ = kDistantPast;
+};
+
+}  // namespace roamlink
