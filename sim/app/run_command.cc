@@ -159,8 +159,13 @@ void add_run_command(CLI::App& program) {
                   "Multiplies the numbers of phones and sessions")
       ->check(CLI::Range(1e-4, 50.0));
   add_json_flag(command, arguments->is_json);
-  command.add_option("--report", arguments->report_path,
-                     "Writes a self-contained HTML report to this file");
+  command
+      .add_option("--report", arguments->report_path,
+                  "Writes a self-contained HTML report to this file")
+      ->check([](const std::string& path) {
+        // A run can take minutes, so a wrong path must be refused before it.
+        return CLI::ExistingDirectory(std::filesystem::absolute(path).parent_path().string());
+      });
   add_threads_option(command, arguments->thread_count);
   command
       .add_option("--set", arguments->load_options.overrides,

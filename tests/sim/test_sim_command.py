@@ -81,6 +81,7 @@ def test_violation_gives_exit_status_1_and_is_reproducible(run_sim, tmp_path):
         (("run", SCENARIO, "--scale", "0"), "--scale"),
         (("run", SCENARIO, "--set", "pool.size=1"), "pool.size: unknown key"),
         (("run", SCENARIO, "--trace", "nobody"), 'no phone is named "nobody"'),
+        (("run", SCENARIO, "--report", "missing/report.html"), "Directory does not exist"),
         (("fuzz", "--seeds", "9..1"), "FIRST <= LAST"),
     ],
 )
