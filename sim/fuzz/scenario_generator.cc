@@ -29,6 +29,7 @@ class ScenarioGenerator {
     write_sessions();
     const std::size_t fault_count = sampler_.draw(Range<std::size_t>{1, 6});
     for (std::size_t index = 0; index < fault_count; ++index) write_fault(index);
+    if (server_count_ >= 3 && sampler_.draw_bool(0.15)) write_update_during_partition();
 
     const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
     write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
@@ -192,6 +193,21 @@ class ScenarioGenerator {
       write_flag("blocks_phones", 0.4);
     }
     write_times(0.05, choose({1.0, 8.0}));
+  }
+
+  /// Independent faults seldom make a replica miss an update and then get asked for it.
+  void write_update_during_partition() {
+    constexpr double kPartitionSeconds = 6;
+    const double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+    write("[faults.split]\ntype = 'partition'\nstart_s = {:.3f}\nduration_s = {}", start,
+          kPartitionSeconds);
+    write(
+        "[faults.move]\ntype = 'link_failure'\npopulation = 'phone'\nlinks = "
+        "['lte']\nhas_new_address = true");
+    write("start_s = [{:.3f}, {:.3f}]\nduration_s = 0.1", start, start + 1);
+    write("[lookups.split]\ncount = 20\nfrom = 'phone'\nstart_s = [{:.3f}, {:.3f}]", start + 2,
+          start + kPartitionSeconds);
+    fault_end_seconds_ = std::max(fault_end_seconds_, start + kPartitionSeconds);
   }
 
   void write_fault(std::size_t index) {
