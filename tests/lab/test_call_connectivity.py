@@ -92,3 +92,12 @@ def test_phones_that_start_without_a_registry_quorum_connect(lab, fleet):
     for phone in (alice, bob):
         phone.start(wait_for="ready")
     assert_call_continues(alice.start_call(bob))
+
+
+def test_new_call_reaches_an_idle_phone_after_every_server_restarts(lab, fleet):
+    alice, bob = (
+        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob")
+    )
+    kill_servers(fleet.servers)
+    fleet.start_servers()
+    assert_call_continues(alice.start_call(bob, timeout_s=45))
