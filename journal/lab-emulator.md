@@ -52,3 +52,20 @@ owner dies. A test kills the owner while a program is paused.
   | 1,000 ms | 20 ms | 960 to 1,020 ms | 1.71x |
   | 40 ms (chosen) | 20 ms | 120 to 140 ms | 2.07x |
   | 40 ms | 10 ms | 80 ms | 2.95x |
+
+## Agreement with the simulator
+
+`bench/lab/simulator_comparison_bench.py`, four runs each, first with no jitter on the clean links:
+
+| Scenario | Lab gap, median / max | Simulated gap | Lab bytes | Simulated bytes |
+|---|---|---|---|---|
+| Wi-Fi fails at one end | 10 / 20 ms | 0 / 0 ms | 1.48x | 1.23x |
+| Wi-Fi fails at both ends | 0 / 0 | 0 / 0 | 1.19 | 1.16 |
+| The same, symmetric NATs on LTE | 0 / 20 | 0 / 0 | 1.33 | 1.28 |
+| The same, lossy links | 40 / 80 | 40 / 40 | 1.25 | 1.23 |
+| The same, Wi-Fi 25 ms and LTE 35 ms | 40 / 40 | 20 / 40 | 1.22 | 1.18 |
+| Mesh and one Wi-Fi fail | 60 / 140 | 60 / 60 | 1.53 | 1.27 |
+
+The median gaps agree within one frame. The bytes of the first row did not: a capture showed every
+third frame copied to the standby, because real processes always see some jitter. With 1 ms of
+jitter the simulator gives 1.43x, so the comparison now uses 1 ms on both sides.

@@ -92,6 +92,11 @@ class Router(Node):
         self.run_script(f"conntrack --flush\nip address del {old_address}/32 dev wan")
         return change_time
 
+    def move_to_subnet(self, subnet: IPv4Network) -> None:
+        """Take the public address from `subnet`, now and at later rebinds."""
+        self._public_addresses = iter(subnet.hosts())
+        self.rebind_nat(change_address=True, new_owner=None)
+
     def _format_nat_script(self, port_range: str | None) -> str:
         if self.nat is Nat.NONE:
             return ""
