@@ -5,17 +5,19 @@ JOBS ?= $(shell nproc)
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # Debian's python3-* packages are installed for this interpreter only.
 PYTHON := /usr/bin/python3
+BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
 .PHONY: build test test-asan test-tsan test-aarch64 test-install package demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
-	cmake --build --preset release --parallel $(JOBS)
+	$(BUILD_RELEASE) --target apps/all examples/all lab/all packaging/all sim/all src/all
 
 configure: packages/build
 	cmake --preset release
 
-test: packages/build+lab+package+test build
+test: packages/build+lab+package+test configure
+	$(BUILD_RELEASE)
 	ctest --preset release --parallel $(JOBS)
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
@@ -36,10 +38,12 @@ test-aarch64: packages/build+aarch64
 	cmake --build --preset aarch64 --parallel $(JOBS)
 	ctest --preset aarch64 --parallel $(JOBS)
 
-demo: packages/build+lab build
+demo: packages/build+lab configure
+	$(BUILD_RELEASE) --target apps/all lab/all
 	$(PYTHON) -m lab.demo
 
-bench: packages/build+lab+bench build
+bench: packages/build+lab+bench configure
+	$(BUILD_RELEASE)
 	$(PYTHON) bench/run.py $(MODULES)
 
 lint: packages/build+lab+test+lint configure
