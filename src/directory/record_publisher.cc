@@ -25,7 +25,8 @@ void RecordPublisher::start_update() {
   if (++version_ % kVersionsPerGeneration == 0) return enter_phase(Phase::kClaimingGeneration);
   if (phase_ != Phase::kPublishing) return enter_phase(Phase::kPublishing);
   retry_.attempts.clear();
-  retry_.restart_rotation();
+  // New content is no reason to think that an overloaded or unreachable pool has recovered.
+  if (retry_.backoff_count == 0) retry_.restart_rotation();
 }
 
 void RecordPublisher::handle_reply(const RegistryReply& reply) {

@@ -77,6 +77,10 @@ class RegistryServer::Implementation {
                      coordinator_.get_next_timeout()});
   }
 
+  [[nodiscard]] double get_admitted_share(TimePoint now) const {
+    return requests_.get_admitted_share(now);
+  }
+
   void adopt_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
     if (map->get_epoch() <= pool_.get_epoch()) return;
     input_time_ = std::min(input_time_, now);
@@ -177,6 +181,10 @@ void RegistryServer::handle_replication_datagram(const Route& route, MutableByte
 void RegistryServer::advance(TimePoint now) { implementation_->advance(now); }
 
 TimePoint RegistryServer::get_next_timeout() const { return implementation_->get_next_timeout(); }
+
+double RegistryServer::get_admitted_share(TimePoint now) const {
+  return implementation_->get_admitted_share(now);
+}
 
 void RegistryServer::adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {
   implementation_->adopt_pool_map(std::move(pool_map), now);

@@ -41,6 +41,9 @@ class RegistryServer {
   void advance(TimePoint now);
   /// Returns when `advance` must be called next, including for the storage's completion time.
   [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Returns the share of the client datagrams, other than urgent requests, that the driver should
+  /// read. It may drop the rest at random if it can do so more cheaply. 1 unless overloaded.
+  [[nodiscard]] double get_admitted_share(TimePoint now) const;
 
   /// Adopts `pool_map` if it is newer, and spreads it to the other servers.
   void adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now);

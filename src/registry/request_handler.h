@@ -15,6 +15,9 @@ class RequestHandler {
 
   void handle_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                        TimePoint now);
+  [[nodiscard]] double get_admitted_share(TimePoint now) const {
+    return shedder_.get_admitted_share(now);
+  }
 
  private:
   void handle_handshake(const Route& route, ByteView datagram, Duration queueing_delay,

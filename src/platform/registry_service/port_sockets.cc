@@ -1,6 +1,8 @@
 #include "platform/registry_service/port_sockets.h"
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
+#include <netinet/udp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -77,6 +79,24 @@ void PortSockets::send_datagram(const Route& route, TrafficClass /*traffic_class
 
 void PortSockets::flush_datagrams() {
   for (Socket& each : sockets_) each.socket.send_batch(each.pending);
+}
+
+void PortSockets::set_admitted_share(double share, std::uint8_t exempt_type) {
+  if (std::exchange(admitted_share_, share) == share) return;
+  const auto random_offset = static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM);
+  const auto threshold = static_cast<std::uint32_t>(share * UINT32_MAX);
+  std::array<sock_filter, 6> instructions = {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(udphdr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, exempt_type, 2, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, random_offset),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, threshold, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  for (const Socket& each : sockets_) {
+    set_socket_option(each.socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, program);
+  }
 }
 
 LinkId PortSockets::find_or_add_link(const SocketAddress& local_address) {

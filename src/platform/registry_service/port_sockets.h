@@ -25,6 +25,9 @@ class PortSockets final : public DatagramSink {
   bool receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_datagram);
   void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
   void flush_datagrams();
+  /// Makes the kernel drop all but a random `share` of the datagrams, except those whose first byte
+  /// is `exempt_type`.
+  void set_admitted_share(double share, std::uint8_t exempt_type);
 
  private:
   struct Socket {
@@ -35,6 +38,7 @@ class PortSockets final : public DatagramSink {
   [[nodiscard]] LinkId find_or_add_link(const SocketAddress& local_address);
 
   std::vector<Socket> sockets_;
+  double admitted_share_ = 1;
   std::vector<SocketAddress> local_addresses_;  ///< Of the links from 1. Link 0 has no address.
 };
 

@@ -10,6 +10,7 @@
 #include "platform/registry_service/disk_storage.h"
 #include "platform/registry_service/port_sockets.h"
 #include "platform/registry_service/wait_for_input.h"
+#include "wire/registry_messages.h"
 
 namespace roamlink {
 namespace {
@@ -56,6 +57,8 @@ class ThreadedRegistryService final : public RegistryService {
       server_.advance(read_clock());
       replication_sockets_.flush_datagrams();
       client_sockets_.flush_datagrams();
+      client_sockets_.set_admitted_share(server_.get_admitted_share(start_time),
+                                         to_underlying(RegistryDatagramType::kUrgentRequest));
       publish_state(start_time);
       if (has_more) continue;
       std::this_thread::sleep_for(start_time + config_.poll_interval - read_clock());

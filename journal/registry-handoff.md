@@ -1,0 +1,46 @@
+# Changing the pool's membership
+
+## Problem
+
+Records must move between servers under load, while any server may crash or lose its disk. A lost
+disk also loses the newest pool map, so a server can fall back to an epoch that it had refused.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Hand each range over by itself, from two old replicas | It tolerates a dead server during the change, but needs state for each of up to 1,000 ranges and a way to agree that all are done. |
+| Servers end the change among themselves | Only the operator can sign the final map. |
+| A joint map; every server merges from every other; the operator signs the final map | Chosen. A handoff is a recovery under the joint map, so it adds almost no code. A dead server must be started or declared lost first. |
+
+## What the model checker found
+
+The first implementation passed its random fault schedules, membership changes included. Spin, on
+`tests/registry/model/handoff.pml`, found two ways to lose an acknowledged update.
+
+1. **One disk loss.** A joining server coordinates. An old home confirms, loses its disk, starts
+   with the old map and recovers from the two old homes that still have that map too. It never asks
+   the coordinator. Now only old homes coordinate under a joint map.
+2. **One disk loss and one crash.** A leaving server coordinates, and acknowledges on the votes of
+   two others before its own commit. One voter has lost its disk meanwhile, and merges from the
+   coordinator only after that has crashed. In a fixed pool the coordinator's recovery restores the
+   second copy, but this one is restored on a server that leaves. Under a joint map the quorum must
+   now include the coordinator.
+
+## Searches
+
+One record and one update. A crash may lose the disk. Only one server at a time has an incomplete
+merge; without that limit, no search of the correct rules ended within 100 s.
+
+| Change | Flags | Crashes | States | Errors |
+|---|---|---|---|---|
+| A new server replaces a home | | 2 | 30.7 million | 0 |
+| A home is removed | `-DFIRST_SERVERS=15` | 2 | 43.6 million | 0 |
+| A home is declared lost | `-DFIRST_SERVERS=15 -DLOST=1` | 2 | 26.2 million | 0 |
+| Two new servers replace two homes | `-DSERVER_COUNT=5 -DNEW_HOMES=28` | 1 | 71.3 million | 0 |
+
+Removing any one of these rules gives an error: the old quorum, the new quorum, the epoch check,
+the recovery, the wait for the handoff, and the two rules above.
+
+Not modelled: a second joint map before the first is complete, and a joining server whose addition
+is cancelled. The random schedules of `random_fault_test.cc` cover both.
