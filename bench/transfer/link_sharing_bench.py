@@ -223,10 +223,13 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.jobs) as executor:
         # Systems alternate within each seed, so that both see the same machine load.
         runs = {
-            (row, seed): executor.submit(measure_case, *row, seed) for seed in seeds for row in rows
+            (name, system, seed): executor.submit(measure_case, name, system, seed)
+            for seed in seeds
+            for name, system in rows
         }
-        for row in rows:
-            print(format_row(*row, [runs[row, seed].result() for seed in seeds]), flush=True)
+        for name, system in rows:
+            measurements = [runs[name, system, seed].result() for seed in seeds]
+            print(format_row(name, system, measurements), flush=True)
 
 
 if __name__ == "__main__":

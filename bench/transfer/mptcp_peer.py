@@ -5,13 +5,14 @@ import json
 import socket
 from pathlib import Path
 
+TCP_CONGESTION = 13  # From <netinet/tcp.h>; the type stubs of Debian 12 lack it.
 DATA_PORT = 9000
 BUFFER_SIZE = 1 << 16
 
 
 def create_mptcp_socket() -> socket.socket:
     stream = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_MPTCP)
-    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    stream.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"bbr")
     return stream
 
 
@@ -24,7 +25,11 @@ def receive_upload() -> None:
         listener.bind(("", DATA_PORT))
         listener.listen()
         print_event("ready")
-        stream, _ = listener.accept()
+        # Further subflows can join only while the listener is open.
+        read_stream(listener.accept()[0])
+
+
+def read_stream(stream: socket.socket) -> None:
     received_size = reported_size = 0
     while data := stream.recv(BUFFER_SIZE):
         received_size += len(data)
