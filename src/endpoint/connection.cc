@@ -13,6 +13,9 @@ constexpr Duration kHoldDuration = 36s;
 constexpr Duration kIdleDuration = 120s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
 constexpr Duration kFirstLookupDelay = 500ms;
+// When servers have failed, an idle peer binds again only with its next keepalive, within this
+// time.
+constexpr Duration kRebindDuration = 28s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
 
@@ -96,7 +99,7 @@ void Connection::start_handshake(TimePoint now) {
   initiator_ =
       std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
   connect_time_ = now;
-  is_peer_unregistered_ = false;
+  is_peer_unregistered_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
     initiator_->set_certificate(*certificate, now);
   }
@@ -119,6 +122,8 @@ void Connection::handle_certificate(const Certificate& certificate, TimePoint no
 
 void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint now) {
   is_peer_unregistered_ = !record && record.error().code == ErrorCode::kNotFound;
+  is_pool_impaired_ |=
+      record ? record->is_stale : !is_peer_unregistered_ && context_.paths.links.has_reached_pool();
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
   if (!set) return;
   if (channel_ && context_.paths.tuning.waits_for_registry) {
@@ -221,7 +226,11 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
 
 TimePoint Connection::advance_handshake(TimePoint now) {
   const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
-  const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : kConnectTimeout);
+  is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
+  const Duration timeout =
+      is_pool_impaired_ ? kRebindDuration + kConnectTimeout / 2 : kConnectTimeout;
+  const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
+  if (is_pool_impaired_) calls_.extend_connect_timeouts(failure_time);
   if (now >= failure_time) {
     if (is_unknown) calls_.close_calls(CloseReason::kUnknownPeer);
     release_transfers(is_unknown ? CloseReason::kUnknownPeer : CloseReason::kPeerUnreachable, now);

@@ -99,6 +99,7 @@ class Connection final : private FileChannel::Owner {
   bool is_retained_ = false;
   bool is_confirmed_ = false;
   bool is_peer_unregistered_ = false;
+  bool is_pool_impaired_ = false;  ///< There are signs that the peer's bindings may be lost.
   std::uint32_t handshake_count_ = 0;
   TimePoint connect_time_;        ///< When the current handshake started.
   TimePoint hold_time_ = kNever;  ///< From when the connection counts as held.

@@ -9,11 +9,18 @@ namespace {
 
 // Two clocks that each drift by 100 ppm diverge by one part in 5,000.
 constexpr std::int64_t kDriftDivisor = 5000;
+// Bounds that no path in use explains may predate a small clock step, and widen faster.
+constexpr std::int64_t kStaleDriftDivisor = 500;
 // Covers directions whose delays differ by up to 30 ms.
 constexpr Duration kMaxErrorMargin = 15ms;
 constexpr Duration kDeliveryMargin = 1ms;
-// A path whose RTT was not measured again within one renewal interval is gone.
-constexpr Duration kRttMemory = 5500ms;
+// A bound that tightens by more than jitter explains has met a faster path or a clock step.
+constexpr Duration kMinJump = 15ms;
+// A link that came up during an overload has measured the pool through the same queue as the
+// connection's first samples. At first, a base delay is therefore trusted only up to a usual value.
+constexpr Duration kSettlingDuration = 6s;
+constexpr Duration kUsualBaseDelay = 70ms;
+constexpr Duration kMaxSettlingMargin = 30ms;
 
 }  // namespace
 
@@ -28,56 +35,59 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
     lower_bound_ = upper_bound_ - (now - handshake_time_);
     update_time_ = now;
   }
-  const Duration drift = (now - *update_time_) / kDriftDivisor;
-  *update_time_ += drift * kDriftDivisor;
+  const TimePoint stale_time = std::max(consistent_time_ + kSettlingDuration, *update_time_);
+  const Duration drift = (now - *update_time_) / kDriftDivisor +
+                         std::max(now - stale_time, Duration{}) / kStaleDriftDivisor;
+  update_time_ = now;
   upper_bound_ += drift;
   lower_bound_ -= drift;
 
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
-  const Duration bound = now.time_since_epoch() - time.since_origin;
-  lower_bound_ = std::min(lower_bound_, bound);
-  upper_bound_ = std::min(upper_bound_, bound);
-  inbound_bound_ = bound;
+  inbound_bound_ = now.time_since_epoch() - time.since_origin;
+  has_jumped_ |= inbound_bound_ < upper_bound_ - kMinJump;
+  upper_bound_ = std::min(upper_bound_, inbound_bound_);
+  lower_bound_ = std::min(lower_bound_, upper_bound_);
   return time;
 }
 
 Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                       const PathBaseline& baseline) {
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  // The packet that reported the arrival completes a round trip.
-  if (inbound_bound_ >= bound) record_rtt(inbound_bound_ - bound, baseline, send_time);
+  has_jumped_ |= bound > lower_bound_ + kMinJump;
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
+
+  // The packet that reported the arrival completes a round trip.
+  const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
+  path_rtt_ =
+      std::min({rtt, baseline.lowest_rtt.value_or(rtt), 2 * baseline.pool_delay.value_or(rtt)});
   if (lower_bound_ > upper_bound_ || suspects_step()) {
     upper_bound_ = inbound_bound_;
-    lower_bound_ = std::min(bound, upper_bound_);
+    lower_bound_ = upper_bound_ - rtt;
     base_delay_ = baseline.pool_delay;
   }
+  has_jumped_ = false;
+  if (upper_bound_ - lower_bound_ > path_rtt_ - kMinJump / 2) consistent_time_ = send_time;
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
-void ClockOffset::record_rtt(Duration sample, const PathBaseline& baseline, TimePoint time) {
-  const Duration rtt = std::min(
-      {sample, baseline.lowest_rtt.value_or(sample), 2 * baseline.pool_delay.value_or(sample)});
-  // Without its path's history, a higher sample could be a mere queue.
-  const bool is_forgotten =
-      !lowest_rtt_ || (baseline.lowest_rtt && time - lowest_rtt_time_ > kRttMemory);
-  if (!is_forgotten && rtt > *lowest_rtt_ + kMaxErrorMargin) return;
-  lowest_rtt_ = is_forgotten ? rtt : std::min(*lowest_rtt_, rtt);
-  lowest_rtt_time_ = time;
-}
-
 bool ClockOffset::suspects_step() const {
-  return lowest_rtt_ && upper_bound_ - lower_bound_ < *lowest_rtt_ - 2 * kMaxErrorMargin;
+  const Duration width = upper_bound_ - lower_bound_;
+  return has_jumped_ && (width == Duration{} || width < path_rtt_ - 2 * kMaxErrorMargin);
 }
 
 Duration ClockOffset::get_deadline_margin() const {
+  if (!update_time_) return kMaxErrorMargin + kDeliveryMargin;
+  const Duration error = (upper_bound_ - lower_bound_) / 2;
   // Until a round trip settles it, the lower bound may be stale.
-  if (suspects_step()) return (*lowest_rtt_ - (upper_bound_ - lower_bound_)) / 2 + kMaxErrorMargin;
-  const Duration error = update_time_ ? (upper_bound_ - lower_bound_) / 2 : kMaxErrorMargin;
+  if (suspects_step()) return path_rtt_ / 2 - error + kMaxErrorMargin;
+  Duration base_delay = base_delay_.value_or(error);
+  if (base_delay_ && *update_time_ - handshake_time_ < kSettlingDuration) {
+    base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
+  }
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
-  const Duration queue_error = std::max(error - base_delay_.value_or(error), Duration{});
+  const Duration queue_error = std::max(error - base_delay, Duration{});
   return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 

@@ -32,7 +32,8 @@ class ClockOffset {
  public:
   /// `handshake_time` is when this device first sent its handshake message. The peer sent all its
   /// packets after that, which gives the first lower bound.
-  explicit ClockOffset(TimePoint handshake_time) : handshake_time_(handshake_time) {}
+  explicit ClockOffset(TimePoint handshake_time)
+      : handshake_time_(handshake_time), consistent_time_(handshake_time) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -47,25 +48,23 @@ class ClockOffset {
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
     return TimePoint(time.since_origin + lower_bound_ + (upper_bound_ - lower_bound_) / 2);
   }
-  /// Returns whether the bounds are closer than any round trip allows, as after a clock has
-  /// stepped.
-  /// The next `record_outbound` then starts anew.
+  /// Returns whether a bound has jumped closer to the other than a round trip allows, as after a
+  /// clock step. The next `record_outbound` then starts anew.
   [[nodiscard]] bool suspects_step() const;
   /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
   /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
   [[nodiscard]] Duration get_deadline_margin() const;
 
  private:
-  void record_rtt(Duration sample, const PathBaseline& baseline, TimePoint time);
-
   TimePoint handshake_time_;
+  TimePoint consistent_time_;  ///< When a round trip last matched the distance of the bounds.
   std::optional<TimePoint> update_time_;
   std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
   Duration lower_bound_{};
   Duration upper_bound_{};
-  Duration inbound_bound_{};            ///< Of the last packet.
-  std::optional<Duration> lowest_rtt_;  ///< Of the paths in use.
-  TimePoint lowest_rtt_time_ = kDistantPast;
+  Duration inbound_bound_{};  ///< Of the last packet.
+  Duration path_rtt_{};       ///< Of the last round trip, without queues.
+  bool has_jumped_ = false;   ///< A bound has tightened abruptly since that round trip.
 };
 
 }  // namespace roamlink

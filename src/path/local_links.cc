@@ -155,6 +155,9 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     if (has_only_new_bindings(link->candidates, candidates)) {
       link->binding_version = candidate_set_.version + 1;
     }
+    const bool was_bound = link->candidates.pool_delay != Duration{};
+    if (was_bound && has_addition(link->candidates.bindings, candidates.bindings))
+      rebind_time_ = now;
     LinkCandidates previous = link->candidates;
     previous.is_silent = candidates.is_silent;
     if (previous != candidates || link->address_version == 0)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -69,6 +70,15 @@ class LocalLinks {
   /// Returns when a link was last removed or fell silent, or replaced the last such link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
+  /// Returns when a binding was last replaced on a link whose addresses had not changed.
+  [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
+
+  /// Returns whether a server has answered on any link.
+  [[nodiscard]] bool has_reached_pool() const {
+    return std::ranges::any_of(
+        links_, [](const LocalLink* link) { return link->candidates.pool_delay != Duration{}; });
+  }
+
   /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
   void add_link(LinkId id, const LinkConfig& config, TimePoint now);
   /// Precondition: the link exists and `config` has the same addresses.
@@ -104,6 +114,7 @@ class LocalLinks {
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
   TimePoint loss_time_ = kDistantPast;
+  TimePoint rebind_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -56,6 +56,12 @@ Result<CallId> CallTable::open_call(const CallOptions& options, TimePoint now) {
   return call.id;
 }
 
+void CallTable::extend_connect_timeouts(TimePoint time) {
+  for (CallState& call : get_calls()) {
+    if (call.is_connecting()) call.close_time = std::max(call.close_time, time);
+  }
+}
+
 void CallTable::set_deadline(CallState& call, Duration deadline) {
   call.entry.options.deadline = deadline;
   ++call.entry.revision;

@@ -65,6 +65,8 @@ class CallTable {
 
   /// Precondition: `options` is valid.
   [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
+  /// Lets the calls that are connecting wait until `time`.
+  void extend_connect_timeouts(TimePoint time);
   void set_deadline(CallState& call, Duration deadline);
   void close_call(CallId id, CloseReason reason);
   void close_calls(CloseReason reason);

@@ -61,6 +61,41 @@ TEST(ClockOffsetTest, QueueInOneDirectionDoesNotMoveOffset) {
   }
 }
 
+TEST(ClockOffsetTest, KeepsBoundsOfFastPathWhenOnlyQueuedPathRemains) {
+  ClockPair pair;
+  pair.exchange_packets(5ms, 5ms);
+  for (int round = 0; round < 5; ++round) {
+    pair.now += 4s;
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(50ms, 120ms)), 2ms);
+  }
+}
+
+TEST(ClockOffsetTest, DetectsStepAfterFastPathIsGone) {
+  ClockPair pair;
+  pair.exchange_packets(5ms, 5ms);
+  pair.offset += 125ms;
+  pair.exchange_packets(70ms, 70ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms)), 2ms);
+}
+
+TEST(ClockOffsetTest, MarginCoversQueueThatDistortsEverySample) {
+  ClockPair pair;
+  const TimePoint send_time = pair.now;
+  pair.now += 190ms;  // 50 ms in each direction, and an inbound queue of 90 ms.
+  const PeerTime time =
+      pair.clock.record_inbound(pair.get_peer_timestamp(send_time + 50ms), pair.now);
+  pair.clock.record_outbound(send_time, time, {.pool_delay = 50ms});
+  EXPECT_GE(pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin(), 140ms);
+}
+
+TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms);
+  pair.offset += 28ms;
+  for (int round = 0; round < 300; ++round) pair.exchange_packets(60ms, 60ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
+}
+
 TEST(ClockOffsetTest, RecoversFromClockStepWithinTwoExchanges) {
   for (const Duration step : {Duration(-5s), Duration(-35ms), Duration(35ms), Duration(5s)}) {
     ClockPair pair;
