@@ -23,7 +23,8 @@ constexpr Duration kNaiveRetryInterval = 100ms;
 constexpr double kFastRetryCount = 6;
 constexpr double kFastRetriesPerSecond = 0.2;
 constexpr Duration kAvoidanceDuration = 10s;
-constexpr std::size_t kMaxRememberedAttemptCount = 10;
+/// How many attempts before the latest ones may still be answered.
+constexpr std::ptrdiff_t kMaxEarlierAttemptCount = kMaxLinkCount;
 
 }  // namespace
 
@@ -78,7 +79,9 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
                                                          std::span<const ServerInfo* const> servers,
                                                          TimePoint now) {
   std::size_t attempt_count = 1;
-  if (state.step == RetryState::Step::kAwaitReply && !is_naive_) {
+  if (state.step == RetryState::Step::kAwaitReply && should_try_all_links(state)) {
+    attempt_count = links_.size();
+  } else if (state.step == RetryState::Step::kAwaitReply && !is_naive_) {
     if (state.datagram_count == 1 && !state.attempts.empty()) {
       avoided_server_ = state.attempts.back().server->id;
       avoidance_end_ = now + kAvoidanceDuration;
@@ -90,8 +93,8 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
     }
     if (fast_retry_budget_.try_consume(1, now)) ++attempt_count;
   }
-  if (state.attempts.size() + attempt_count > kMaxRememberedAttemptCount) {
-    state.attempts.erase(state.attempts.begin(), state.attempts.begin() + 2);
+  if (const auto excess = std::ssize(state.attempts) - kMaxEarlierAttemptCount; excess > 0) {
+    state.attempts.erase(state.attempts.begin(), state.attempts.begin() + excess);
   }
   const std::size_t first_index = state.attempts.size();
   Duration reply_timeout{};
@@ -106,6 +109,11 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
   state.step = attempts.empty() ? RetryState::Step::kSend : RetryState::Step::kAwaitReply;
   state.timeout = attempts.empty() ? kNever : now + reply_timeout;
   return attempts;
+}
+
+bool RetryScheduler::should_try_all_links(const RetryState& state) const {
+  return links_.size() > 2 && state.datagram_count < kHomeServerCount * links_.size() &&
+         std::ranges::none_of(links_, [](const Link& link) { return link.rtt.has_value(); });
 }
 
 std::optional<RequestAttempt> RetryScheduler::select_attempt(

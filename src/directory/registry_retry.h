@@ -80,6 +80,9 @@ class RetryScheduler {
     }
   };
 
+  /// Most links of a host with many, such as bridges, have no route. Until a server has answered on
+  /// one, the first three retries use all of them, outside the budget.
+  [[nodiscard]] bool should_try_all_links(const RetryState& state) const;
   [[nodiscard]] Link* find_link(LinkId id);
   [[nodiscard]] std::optional<RequestAttempt> select_attempt(
       RetryState& state, std::span<const ServerInfo* const> servers, TimePoint now) const;

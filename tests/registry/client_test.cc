@@ -48,6 +48,19 @@ TEST_F(ClientTest, ReachesPoolWithAnyOneDeadLinkAndAnyOneDeadServer) {
   }
 }
 
+TEST_F(ClientTest, FindsOnlyWorkingLinkAmongManyAtFirstRetry) {
+  for (std::uint8_t working_link = 0; working_link < 15; ++working_link) {
+    TestDevice& device = pool.add_device(/*needs_handshake=*/true);
+    for (std::uint8_t link = 1; link < 15; ++link) {
+      device.client->add_link(LinkId{link}, make_link_config(LinkKind::kWired), pool.now);
+    }
+    pool.should_hold = [&](const Packet& packet) {
+      return !packet.is_replication() && packet.device_link != LinkId{working_link};
+    };
+    EXPECT_NE(pool.run_update(device, 350ms), 0);
+  }
+}
+
 TEST_F(ClientTest, NewLinkCarriesPendingUpdateAtOnce) {
   pool.run_update(writer);
   pool.should_hold = [](const Packet& packet) {
