@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include "crypto/certificate.h"
 #include "sim/analysis/analysis_steps.h"
+#include "wire/tunnel_messages.h"
 
 namespace roamlink::sim {
 namespace {
@@ -38,6 +40,8 @@ const Registration* find_newer_registration(const PhoneRecord& record, std::uint
 }
 
 bool has_had_address(const Phone& phone, const SocketAddress& address) {
+  // The address under which a crew gateway knows the phone.
+  if (address == make_member_address(compute_device_id(phone.name))) return true;
   for (const Link& link : phone.links) {
     for (const LinkEpoch& epoch : link.epochs) {
       const std::optional<LinkAddress>& link_address = epoch.get_address(address.get_family());

@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## Problem
+
+The checkers may not trust the product, but packets are encrypted. They see who sent a datagram,
+where it arrived, its connection id and one bit that says whether it carries media.
+
+## Which phone is a packet meant for?
+
+| Option | Result |
+|---|---|
+| The first phone that receives the id and has a session with the sender | False alarms. A dispatcher's challenge reached the new owner of an address, with whom it also had a call. |
+| Read the id from the handshake | It is encrypted. |
+| Put 12 bits of the phone's index into each 4-byte random value | Exact. With the other 20 bits drawn independently, a restarted phone once chose its old id again and sent no reset, which looked like a product bug. They are now a permutation of a counter. |
+
+## Planted bugs
+
+Each row is one change to the product, run with `roamlink-sim fuzz --seeds 1..500`. Without a change,
+no seed failed. `tests/sim/checker_test.cc` keeps a planted defect for each promise.
+
+| Promise | Change | Failing seeds | Checks that fired |
+|---|---|---|---|
+| P1 | `tuning.skips_leases` | 401 | `media_without_lease`, `stray_media` |
+| P1 | Unanswered media suspends a lease after 1,500 ms | 4 | `stray_media` |
+| P2 | The receiver adds 10 ms to the deadline and subtracts no margin | 70 | `late_frame` |
+| P2 | The reorder buffer accepts sequences that it has released | 456 | `duplicate_or_reordered_frame` |
+| P3 | The receiver does not sync the file | 192 | `acknowledged_bytes_missing`, `wrong_file`, `transfer_restarted` |
+| P4 | One server is a quorum | 0, then 19 | `update_not_visible` |
+| P5 | The hold is 20 s | 16 | `early_close` |
+| liveness | No stateless reset | 30 | `call_stuck`, `transfer_stuck` |
+
+The quorum of one first passed: independent faults seldom make a replica miss an update and then get
+asked for it. The generator now also combines a partition, an address change and lookups.
+
+## What the fuzzer and the field tests found
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Late frames, or silence for minutes, after a clock step | A step shorter than the RTT moved one bound of the clock offset and left the other stale. | Fixed, unless an earlier path had an RTT below 30 ms: the step then looks like asymmetry. |
+| A call never connects again | Keys that the peer had dropped were kept for as long as the application redialled. | Fixed. |
+| A peer's handshakes are ignored for 2 minutes | An idle connection that was never confirmed still claimed precedence. | Fixed. |
+| The first call takes 7 s on a host with many bridges | The registry client tried links one by one, with backoff. | See `FieldTest.BridgesWithoutRoutesCostLittle`. |
+| Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but has no binding or lease. | Open. |
+| Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
+
+Three more findings were faults of the simulator: overlapping faults gave one address to two links;
+a call that closed and reconnected at one instant counted as closed; and a callee whose caller had
+just given up counted as an established call.
+
+## `resume_ms`
+
+It ends at the delivery after the longest gap in 10 s. Once a failover loses nothing, the longest gap
+is a random loss seconds later, and the metric reports those seconds. It is kept as defined.
+`gap_recovery_ms` starts at the gap itself, and is the figure to compare with 300 ms.
