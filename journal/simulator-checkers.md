@@ -43,7 +43,8 @@ asked for it. The generator now also combines a partition, an address change and
 | Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but has no binding or lease. | Open. |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
 
-Three more findings were faults of the simulator: overlapping faults gave one address to two links;
+Four more findings were faults of the simulator: overlapping faults gave one address to two links;
+a symmetric NAT once gave two hosts one port, which only the full scale showed;
 a call that closed and reconnected at one instant counted as closed; and a callee whose caller had
 just given up counted as an established call.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The peak has 40,000 phones and about 400 million events. One thread needs over an hour. Results must
+The peak has 40,000 phones and about 290 million events. One thread needs about an hour. Results must
 also repeat exactly from a seed, because every bug is examined by running it again with a trace.
 
 ## Decisions

@@ -26,8 +26,9 @@ SocketAddress NatTable::translate_outbound(const LinkAddress& source, const Sock
   std::uint16_t port = source.local.get_port();
   if (gateway.nat_type == NatType::kSymmetric) {
     Entry& mapping = symmetric_ports_by_slot_[{source.gateway, source.slot, remote}];
-    if (mapping.expiry_time <= now) {
+    for (bool needs_port = mapping.expiry_time <= now; needs_port;) {
       mapping.value = static_cast<std::uint16_t>(sampler.draw(kSymmetricPorts));
+      needs_port = translate_inbound(source.gateway, mapping.value, remote, now).has_value();
     }
     mapping.expiry_time = expiry_time;
     port = mapping.value;
