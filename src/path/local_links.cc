@@ -121,6 +121,9 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
                             .has_symmetric_nat = reachability.has_symmetric_nat,
                             .pool_delay = reachability.server_rtt.value_or(Duration{}) / 2,
                             .bindings = reachability.bindings};
+  // Most wired interfaces on which no server has answered are bridges without a route. Peers would
+  // check all their bindings.
+  if (link.config.kind == LinkKind::kWired && !reachability.server_rtt) candidates.bindings.clear();
   if (!link.config.is_relay_only) {
     candidates.reflexive_addresses = reachability.reflexive_addresses;
     std::ranges::remove_copy_if(link.config.addresses,
