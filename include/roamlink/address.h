@@ -57,4 +57,7 @@ class SocketAddress {
   AddressFamily family_ = AddressFamily::kIpv4;
 };
 
+/// Returns whether the IP address is 0.0.0.0 or [::].
+[[nodiscard]] bool is_wildcard_address(const SocketAddress& address);
+
 }  // namespace roamlink

@@ -55,6 +55,10 @@ AddressScope SocketAddress::get_scope() const {
   return family_ == AddressFamily::kIpv4 ? get_ipv4_scope(get_ip()) : get_ipv6_scope(get_ip());
 }
 
+bool is_wildcard_address(const SocketAddress& address) {
+  return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
+}
+
 std::string SocketAddress::to_string() const {
   const bool is_ipv6 = family_ == AddressFamily::kIpv6;
   std::array<char, INET6_ADDRSTRLEN> ip_text{};

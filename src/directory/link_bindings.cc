@@ -38,6 +38,15 @@ AddressFamily get_other_family(AddressFamily family) {
   return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
 }
 
+/// Prefers IPv4, unless the link has it only through a NAT64 gateway that may not exist.
+AddressFamily select_initial_family(const LinkConfig& config) {
+  const bool has_only_native_ipv6 =
+      std::ranges::all_of(config.addresses, [](const SocketAddress& address) {
+        return is_wildcard_address(address) == (address.get_family() == AddressFamily::kIpv4);
+      });
+  return has_only_native_ipv6 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
+}
+
 }  // namespace
 
 LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& context,
@@ -48,7 +57,7 @@ LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& con
       pool_(pool),
       burst_time_(now),
       refresh_budget_(kRefreshesPerSecond, kRefreshBurstCount) {
-  restart_bindings(AddressFamily::kIpv4, now);
+  restart_bindings(select_initial_family(config_), now);
 }
 
 void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
@@ -58,7 +67,7 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
   config_ = config;
   if (find_local_address(family_) != bound_address ||
       (find_local_address(other_family) != other_address && !has_answering_relay())) {
-    restart_bindings(AddressFamily::kIpv4, now);
+    restart_bindings(select_initial_family(config_), now);
   } else if (find_local_address(other_family) != other_address) {
     probed_address_.reset();
     probe_count_ = 0;

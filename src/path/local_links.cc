@@ -24,10 +24,6 @@ constexpr Duration kMaxPoolQueueDelay = 200ms;
 // A link on which a peer was heard this recently works, even if no server answers on it.
 constexpr Duration kPeerEvidenceDuration = 5s;
 
-bool is_wildcard(const SocketAddress& address) {
-  return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
-}
-
 template <typename List>
 bool has_addition(const List& before, const List& after) {
   return std::ranges::any_of(
@@ -127,7 +123,7 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
   if (!link.config.is_relay_only) {
     candidates.reflexive_addresses = reachability.reflexive_addresses;
     std::ranges::remove_copy_if(link.config.addresses,
-                                std::back_inserter(candidates.host_addresses), is_wildcard);
+                                std::back_inserter(candidates.host_addresses), is_wildcard_address);
   }
   if (const std::optional<SocketAddress>& mapped = link.config.mapped_address) {
     auto& addresses = candidates.reflexive_addresses;

@@ -51,10 +51,6 @@ SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port) {
                                         : to_socket_address(in6addr_any, port);
 }
 
-bool is_wildcard_address(const SocketAddress& address) {
-  return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
-}
-
 Result<SocketAddress> read_local_address(int descriptor) {
   NativeAddress native{};
   socklen_t size = sizeof(native);

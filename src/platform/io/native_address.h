@@ -33,7 +33,6 @@ union NativeAddress {
 
 /// Returns 0.0.0.0 or [::] with `port`.
 [[nodiscard]] SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port);
-[[nodiscard]] bool is_wildcard_address(const SocketAddress& address);
 
 /// Returns the address to which the IP socket `descriptor` is bound.
 [[nodiscard]] Result<SocketAddress> read_local_address(int descriptor);
