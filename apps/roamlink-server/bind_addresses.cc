@@ -58,4 +58,12 @@ Result<std::vector<SocketAddress>> select_bind_addresses(
   return addresses;
 }
 
+Result<SocketAddress> select_metrics_address(const ServerInfo& server,
+                                             const std::string& requested) {
+  if (!requested.empty()) return SocketAddress::parse(requested);
+  const SocketAddress advertised = server.get_address(ServerPort::kMetrics);
+  if (advertised.get_scope() == AddressScope::kLoopback) return advertised;
+  return SocketAddress::parse(fmt::format("127.0.0.1:{}", advertised.get_port()));
+}
+
 }  // namespace roamlink

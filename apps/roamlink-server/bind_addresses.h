@@ -15,4 +15,8 @@ namespace roamlink {
 [[nodiscard]] Result<std::vector<SocketAddress>> select_bind_addresses(
     const ServerInfo& server, const std::vector<std::string>& requested_ips);
 
+/// Returns `requested` if it is not empty, else the server's metrics port on loopback.
+[[nodiscard]] Result<SocketAddress> select_metrics_address(const ServerInfo& server,
+                                                           const std::string& requested);
+
 }  // namespace roamlink

@@ -1,4 +1,8 @@
+#include <algorithm>
+#include <thread>
+
 #include "common/program.h"
+#include "platform/relay_service/relay_service.h"
 #include "server_process.h"
 
 int main(int argument_count, char** arguments) {
@@ -6,7 +10,9 @@ int main(int argument_count, char** arguments) {
       .name = "roamlink-server",
       .description = "Run one rendezvous server of a pool: its registry and its relay.",
       .example = "roamlink-server --state-dir fleet/servers/a"};
-  roamlink::ServerOptions options;
+  // One core is left for the registry. Three relay about half a million packets per second.
+  roamlink::ServerOptions options{.relay_thread_count =
+                                      std::clamp(std::thread::hardware_concurrency(), 2U, 4U) - 1};
   return roamlink::run_program(help, argument_count, arguments, [&](CLI::App& app) {
     app.add_option("--state-dir", options.state_directory,
                    "The server's directory from 'roamlink fleet init'")
@@ -17,6 +23,13 @@ int main(int argument_count, char** arguments) {
                    "A local IP address to listen on, at most one per family (default: the address "
                    "in the pool map if it is local, else every address)")
         ->type_name("IP");
+    app.add_option("--relay-threads", options.relay_thread_count,
+                   "Threads that forward (default: one fewer than the cores, from 1 to 3)")
+        ->type_name("COUNT")
+        ->check(CLI::Range(std::size_t{1}, roamlink::kMaxRelayThreadCount));
+    app.add_option("--metrics", options.metrics_address,
+                   "Serve /metrics and /healthz here (default: the server's PORT + 3 on loopback)")
+        ->type_name("IP:PORT");
     app.add_flag("--no-shedding", options.skips_shedding,
                  "Serve every registry request however late it is. Only for overload experiments");
     roamlink::add_json_flag(app, options.is_json);

@@ -9,6 +9,7 @@
 #include "bind_addresses.h"
 #include "common/output.h"
 #include "common/termination_signal.h"
+#include "monitoring_server.h"
 #include "platform/fleet/state_directory.h"
 #include "platform/registry_service/registry_service.h"
 #include "platform/relay_service/relay_service.h"
@@ -57,6 +58,18 @@ void announce_start(const ServerInfo& server, const PoolMap& pool_map, bool is_j
                fmt::format("Server {} is ready at {}", server.name, address));
 }
 
+void log_status_until_termination(const RegistryService& registry, const ServerIdentity& identity,
+                                  const TerminationSignal& termination) {
+  // Every start is a recovery, also one that completes before the first poll.
+  RegistryStatus status{.epoch = identity.pool_map->get_epoch(),
+                        .unmerged_servers = {identity.server_id}};
+  while (!termination.wait_for(kStatusPollInterval)) {
+    RegistryStatus current = registry.get_status();
+    log_status_change(status, current);
+    status = std::move(current);
+  }
+}
+
 }  // namespace
 
 Result<void> run_server(const ServerOptions& options) {
@@ -73,7 +86,11 @@ Result<void> run_server(const ServerOptions& options) {
   const auto bind_addresses = select_bind_addresses(*server, options.bind_ips);
   if (!bind_addresses) return tl::unexpected(bind_addresses.error());
 
-  RelayServiceConfig relay_config;
+  const Result<SocketAddress> metrics_address =
+      select_metrics_address(*server, options.metrics_address);
+  if (!metrics_address) return tl::unexpected(metrics_address.error());
+
+  RelayServiceConfig relay_config{.thread_count = options.relay_thread_count};
   for (const SocketAddress& address : *bind_addresses) {
     relay_config.bind_addresses.push_back(address.with_port(server->get_port(ServerPort::kRelay)));
   }
@@ -99,16 +116,18 @@ Result<void> run_server(const ServerOptions& options) {
   if (const std::string& damage = (*registry)->get_storage_damage(); !damage.empty()) {
     spdlog::error("event=database_replaced error={}", format_json(damage));
   }
+  const auto monitoring = MonitoringServer::start(*metrics_address, [&] {
+    return ServerSnapshot{(*registry)->get_status(), (*relay)->get_stats(),
+                          (*gateway)->get_connection_count()};
+  });
+  if (!monitoring) {
+    // Servers with distinct addresses and one port may share a machine, and so the default address.
+    if (!options.metrics_address.empty()) return tl::unexpected(monitoring.error());
+    spdlog::warn("event=metrics_unavailable error={}", format_json(monitoring.error().message));
+  }
   announce_start(*server, *identity->pool_map, options.is_json);
 
-  // Every start is a recovery, also one that completes before the first poll.
-  RegistryStatus status{.epoch = identity->pool_map->get_epoch(),
-                        .unmerged_servers = {identity->server_id}};
-  while (!termination.wait_for(kStatusPollInterval)) {
-    RegistryStatus current = (*registry)->get_status();
-    log_status_change(status, current);
-    status = std::move(current);
-  }
+  log_status_until_termination(**registry, *identity, termination);
   spdlog::info("event=server_stopping name={}", server->name);
   return {};
 }

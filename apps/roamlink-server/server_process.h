@@ -10,6 +10,9 @@ namespace roamlink {
 struct ServerOptions {
   std::string state_directory;
   std::vector<std::string> bind_ips;
+  std::size_t relay_thread_count = 1;
+  /// IP:PORT, or empty for the fourth port of the server on loopback.
+  std::string metrics_address;
   bool skips_shedding = false;
   bool is_json = false;
 };

@@ -122,7 +122,7 @@ void ServerPartition::run_relay() {
 
 void ServerPartition::relay_datagram(const Datagram& datagram) {
   // As in the real server, the second byte selects the thread.
-  const std::size_t thread = datagram.payload.size() < 2 ? 0 : datagram.payload[1];
+  const std::size_t thread = get_shard_byte(datagram.payload);
   RunTime& idle_time = relay_idle_times_[thread % relay_idle_times_.size()];
   if (idle_time - now_ > static_cast<int>(kSocketBufferSize) * pool_.relay_datagram_cost) {
     record_drop(datagram, DropCause::kServerOverloaded, now_);

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "registry/map_exchange.h"
 #include "registry/request_handler.h"
+#include "wire/stun_responder.h"
 
 namespace roamlink {
 
@@ -15,7 +16,8 @@ class RegistryServer::Implementation {
   Implementation(std::shared_ptr<const ServerIdentity> identity, RegistryStorage& storage,
                  DatagramSink& client_sink, DatagramSink& replication_sink, RandomSource& random,
                  const RegistryOptions& options, TimePoint now)
-      : pool_(std::move(identity)),
+      : client_sink_(client_sink),
+        pool_(std::move(identity)),
         table_(pool_),
         log_(storage, pool_, table_, options.commit_interval, now),
         transport_(pool_, pool_.get_own_id(), replication_sink, random,
@@ -37,6 +39,11 @@ class RegistryServer::Implementation {
 
   void handle_client_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                               TimePoint now) {
+    if (const ByteView response = stun_.answer_request(datagram, route.remote, now);
+        !response.empty()) {
+      client_sink_.send_datagram(route, TrafficClass::kCheck, response);
+      return;
+    }
     input_time_ = std::min(input_time_, now);
     requests_.handle_datagram(route, datagram, queueing_delay, now);
   }
@@ -143,6 +150,8 @@ class RegistryServer::Implementation {
     }
   }
 
+  DatagramSink& client_sink_;
+  StunResponder stun_;
   RegistryCounters counters_;
   PoolView pool_;
   RecordTable table_;

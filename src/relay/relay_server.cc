@@ -12,6 +12,7 @@
 #include "relay/hold_queue.h"
 #include "relay/send_queue.h"
 #include "wire/packet_header.h"
+#include "wire/stun_responder.h"
 
 namespace roamlink {
 namespace {
@@ -41,6 +42,13 @@ class RelayServer::Implementation {
 
   void handle_datagram(RelayRoute route, ByteView datagram, TimePoint now) {
     ++stats_.received_count;
+    if (const ByteView response = stun_.answer_request(datagram, route.remote, now);
+        !response.empty()) {
+      ++stats_.stun_response_count;
+      // No certificate has serial 0, so all such responses together get the share of one sender.
+      enqueue_datagram(0, {route, TrafficClass::kCheck, response}, now);
+      return;
+    }
     if (const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram)) {
       route.channel = envelope->channel;
       datagram = envelope->datagram;
@@ -289,6 +297,7 @@ class RelayServer::Implementation {
   AddressCookies cookies_;
   /// By serial, for unrevoked members that have sent an authentic datagram.
   absl::flat_hash_map<std::uint32_t, SymmetricKey> forwarding_keys_;
+  StunResponder stun_;
   BindingTable bindings_;
   HoldQueue hold_queue_;
   SendQueue send_queue_;

@@ -32,7 +32,7 @@ struct RelayStats {
   std::uint64_t sent_count = 0;
   std::uint64_t sent_byte_count = 0;
   std::uint64_t proof_count = 0;
-  std::uint64_t stun_request_count = 0;
+  std::uint64_t stun_response_count = 0;
 
   // Dropped datagrams since the start, by cause.
   std::uint64_t malformed_count = 0;

@@ -162,6 +162,11 @@ std::optional<RelayMessage> decode_relay_message(ByteView datagram) {
   return message;
 }
 
+std::uint8_t get_shard_byte(ByteView datagram) {
+  if (const auto envelope = decode_gateway_envelope(datagram)) datagram = envelope->datagram;
+  return datagram.size() > kShardByteOffset ? datagram[kShardByteOffset] : 0;
+}
+
 void encode_gateway_envelope(const GatewayEnvelope& envelope, ByteWriter& writer) {
   writer.write(kGatewayEnvelope);
   writer.write(envelope.channel);

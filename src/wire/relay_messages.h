@@ -97,6 +97,11 @@ struct GatewayEnvelope {
 void encode_gateway_envelope(const GatewayEnvelope& envelope, ByteWriter& writer);
 [[nodiscard]] std::optional<GatewayEnvelope> decode_gateway_envelope(ByteView datagram);
 
+/// The offset in a request of the first byte of the binding id or the device id that it concerns.
+inline constexpr std::size_t kShardByteOffset = 1;
+/// Returns that byte, also from within an envelope, or 0 if `datagram` is too short.
+[[nodiscard]] std::uint8_t get_shard_byte(ByteView datagram);
+
 /// Returns the binding id made of the first byte of `device` and 40 of `random_bits`. The second
 /// byte of every request about a device is therefore the same, and selects the relay's thread.
 [[nodiscard]] constexpr BindingId make_binding_id(DeviceId device, std::uint64_t random_bits) {

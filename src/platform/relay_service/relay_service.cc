@@ -1,32 +1,80 @@
 #include "platform/relay_service/relay_service.h"
 
+#include <linux/filter.h>
+
+#include <array>
+
+#include "wire/relay_messages.h"
+
 namespace roamlink {
 namespace {
 
 // About 40 ms of voice packets at the rate of one core, with the kernel's overhead per packet.
 constexpr int kSocketBufferSize = 4 << 20;
 
+/// Makes the kernel choose among the sockets of a port as `get_shard_byte` does. The workers pass
+/// on whatever it misdirects: gateway envelopes, and datagrams that arrive coalesced.
+Result<void> attach_steering_program(const UdpSocket& socket, std::size_t socket_count) {
+  std::array<sock_filter, 3> instructions{
+      {{BPF_LD | BPF_B | BPF_ABS, 0, 0, kShardByteOffset},
+       {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<std::uint32_t>(socket_count)},
+       {BPF_RET | BPF_A, 0, 0, 0}}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program))
+    return {};
+  return make_system_error("cannot steer the relay port to its threads (try --relay-threads 1)");
+}
+
+/// Appends one socket on `address` to the list of each thread.
+Result<void> open_sockets(const SocketAddress& address,
+                          std::vector<std::vector<UdpSocket>>& sockets) {
+  const bool shares_port = sockets.size() > 1;
+  // Sockets that share a port would not notice those of another instance.
+  if (const auto exclusive = UdpSocket::open({address}); !exclusive)
+    return tl::unexpected(exclusive.error());
+  for (std::vector<UdpSocket>& thread_sockets : sockets) {
+    Result<UdpSocket> socket =
+        UdpSocket::open({.address = address,
+                         .shares_port = shares_port,
+                         .reports_local_address = std::ranges::count(address.get_ip(), 0) ==
+                                                  std::ssize(address.get_ip()),
+                         .buffer_size = kSocketBufferSize});
+    if (!socket) return tl::unexpected(socket.error());
+    thread_sockets.push_back(*std::move(socket));
+  }
+  return shares_port ? attach_steering_program(sockets.front().back(), sockets.size())
+                     : Result<void>();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RelayService>> RelayService::start(const ServerIdentity& identity,
                                                           const RelayServiceConfig& config) {
-  std::vector<UdpSocket> sockets;
+  std::vector<std::vector<UdpSocket>> sockets(config.thread_count);
   for (const SocketAddress& address : config.bind_addresses) {
-    Result<UdpSocket> socket = UdpSocket::open(
-        {.address = address, .reports_local_address = true, .buffer_size = kSocketBufferSize});
-    if (!socket) return tl::unexpected(socket.error());
-    sockets.push_back(*std::move(socket));
+    if (const Result<void> opened = open_sockets(address, sockets); !opened)
+      return tl::unexpected(opened.error());
   }
   std::unique_ptr<RelayService> service(new RelayService);
-  service->worker_ = std::make_unique<RelayWorker>(identity, std::move(sockets));
-  service->thread_ = std::make_unique<LoopThread>(service->worker_->get_loop(), "relay");
+  for (std::vector<UdpSocket>& thread_sockets : sockets) {
+    service->workers_.push_back(
+        std::make_unique<RelayWorker>(identity, std::move(thread_sockets), service->workers_));
+  }
+  for (const auto& worker : service->workers_) {
+    service->threads_.push_back(std::make_unique<LoopThread>(worker->get_loop(), "relay"));
+  }
   return service;
 }
 
 void RelayService::set_pool_map(const std::shared_ptr<const PoolMap>& pool_map) {
-  worker_->set_pool_map(pool_map);
+  for (const auto& worker : workers_) worker->set_pool_map(pool_map);
 }
 
-RelayStats RelayService::get_stats() const { return worker_->get_stats(); }
+std::vector<RelayStats> RelayService::get_stats() const {
+  std::vector<RelayStats> stats;
+  stats.reserve(workers_.size());
+  for (const auto& worker : workers_) stats.push_back(worker->get_stats());
+  return stats;
+}
 
 }  // namespace roamlink

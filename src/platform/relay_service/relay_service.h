@@ -9,12 +9,17 @@
 
 namespace roamlink {
 
+inline constexpr std::size_t kMaxRelayThreadCount = 64;
+
 struct RelayServiceConfig {
   /// The local addresses and ports to bind, at most one per address family.
   std::vector<SocketAddress> bind_addresses;
+  /// From 1 to `kMaxRelayThreadCount`. Each thread has its own sockets and its share of the
+  /// devices.
+  std::size_t thread_count = 1;
 };
 
-/// Runs a relay on its own thread and sockets, until it is destroyed. Thread-safe.
+/// Runs a relay on its own threads and sockets, until it is destroyed. Thread-safe.
 class RelayService {
  public:
   /// Fails if a port is in use.
@@ -22,13 +27,14 @@ class RelayService {
       const ServerIdentity& identity, const RelayServiceConfig& config);
 
   void set_pool_map(const std::shared_ptr<const PoolMap>& pool_map);
-  [[nodiscard]] RelayStats get_stats() const;
+  /// Returns the statistics of each thread.
+  [[nodiscard]] std::vector<RelayStats> get_stats() const;
 
  private:
   RelayService() = default;
 
-  std::unique_ptr<RelayWorker> worker_;
-  std::unique_ptr<LoopThread> thread_;
+  RelayWorker::List workers_;
+  std::vector<std::unique_ptr<LoopThread>> threads_;
 };
 
 }  // namespace roamlink

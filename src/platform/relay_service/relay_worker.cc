@@ -5,6 +5,7 @@
 #include "base/time_util.h"
 #include "crypto/random_sources.h"
 #include "platform/io/clock.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink {
 namespace {
@@ -14,8 +15,10 @@ constexpr std::size_t kReceiveBatchSize = 64;
 // buffer, which drops at its tail, to the relay's queues, which know priority, age and sender.
 constexpr std::size_t kMaxReceiveBatchCount = 4;
 constexpr std::size_t kSendBatchSize = 128;
+// As many as a socket buffer holds.
+constexpr std::size_t kMaxPassedCount = 8192;
 // Posted tasks wait at most this long.
-constexpr Duration kMaxRunTime = 5ms;
+constexpr Duration kMaxRunTime = 2ms;
 // ENOBUFS is followed by no writability event, so a blocked socket is retried by a timer.
 constexpr Duration kBlockedRetryDelay = 500us;
 
@@ -26,8 +29,10 @@ RandomSource& get_system_random() {
 
 }  // namespace
 
-RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets)
-    : server_(identity, get_system_random()),
+RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets,
+                         const List& workers)
+    : workers_(workers),
+      server_(identity, get_system_random()),
       input_(kReceiveBatchSize),
       timer_(loop_, [this] { process_datagrams(); }) {
   for (UdpSocket& socket : sockets) {
@@ -45,8 +50,33 @@ void RelayWorker::set_pool_map(std::shared_ptr<const PoolMap> pool_map) {
 }
 
 RelayStats RelayWorker::get_stats() const {
-  const std::scoped_lock lock(stats_mutex_);
-  return stats_;
+  const std::scoped_lock lock(mutex_);
+  RelayStats stats = stats_;
+  stats.overflow_count += refused_count_;
+  return stats;
+}
+
+void RelayWorker::pass_datagram(const ReceivedDatagram& datagram) {
+  const std::scoped_lock lock(mutex_);
+  if (passed_datagrams_.size() == kMaxPassedCount) {
+    ++refused_count_;
+    return;
+  }
+  if (passed_datagrams_.empty()) loop_.post([this] { handle_passed_datagrams(); });
+  passed_datagrams_.push_back(
+      {{datagram.remote, datagram.local}, Bytes(datagram.payload.begin(), datagram.payload.end())});
+}
+
+void RelayWorker::handle_passed_datagrams() {
+  std::vector<PassedDatagram> datagrams;
+  {
+    const std::scoped_lock lock(mutex_);
+    datagrams.swap(passed_datagrams_);
+  }
+  const TimePoint now = read_clock();
+  for (const PassedDatagram& datagram : datagrams)
+    server_.handle_datagram(datagram.route, datagram.payload, now);
+  process_datagrams();
 }
 
 void RelayWorker::process_datagrams() {
@@ -64,7 +94,7 @@ void RelayWorker::process_datagrams() {
   } else {
     timer_.set_deadline(server_.has_output() ? start_time : server_.get_next_timeout());
   }
-  const std::scoped_lock lock(stats_mutex_);
+  const std::scoped_lock lock(mutex_);
   stats_ = server_.get_stats();
 }
 
@@ -73,7 +103,12 @@ bool RelayWorker::receive_datagrams(Port& port) {
     const std::span<const ReceivedDatagram> datagrams = port.socket.receive_batch(input_);
     const TimePoint now = read_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      server_.handle_datagram({datagram.remote, datagram.local}, datagram.payload, now);
+      RelayWorker& owner = *workers_[get_shard_byte(datagram.payload) % workers_.size()];
+      if (&owner == this || datagram.payload.size() > kMaxDatagramSize) {
+        server_.handle_datagram({datagram.remote, datagram.local}, datagram.payload, now);
+      } else {
+        owner.pass_datagram(datagram);
+      }
     }
     if (!input_.is_full()) return false;
   }

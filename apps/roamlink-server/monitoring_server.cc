@@ -1,0 +1,70 @@
+#include "monitoring_server.h"
+
+#include <absl/strings/strip.h>
+#include <httplib.h>
+
+#include "platform/io/file_descriptor.h"
+#include "platform/io/native_address.h"
+
+namespace roamlink {
+namespace {
+
+// A scraper and a health checker, with room for clients that stall until the timeout.
+constexpr std::size_t kThreadCount = 4;
+constexpr std::chrono::seconds kIoTimeout(1);
+constexpr int kServiceUnavailable = 503;
+
+std::string format_ip(const SocketAddress& address) {
+  const std::string text = address.to_string();
+  return std::string(
+      absl::StripSuffix(absl::StripPrefix(text.substr(0, text.rfind(':')), "["), "]"));
+}
+
+void answer_health_check(const RegistryStatus& status, httplib::Response& response) {
+  std::string state = "ok\n";
+  if (status.is_recovering()) state = "recovering\n";
+  if (!status.storage_error.empty()) state = "storage_failed\n";
+  if (state != "ok\n") response.status = kServiceUnavailable;
+  response.set_content(state, "text/plain");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
+    const SocketAddress& address, const std::function<ServerSnapshot()>& take_snapshot) {
+  auto server = std::make_unique<httplib::Server>();
+  server->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  server->set_read_timeout(kIoTimeout)
+      .set_write_timeout(kIoTimeout)
+      .set_keep_alive_timeout(kIoTimeout.count())
+      .set_keep_alive_max_count(1)
+      .set_payload_max_length(0);
+  // The library's default, SO_REUSEPORT, would let two servers share the port unnoticed.
+  server->set_socket_options(
+      [](int descriptor) { set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1); });
+  server->Get("/metrics", [take_snapshot](const httplib::Request&, httplib::Response& response) {
+    response.set_content(format_metrics(take_snapshot()), "text/plain; version=0.0.4");
+  });
+  server->Get("/healthz", [take_snapshot](const httplib::Request&, httplib::Response& response) {
+    answer_health_check(take_snapshot().registry, response);
+  });
+  if (!server->bind_to_port(format_ip(address), address.get_port())) {
+    const int error_number = errno;
+    return make_system_error("cannot serve metrics on TCP address " + address.to_string(),
+                             error_number);
+  }
+  return std::unique_ptr<MonitoringServer>(new MonitoringServer(std::move(server)));
+}
+
+MonitoringServer::MonitoringServer(std::unique_ptr<httplib::Server> server)
+    : server_(std::move(server)), thread_([this] { server_->listen_after_bind(); }) {
+  // `stop` has no effect before this.
+  while (!server_->is_running()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+MonitoringServer::~MonitoringServer() {
+  server_->stop();
+  thread_.join();
+}
+
+}  // namespace roamlink

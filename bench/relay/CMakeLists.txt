@@ -1,0 +1,3 @@
+add_executable(relay_load relay_load.cc relay_protocols.cc)
+set_target_properties(relay_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(relay_load PRIVATE roamlink_app_common roamlink_fleet roamlink_platform_io)

@@ -1,0 +1,129 @@
+#include "relay_protocols.h"
+
+#include <poll.h>
+
+#include <stdexcept>
+
+#include "crypto/random_sources.h"
+
+namespace roamlink {
+namespace {
+
+constexpr int kResponseTimeoutMs = 5000;
+
+Bytes exchange_datagram(UdpSocket& socket, const SocketAddress& relay, ByteView request) {
+  socket.send_datagram(relay, request);
+  pollfd readiness{.fd = socket.get_descriptor(), .events = POLLIN};
+  if (poll(&readiness, 1, kResponseTimeoutMs) != 1)
+    throw std::runtime_error("no response from " + relay.to_string());
+  Bytes response(kMaxDatagramSize);
+  response.resize(std::max<ssize_t>(recv(readiness.fd, response.data(), response.size(), 0), 0));
+  return response;
+}
+
+class RoamlinkProtocol final : public RelayProtocol {
+ public:
+  RoamlinkProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret)
+      : relay_(relay), pool_secret_(pool_secret) {}
+
+  void open_flow(Flow& flow, std::uint32_t index) override {
+    const DeviceId device{mix_bits(index)};
+    flow.binding = {.binding = make_binding_id(device, mix_bits(~index)),
+                    .serial = index + 1,
+                    .device = device};
+    flow.keys = derive_pool_keys(pool_secret_, flow.binding.serial, device);
+    const Bytes challenge = exchange_datagram(flow.receiver, relay_, create_request(flow));
+    const std::optional<RelayMessage> message = decode_relay_message(challenge);
+    if (!message) throw std::runtime_error("the relay sent a malformed challenge");
+    flow.binding.cookie = std::get<BindResponse>(*message).cookie;
+    exchange_datagram(flow.receiver, relay_, create_request(flow));
+  }
+
+  void renew_flow(Flow& flow) override {
+    flow.receiver.send_datagram(relay_, create_request(flow));
+  }
+
+  ByteView wrap_packet(const Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
+    return seal_relay_message(
+        ForwardRequest{TrafficClass::kVoice, flow.binding.binding, flow.binding.serial, packet},
+        flow.keys.forwarding_key, buffer);
+  }
+
+ private:
+  ByteView create_request(Flow& flow) {
+    ++flow.binding.sequence;
+    return seal_relay_message(flow.binding, flow.keys.binding_key, buffer_);
+  }
+
+  SocketAddress relay_;
+  SymmetricKey pool_secret_;
+  DatagramBuffer buffer_{};
+};
+
+class TurnProtocol final : public RelayProtocol {
+ public:
+  explicit TurnProtocol(const SocketAddress& relay) : relay_(relay) {}
+
+  void open_flow(Flow& flow, std::uint32_t /*index*/) override {
+    constexpr std::uint16_t kAllocate = 0x0003;
+    constexpr std::uint16_t kChannelBind = 0x0009;
+    constexpr std::uint32_t kRequestedTransportHeader = 0x0019'0004;
+    constexpr std::uint32_t kChannelNumberHeader = 0x000c'0004;
+    constexpr std::uint32_t kXorPeerAddressHeader = 0x0012'0008;
+    constexpr std::uint32_t kIpv4Family = 1 << 16;
+    const SocketAddress& peer = flow.receiver.get_local_address();
+    send_request(flow, kAllocate, {kRequestedTransportHeader, IPPROTO_UDP << 24});
+    send_request(flow, kChannelBind,
+                 {kChannelNumberHeader, kChannel << 16, kXorPeerAddressHeader,
+                  kIpv4Family | (peer.get_port() ^ (kMagicCookie >> 16)),
+                  ByteReader(peer.get_ip()).read<std::uint32_t>() ^ kMagicCookie});
+  }
+
+  void renew_flow(Flow& /*flow*/) override {}
+
+  ByteView wrap_packet(const Flow& /*flow*/, ByteView packet,
+                       DatagramBuffer& buffer) const override {
+    ByteWriter writer(buffer);
+    writer.write(kChannel, 2);
+    writer.write(packet.size(), 2);
+    writer.write_bytes(packet);
+    return writer.get_written();
+  }
+
+ private:
+  static constexpr std::uint32_t kMagicCookie = 0x2112'a442;
+  static constexpr std::uint32_t kChannel = 0x4000;
+  static constexpr std::uint16_t kSuccessBit = 0x0100;
+
+  void send_request(Flow& flow, std::uint16_t method,
+                    std::initializer_list<std::uint32_t> attribute_words) {
+    DatagramBuffer buffer{};
+    ByteWriter writer(buffer);
+    writer.write(method);
+    writer.write(sizeof(std::uint32_t) * attribute_words.size(), 2);
+    writer.write(kMagicCookie);
+    writer.write(std::uint32_t{0});
+    writer.write(++transaction_count_);
+    for (const std::uint32_t word : attribute_words) writer.write(word);
+    const Bytes response = exchange_datagram(flow.sender, relay_, writer.get_written());
+    if (ByteReader(response).read<std::uint16_t>() != (method | kSuccessBit)) {
+      throw std::runtime_error("the TURN server refused method " + std::to_string(method));
+    }
+  }
+
+  SocketAddress relay_;
+  std::uint64_t transaction_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<RelayProtocol> create_roamlink_protocol(const SocketAddress& relay,
+                                                        const SymmetricKey& pool_secret) {
+  return std::make_unique<RoamlinkProtocol>(relay, pool_secret);
+}
+
+std::unique_ptr<RelayProtocol> create_turn_protocol(const SocketAddress& relay) {
+  return std::make_unique<TurnProtocol>(relay);
+}
+
+}  // namespace roamlink
