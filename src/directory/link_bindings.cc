@@ -137,8 +137,8 @@ void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
   reachability_.server_rtt.reset();
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
+  // A new link is often a crowded one, so the probe waits for the next burst or a timeout.
   fill_slots(now);
-  send_probe(now);
   update_reachability();
 }
 

@@ -19,6 +19,7 @@ std::string make_certificate_key(DeviceId peer) {
 
 std::vector<CandidateStatus> list_candidates(const LinkCandidates& link, const PoolMap& pool_map) {
   std::vector<CandidateStatus> candidates;
+  if (link.id == kCrewLinkId) return candidates;  // Its address is not that of any socket.
   for (const SocketAddress& address : link.host_addresses) {
     candidates.push_back({CandidateKind::kHost, address, link.kind});
   }

@@ -2,8 +2,17 @@
 
 #include "base/overloaded.h"
 #include "wire/datagram_type.h"
+#include "wire/packet_header.h"
 
 namespace roamlink {
+namespace {
+
+bool is_voice_packet(ByteView packet) {
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  return header && header->has_media && header->space == PacketSpace::kRealtime;
+}
+
+}  // namespace
 
 void CrewGateway::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
   if (route.link == kGatewayLinkId) {
@@ -21,6 +30,7 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_datagram(const Route& r
                                                                   TimePoint now) {
   now_ = now;
   const Delivery unchanged{route, datagram};
+  if (is_voice_packet(datagram)) record_voice(now);
   if (datagram.empty() || classify_datagram(datagram.front()) == DatagramProtocol::kConnection ||
       context_.links.find_link(route.link) == nullptr) {
     return unchanged;
@@ -49,6 +59,7 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_message(const Tunnel& t
                                                                  MutableByteView datagram) {
   std::optional<Delivery> delivery;
   const auto deliver = [&](const std::optional<Route>& route, ByteView carried) {
+    if (route && is_voice_packet(carried)) record_voice(now_);
     if (route)
       delivery = {*route, datagram.last(carried.size() + kRelayTagSize).first(carried.size())};
   };

@@ -34,6 +34,8 @@ class CrewGateway final : public DatagramSink {
   /// Reports a change of a link, its reachability or the pool map.
   void request_review() { needs_review_ = true; }
   void set_has_sessions(bool has_sessions);
+  /// Reports a submitted frame or a new call.
+  void record_voice(TimePoint now) { uplink_client_.record_voice(now); }
   /// Looks for a neighbor that hears `peer`, until the host no longer needs a path to it.
   void seek_member(DeviceId peer, TimePoint now) { member_client_.seek_member(peer, now); }
 

@@ -9,10 +9,16 @@
 namespace roamlink {
 namespace {
 
-// A standby waits for the setup of the first session. After the loss of an uplink it waits longer,
-// since the uplink that remains then carries the recovery of every phone nearby.
+// A standby waits for the setup of the first session.
 constexpr Duration kMinStandbyDelay = 300ms;
-constexpr Duration kMinStandbyDelayAfterFailure = 1500ms;
+constexpr Duration kStandbyJitter = 600ms;
+// When a tower fails, the uplinks that remain are full for seconds with the recovery of every phone
+// nearby. Only a phone that has voice adds a gateway to that load. See journal/crew-gateway.md.
+constexpr Duration kStandbyDelayAfterFailure = 15s;
+constexpr Duration kSilentDelayAfterFailure = 4s;
+constexpr Duration kFailureJitter = 1s;
+// Covers the time from the last frame that arrived to the detection of the failure.
+constexpr Duration kVoiceMemory = 1500ms;
 // A second uplink must last this long, so that a flapping one does not cause handshakes.
 constexpr Duration kReleaseDelay = 10s;
 // Solicitation intervals double. A neighbor that gains an uplink later announces it.
@@ -48,19 +54,31 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
     }
   }
   own_uplink_ = uplinks.empty() ? std::nullopt : std::optional(uplinks.front().offer);
-  const bool had_sessions = std::exchange(has_sessions_, has_sessions);
-  if (need > need_) {
-    solicitation_count_ = 0;
-    solicitation_time_ = now;
-    if (need == Need::kStandby) {
-      const Duration min_delay = had_sessions ? kMinStandbyDelayAfterFailure : kMinStandbyDelay;
-      solicitation_time_ += min_delay + generate_jitter(context_.random, 2 * min_delay);
-    }
-  }
-  need_ = need;
+  const auto confirmed_count = std::ranges::count(uplinks, true, &Uplink::is_confirmed);
+  if (confirmed_count < std::exchange(confirmed_uplink_count_, confirmed_count))
+    failure_time_ = now;
+  if (std::exchange(need_, need) != need) plan_solicitations(now);
   release_time_ =
       need == Need::kNone && gateway_ ? std::min(release_time_, now + kReleaseDelay) : kNever;
   if (gateway_ && has_gateway_failed(*gateway_)) replace_gateway(now);
+}
+
+void UplinkClient::plan_solicitations(TimePoint now) {
+  solicitation_count_ = 0;
+  solicitation_time_ = now;
+  if (need_ == Need::kUrgent && now - voice_time_ < kVoiceMemory) return;
+  if (need_ == Need::kStandby) {
+    solicitation_time_ += kMinStandbyDelay + generate_jitter(context_.random, kStandbyJitter);
+  }
+  const Duration delay =
+      need_ == Need::kStandby ? kStandbyDelayAfterFailure : kSilentDelayAfterFailure;
+  solicitation_time_ = std::max(
+      solicitation_time_, failure_time_ + delay + generate_jitter(context_.random, kFailureJitter));
+}
+
+void UplinkClient::record_voice(TimePoint now) {
+  const bool was_silent = now - std::exchange(voice_time_, now) >= kVoiceMemory;
+  if (was_silent && need_ == Need::kUrgent && !gateway_) plan_solicitations(now);
 }
 
 bool UplinkClient::has_gateway_failed(const Gateway& gateway) const {
@@ -151,8 +169,8 @@ void UplinkClient::replace_gateway(TimePoint now) {
       context_.directory.get_reachability(kGatewayLinkId).server_rtt.has_value();
   // One that never worked leaves the backoff as it is, so that a broken neighbor causes no loop.
   if (has_worked) {
-    solicitation_count_ = 0;
-    solicitation_time_ = now;
+    failure_time_ = now;
+    plan_solicitations(now);
   }
   if (failed_devices_.size() == kMaxFailedDeviceCount)
     failed_devices_.erase(failed_devices_.begin());

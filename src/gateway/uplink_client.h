@@ -15,6 +15,8 @@ class UplinkClient {
 
   /// Applies a change of the device's links, its sessions or its tunnels.
   void review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now);
+  /// Records that the device talks, listens or starts a call, so that it cannot wait for a gateway.
+  void record_voice(TimePoint now);
   void handle_offers(const directory_event::CertificateFound& beacon, TimePoint now);
   void handle_established(const Tunnel& tunnel, TimePoint now);
   void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
@@ -50,6 +52,7 @@ class UplinkClient {
 
   [[nodiscard]] unsigned rate_offer(DeviceId device, const UplinkOffer& offer) const;
   [[nodiscard]] bool has_gateway_failed(const Gateway& gateway) const;
+  void plan_solicitations(TimePoint now);
   void send_solicitation(TimePoint now);
   void open_gateway(const Candidate& candidate, TimePoint now);
   void send_request(Gateway& gateway, TimePoint now);
@@ -59,7 +62,9 @@ class UplinkClient {
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   Need need_ = Need::kNone;
-  bool has_sessions_ = false;
+  std::ptrdiff_t confirmed_uplink_count_ = 0;
+  TimePoint failure_time_ = kDistantPast;  ///< Of the last uplink or gateway that was lost.
+  TimePoint voice_time_ = kDistantPast;
   std::optional<UplinkOffer> own_uplink_;
   TimePoint release_time_ = kNever;
 

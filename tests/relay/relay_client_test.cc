@@ -342,7 +342,7 @@ TEST_F(RelayClientTest, MeshLinkWithNoRouteAdvertisesNothingAndSendsAlmostNothin
 TEST_F(RelayClientTest, BindsOverIpv4AndLearnsBothReflexiveAddresses) {
   local_addresses_.push_back(parse_address("[2001:db8:1::2]:4000"));
   add_link();
-  run_for(1s);
+  run_for(5s);
   EXPECT_THAT(get_reachability().reflexive_addresses,
               ElementsAre(public_address_, local_addresses_.back()));
   sink_.take_datagrams();

@@ -1,37 +1,27 @@
 """`roamlink-server`, `roamlink pool up` and `roamlink pool status` on loopback."""
 
-import contextlib
 import json
 import os
-import random
+import re
+import shutil
 import signal
 import socket
 import subprocess
-import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pytest
+
+from lab import process as lab_process
+from lab.loopback import find_free_ports
 
 PORT_COUNT = 4
 TIMEOUT_S = 30
 
 
-def find_free_ports(port_count):
-    """Returns the first of `port_count` consecutive free ports below the ephemeral range."""
-    while True:
-        first_port = random.SystemRandom().randrange(20_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first_port, first_port + port_count):
-                for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
-                    stack.enter_context(socket.socket(type=kind)).bind(("", port))
-            return first_port
-
-
 def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not predicate():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+    lab_process.wait_until(predicate, "the state of the pool", timeout_s=TIMEOUT_S)
 
 
 def is_running(process_id):
@@ -189,3 +179,81 @@ def test_status_of_a_stopped_pool_fails(run_roamlink, fleet_directory):
     result = run_roamlink("pool", "status", "--fleet-dir", fleet_directory, expected_status=1)
     assert result.stdout.count("unreachable") == 3
     assert "roamlink pool up" in result.stderr
+
+
+def fetch_page(port, path):
+    """Returns the HTTP status and the body."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://127.0.0.1:{port}{path}", timeout=TIMEOUT_S) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def start_server(start_program, fleet_directory, name, *options):
+    directory = fleet_directory / "servers" / name
+    server = start_program("roamlink-server", "--state-dir", directory, *options)
+    read_events_until(server, "ready")
+    return server
+
+
+def test_health_fails_until_the_server_has_recovered(start_program, fleet_directory, base_port):
+    start_server(start_program, fleet_directory, "a")
+    wait_until(lambda: fetch_page(base_port + 3, "/healthz") == (503, "recovering\n"))
+    for name in "bc":
+        start_server(start_program, fleet_directory, name)
+    wait_until(lambda: fetch_page(base_port + 3, "/healthz") == (200, "ok\n"))
+    assert fetch_page(base_port + 3, "/other")[0] == 404
+
+
+def test_metrics_count_the_drops_of_every_relay_thread(start_program, fleet_directory, base_port):
+    start_server(start_program, fleet_directory, "a", "--relay-threads=4")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for shard_byte in range(8):
+            sender.sendto(bytes([0x6F, shard_byte]), ("127.0.0.1", base_port + 1))
+            sender.sendto(bytes([0x6E, 1, 1, 0x6F, shard_byte]), ("127.0.0.1", base_port + 1))
+    expected = 'roamlink_dropped_datagrams_total{cause="malformed",service="relay"} 16\n'
+    wait_until(lambda: expected in fetch_page(base_port + 3, "/metrics")[1])
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs the package prometheus")
+def test_promtool_accepts_the_metrics_and_the_alert_rules(
+    start_program, fleet_directory, base_port
+):
+    start_server(start_program, fleet_directory, "a")
+    _, metrics = fetch_page(base_port + 3, "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    directory = Path(__file__).parent
+    subprocess.run(["promtool", "test", "rules", directory / "alert_cases.yml"], check=True)
+    rules = (directory.parents[1] / "packaging" / "prometheus-alerts.yml").read_text()
+    for name in re.findall(r"roamlink_\w+", rules):
+        assert f"# TYPE {name} " in metrics
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "::1"])
+@pytest.mark.parametrize("port_offset", [0, 1])
+def test_stun_client_learns_its_address(start_program, create_fleet, base_port, host, port_offset):
+    address = f"[{host}]:{base_port}" if ":" in host else f"{host}:{base_port}"
+    start_server(start_program, create_fleet(address), "a")
+    result = subprocess.run(
+        ["turnutils_stunclient", "-L", host, "-p", str(base_port + port_offset), host],
+        capture_output=True,
+        text=True,
+        check=True,
+        timeout=TIMEOUT_S,
+    )
+    assert f"reflexive addr: {host}:" in result.stdout
+
+
+def test_wildcard_relay_answers_from_the_address_that_was_asked(
+    start_program, fleet_directory, base_port
+):
+    start_server(start_program, fleet_directory, "a", "--bind=0.0.0.0")
+    cookie = 0x2112A442
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        client.settimeout(TIMEOUT_S)
+        client.connect(("127.0.0.7", base_port + 1))
+        client.send(b"\x00\x01\x00\x00" + cookie.to_bytes(4) + bytes(12))
+        response = client.recv(100)
+        assert int.from_bytes(response[26:28]) ^ (cookie >> 16) == client.getsockname()[1]
