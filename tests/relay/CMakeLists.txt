@@ -1,1 +1,1 @@
-roamlink_add_test(relay roamlink_relay roamlink_directory)
+roamlink_add_test(relay roamlink_relay roamlink_directory absl::strings)

@@ -1,0 +1,26 @@
+# Bindings: who picks the id, and what a proof costs
+
+## Problem
+
+A phone on a new address is unreachable until a relay has proven that address, and `reattach_ms` has
+room for about two round trips. Each binding must also be proven again within 5 s, out of a budget of
+700 bit/s per connection end for all checks.
+
+## Options
+
+| Option | Result | Kept |
+|---|---|---|
+| The relay assigns the id | The announcement waits for two round trips. Not built. | No |
+| The device picks the id, and the relay holds packets for it | The announcement and the bind overlap. The proof reaches the relay after three one-way delays, as the peer's first challenge does. | Yes |
+| Pending state for unproven ids | Not needed: a hold queue keyed by destination and a stateless cookie do the same, and also cover a lost request. | No |
+| One duplicate of the first request, after 45 ms | Failed a test that sweeps a 40 ms loss burst over the exchange. At 60 ms RTT, a burst from 30 to 70 ms takes both the duplicate and the challenge. | No |
+| A second duplicate at 90 ms if nothing was answered | That case costs 90 ms instead of a 200 ms timeout. It is sent only when the RTT is above 90 ms or something was lost. | Yes |
+| A separate 15-byte renewal | On paper it saves 30% of the proofs' bytes. Its answer to a moved address would be larger than the request, and an unknown id could get no authenticated answer. Not built. | No |
+| The same id after a relay restart | Saves announcements, but a peer that was told "unknown binding" would have to revive a dead candidate. | No |
+| Probing the other address family when a link is added | One more request and answer on the fallback link in its worst second. It now waits for the next burst. Not measured by itself. | No |
+
+## Numbers
+
+One message serves for binding and renewal: 62 IP bytes per binding every 4 s. In
+`peak_tower_failure` at scale 0.02, that was 469 kB in 8 s for 4,800 connection ends, or about
+100 bit/s per end. An estimate of 195 bit/s, made from the same count, was an arithmetic error.

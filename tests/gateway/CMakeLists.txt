@@ -1,0 +1,1 @@
+roamlink_add_test(gateway roamlink_gateway)
