@@ -36,8 +36,8 @@ Result<LinkConfig> convert_options(const roamlink_link_options& source) {
   if (source.mtu != 0) {
     config.mtu = source.mtu;
   }
-  for (const char* text :
-       require_array<const char*>(source.addresses, source.address_count, "addresses")) {
+  for (const char* text : require_array<const char*>(static_cast<const void*>(source.addresses),
+                                                     source.address_count, "addresses")) {
     const Result<SocketAddress> address = SocketAddress::parse(require_pointer(text, "address"));
     if (!address) {
       return tl::unexpected(address.error());
