@@ -1,13 +1,16 @@
-"""Every test that docs/field-scenarios.md names exists."""
+"""Every test that docs/field-scenarios.md or docs/promises.md names exists."""
 
 import re
 from pathlib import Path
 
+import pytest
+
 REPOSITORY = Path(__file__).parents[2]
 
 
-def test_named_tests_exist():
-    page = (REPOSITORY / "docs" / "field-scenarios.md").read_text()
+@pytest.mark.parametrize("page_name", ["field-scenarios.md", "promises.md"])
+def test_named_tests_exist(page_name):
+    page = (REPOSITORY / "docs" / page_name).read_text()
     named_tests = set(re.findall(r"`(test_\w+|\w+Test\.\w+)`", page))
     existing_tests = set()
     for path in (REPOSITORY / "tests").rglob("*.py"):

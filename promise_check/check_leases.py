@@ -1,0 +1,49 @@
+"""P1: what a host outside the fleet receives."""
+
+from collections import defaultdict
+
+from promise_check.history import History, StrayPacket
+from promise_check.stall_monitor import EMULATOR
+from promise_check.verdict import Verdict
+
+UNANSWERED_LIMIT_MS = 300
+LEASE_LIMIT_MS = 5000
+PATH_DELAY_SPREAD_MS = 25
+"""The limits apply at the sender, and the capture is behind one of its links, Wi-Fi or LTE."""
+
+
+def check_leases(history: History, verdict: Verdict) -> None:
+    verdict.counts["p1.address_takeovers"] += len(history.takeover_times)
+    verdict.counts["p1.control_packets_to_unleased"] += history.unleased_control_packet_count
+    flows: dict[tuple[str, str, bytes], list[StrayPacket]] = defaultdict(list)
+    for packet in history.stray_packets:
+        message = f"media from {packet.source} to {packet.destination}"
+        verdict.expect(not packet.has_plaintext, "p1.ciphertext", packet.time, message)
+        was_leased = packet.destination in history.takeover_times
+        verdict.expect(was_leased, "p1.lease", packet.time, f"{message}, which never answered")
+        if was_leased:
+            flows[packet.source, packet.destination, packet.connection_id].append(packet)
+    for packets in flows.values():
+        _check_flow(history, packets, verdict)
+
+
+def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) -> None:
+    first, last = packets[0], packets[-1]
+    change_time = history.takeover_times[first.destination]
+    for check, start_time, limit_ms in (
+        ("p1.stop_after_unanswered", first.time, UNANSWERED_LIMIT_MS),
+        ("p1.stop_after_change", change_time, LEASE_LIMIT_MS),
+    ):
+        duration_ms = (last.time - start_time) * 1000
+        verdict.counts[check] += 1
+        verdict.update_maximum(f"{check}_ms", duration_ms)
+        if (excess_ms := duration_ms - limit_ms - PATH_DELAY_SPREAD_MS) > 0:
+            targets = [EMULATOR, *history.link_names, *history.server_names]
+            verdict.add_missed_bound(
+                check,
+                first.time,
+                f"{len(packets)} media packets of connection {first.connection_id.hex()} from "
+                f"{first.source} to {first.destination} for {duration_ms:.0f} ms",
+                excess_ms=excess_ms,
+                stall_ms=max(history.get_stall_ms([t], last.time, last.time) for t in targets),
+            )

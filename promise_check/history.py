@@ -1,0 +1,174 @@
+"""The record of one run. Every time is the lab's true clock, in seconds.
+
+An event's time is when the recorder read it, so it is never earlier than the event. A command's
+start time is taken before the process starts, so it is never later.
+"""
+
+import enum
+import math
+from dataclasses import dataclass, field
+
+from lab.process import Event
+from lab.stream_report import FrameRecord
+
+
+class FaultKind(enum.StrEnum):
+    LINK_OUTAGE = "link_outage"
+    """The target is PHONE/LINK. A NAT rebind or a new address is a very short outage."""
+    PAUSE = "pause"
+    CUT_OFF = "cut_off"
+    KILL = "kill"
+    KILL_OLD_DISK = "kill_old_disk"
+    KILL_EMPTY_DISK = "kill_empty_disk"
+
+
+DISK_LOSS_KINDS = (FaultKind.KILL_OLD_DISK, FaultKind.KILL_EMPTY_DISK)
+KILL_KINDS = (FaultKind.KILL, *DISK_LOSS_KINDS)
+
+
+@dataclass
+class Fault:
+    kind: FaultKind
+    target: str
+    start_time: float
+    end_time: float = math.inf
+    description: str = ""
+
+    def overlaps(self, start_time: float, end_time: float) -> bool:
+        return self.start_time <= end_time and start_time <= self.end_time
+
+
+@dataclass(frozen=True)
+class Stall:
+    """Between the two times, `target` waited `duration_ms` for a CPU."""
+
+    target: str
+    start_time: float
+    end_time: float
+    duration_ms: float
+
+
+@dataclass
+class CommandRun:
+    """One process of `roamlink COMMAND` on `phone`, for `peer` if the command has one."""
+
+    phone: str
+    peer: str
+    start_time: float
+    end_time: float = math.inf
+    """When the recorder saw its exit."""
+    events: list[Event] = field(default_factory=list)
+    exit_status: int | None = None
+    error_output: str = ""
+
+    def get_events(self, *names: str) -> list[Event]:
+        return [event for event in self.events if event.get("event") in names]
+
+
+@dataclass
+class StreamRecord:
+    sender: str
+    receiver: str
+    sent: list[FrameRecord]
+    received: list[FrameRecord]
+
+
+@dataclass
+class CallRecord:
+    """All calls from `caller` to `callee`. A new one starts when the previous one has closed."""
+
+    caller: str
+    callee: str
+    runs: list[CommandRun] = field(default_factory=list)
+    streams: list[StreamRecord] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class HandshakeSample:
+    phone: str
+    peer: str
+    start_time: float
+    end_time: float
+    handshake_count: int
+
+
+@dataclass(frozen=True)
+class DiskSample:
+    """The receiver's files held the first `intact_bytes` of the source at `time` or later."""
+
+    time: float
+    intact_bytes: int
+
+
+@dataclass
+class TransferRecord:
+    """One file. `send` runs again until it reports completion."""
+
+    sender: str
+    receiver: str
+    name: str
+    size_bytes: int
+    source_hash: str
+    runs: list[CommandRun] = field(default_factory=list)
+    disk_samples: list[DiskSample] = field(default_factory=list)
+    delivered_hashes: list[str] = field(default_factory=list)
+    """Of each copy in the receive directory at the end of the run."""
+
+
+@dataclass(frozen=True)
+class StrayPacket:
+    """A media packet that the bystander, a host outside the fleet, captured."""
+
+    time: float
+    source: str
+    destination: str
+    """An IP address."""
+    connection_id: bytes
+    has_plaintext: bool
+
+
+@dataclass
+class History:
+    seed: int
+    start_time: float = 0
+    end_time: float = math.inf
+    server_names: list[str] = field(default_factory=list)
+    link_names: dict[str, list[str]] = field(default_factory=dict)
+    """By phone; each as PHONE/LINK."""
+    host_addresses: dict[str, set[str]] = field(default_factory=dict)
+    """Every IP address that each phone has had."""
+    faults: list[Fault] = field(default_factory=list)
+    stalls: list[Stall] = field(default_factory=list)
+    daemon_runs: list[CommandRun] = field(default_factory=list)
+    """Of `roamlink up` and `roamlink-server`."""
+    calls: list[CallRecord] = field(default_factory=list)
+    handshake_samples: list[HandshakeSample] = field(default_factory=list)
+    transfers: list[TransferRecord] = field(default_factory=list)
+    lookups: list[CommandRun] = field(default_factory=list)
+    takeover_times: dict[str, float] = field(default_factory=dict)
+    """When each address passed from a NAT to the bystander."""
+    stray_packets: list[StrayPacket] = field(default_factory=list)
+    unleased_control_packet_count: int = 0
+    """Packets without media at the address that phones were wrongly given for their peers."""
+
+    def find_faults(
+        self, targets: list[str], start_time: float, end_time: float, *kinds: FaultKind
+    ) -> list[Fault]:
+        """Return the faults of `targets` in the interval; with `kinds`, only those."""
+        return [
+            fault
+            for fault in self.faults
+            if fault.target in targets
+            and fault.overlaps(start_time, end_time)
+            and (not kinds or fault.kind in kinds)
+        ]
+
+    def get_stall_ms(self, targets: list[str], start_time: float, end_time: float) -> float:
+        """Return an upper bound of the time that `targets` waited for a CPU in the interval."""
+        return sum(
+            stall.duration_ms
+            for stall in self.stalls
+            if stall.target in targets
+            and stall.start_time <= end_time
+            and start_time <= stall.end_time
+        )

@@ -1,0 +1,215 @@
+"""Each check of promise_check fires on a planted bug, and on nothing else."""
+
+from dataclasses import replace
+
+import pytest
+
+from lab.stream_report import FrameRecord
+from promise_check.checker import check_history
+from promise_check.history import (
+    CallRecord,
+    CommandRun,
+    DiskSample,
+    Fault,
+    FaultKind,
+    HandshakeSample,
+    History,
+    Stall,
+    StrayPacket,
+    StreamRecord,
+    TransferRecord,
+)
+
+FRAME_RATE = 50
+END_TIME = 100
+OLD_ADDRESS = "198.18.0.1"
+
+
+def make_event(name, time, **fields):
+    return {"event": name, "lab_time": time, **fields}
+
+
+def make_lookup(time, version, *, address="10.0.0.2", duration_s=0.1, **fields):
+    answer = {
+        "peer": "bob",
+        "version": version,
+        "stale": False,
+        "age_ms": 0,
+        "candidates": [{"kind": "host", "address": f"{address}:1"}],
+        "lab_time": time + duration_s,
+    }
+    return CommandRun("alice", "bob", time, time + duration_s, [answer | fields], 0)
+
+
+def make_stray_packet(time, destination=OLD_ADDRESS, has_plaintext=False):
+    return StrayPacket(time, "198.18.0.2", destination, b"abcd", has_plaintext)
+
+
+def get_received(history):
+    return history.calls[0].streams[0].received
+
+
+def drop_frames(history, start_time, end_time):
+    received = get_received(history)
+    received[:] = [frame for frame in received if not start_time <= frame.time < end_time]
+
+
+def fail_all_links(history, start_time, end_time):
+    for link in history.link_names["bob"]:
+        history.faults.append(Fault(FaultKind.LINK_OUTAGE, link, start_time, end_time))
+    drop_frames(history, start_time, end_time + 0.2)
+
+
+def close_call(history, time):
+    run = history.calls[0].runs[0]
+    run.events.append(make_event("call_closed", time, reason="hold_expired"))
+    run.end_time, run.exit_status = time, 1
+
+
+def delay_last_frame(history, delay_s):
+    received = get_received(history)
+    received[-1] = replace(received[-1], time=received[-1].time + delay_s)
+
+
+def restart_transfer(history):
+    history.transfers[0].runs[0].events.insert(
+        2, make_event("transfer_started", 13, offset_bytes=0)
+    )
+
+
+@pytest.fixture
+def history():
+    """A correct run: one call with a failover, one transfer, two updates and a takeover."""
+    sent = [
+        FrameRecord(index / FRAME_RATE, str(index).encode())
+        for index in range(END_TIME * FRAME_RATE)
+    ]
+    received = [FrameRecord(frame.time + 0.03, frame.data) for frame in sent]
+    call_run = CommandRun("alice", "bob", 0, events=[make_event("call_connected", 0)])
+    send_events = [
+        make_event("transfer_started", 10, offset_bytes=0),
+        make_event("progress", 11, acknowledged_bytes=600),
+        make_event("transfer_completed", 15),
+    ]
+    send_run = CommandRun("alice", "bob", 10, 15, send_events, 0)
+    up_events = [
+        make_event("registered", 1, version=1),
+        make_event("registered", 30, version=2),
+        make_event("file_received", 15, path="inbox/map"),
+    ]
+    history = History(
+        seed=0,
+        end_time=END_TIME,
+        server_names=["server1", "server2", "server3"],
+        link_names={name: [f"{name}/wlan0", f"{name}/lte0"] for name in ("alice", "bob")},
+        host_addresses={"alice": {"10.0.0.1"}, "bob": {"10.0.0.2", "10.0.1.2"}},
+        faults=[Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", 20, 25)],
+        daemon_runs=[CommandRun("bob", "", 0, events=up_events)],
+        calls=[
+            CallRecord("alice", "bob", [call_run], [StreamRecord("alice", "bob", sent, received)])
+        ],
+        handshake_samples=[HandshakeSample("alice", "bob", time, time, 1) for time in (10, 30)],
+        transfers=[
+            TransferRecord(
+                "alice", "bob", "map", 1000, "a", [send_run], [DiskSample(12, 600)], ["a"]
+            )
+        ],
+        lookups=[make_lookup(5, 1), make_lookup(31, 2)],
+        takeover_times={OLD_ADDRESS: 20},
+        stray_packets=[make_stray_packet(20.01), make_stray_packet(20.3)],
+    )
+    drop_frames(history, 20, 20.3)
+    return history
+
+
+def get_violated_checks(history):
+    return {finding.check for finding in check_history(history).violations}
+
+
+def add_failed_lookup(history, error_output):
+    history.faults += [Fault(FaultKind.KILL, name, 39, 41) for name in history.server_names[:2]]
+    history.lookups.append(CommandRun("alice", "bob", 40, 41, [], 1, error_output))
+
+
+def add_stale_lookup(history, age_ms):
+    history.faults += [Fault(FaultKind.KILL, name, 39, 41) for name in history.server_names[:2]]
+    history.lookups.append(make_lookup(40, 1, stale=True, age_ms=age_ms))
+
+
+def add_send_event(history, event):
+    history.transfers[0].runs[0].events.insert(2, event)
+
+
+PLANTED_BUGS = {
+    "no_crash": lambda h: setattr(h.daemon_runs[0], "exit_status", -11),
+    "p1.ciphertext": lambda h: h.stray_packets.append(make_stray_packet(20.3, has_plaintext=True)),
+    "p1.lease": lambda h: h.stray_packets.append(make_stray_packet(5, "203.0.113.9")),
+    "p1.stop_after_unanswered": lambda h: h.stray_packets.append(make_stray_packet(20.4)),
+    "p1.stop_after_change": lambda h: setattr(h, "stray_packets", [make_stray_packet(25.1)]),
+    "p1.right_device": lambda h: get_received(h).append(FrameRecord(99, b"another call")),
+    "p2.no_duplicate": lambda h: get_received(h).append(get_received(h)[-1]),
+    "p2.in_order": lambda h: get_received(h).append(get_received(h).pop(-2)),
+    "p2.deadline": lambda h: delay_last_frame(h, 0.082),
+    "p2.never_stale": lambda h: delay_last_frame(h, 2),
+    "p2.gap": lambda h: drop_frames(h, 20.3, 20.32),
+    "p2.no_handshake": lambda h: h.handshake_samples.append(
+        HandshakeSample("alice", "bob", 40, 40, 2)
+    ),
+    "p3.resume": restart_transfer,
+    "p3.progress": lambda h: add_send_event(h, make_event("progress", 13, acknowledged_bytes=599)),
+    "p3.data_lost": lambda h: add_send_event(
+        h, make_event("receiver_data_lost", 13, offset_bytes=0)
+    ),
+    "p3.on_disk": lambda h: h.transfers[0].disk_samples.append(DiskSample(13, 599)),
+    "p3.completes": lambda h: h.transfers[0].runs[0].events.pop(),
+    "p3.content": lambda h: setattr(h.transfers[0], "delivered_hashes", ["b"]),
+    "p3.exactly_once": lambda h: h.transfers[0].delivered_hashes.append("a"),
+    "p3.announced": lambda h: h.daemon_runs[0].events.pop(),
+    "p4.versions_increase": lambda h: h.daemon_runs[0].events.append(
+        make_event("registered", 50, version=2)
+    ),
+    "p4.acknowledged_is_visible": lambda h: h.lookups.append(make_lookup(30.01, 1)),
+    "p4.reads_increase": lambda h: h.lookups.extend([make_lookup(40, 3), make_lookup(41, 2)]),
+    "p4.stale_age": lambda h: add_stale_lookup(h, age_ms=9000),
+    "p4.one_content": lambda h: h.lookups.append(make_lookup(40, 2, address="10.0.1.2")),
+    "p4.right_record": lambda h: h.lookups.append(make_lookup(40, 3, address="10.0.0.1")),
+    "p4.refusal_is_not_not_found": lambda h: add_failed_lookup(h, "it has never registered"),
+    "p4.available": lambda h: h.lookups.append(make_lookup(40, 2, stale=True)),
+    "p4.lookup_time": lambda h: h.lookups.append(make_lookup(40, 2, duration_s=1.1)),
+    "p5.hold": lambda h: (fail_all_links(h, 50, 80), close_call(h, 79)),
+    "p5.resume": lambda h: (fail_all_links(h, 50, 60), drop_frames(h, 60, 67)),
+    "p5.connects": lambda h: h.calls[0].runs.clear(),
+}
+
+PERMITTED_BEHAVIORS = {
+    "unchanged": lambda h: None,
+    "gap without a path": lambda h: fail_all_links(h, 50, 80),
+    "close after the hold": lambda h: (fail_all_links(h, 50, 90), close_call(h, 86)),
+    "refusal without a quorum": lambda h: add_failed_lookup(h, "no server answered"),
+    "stale answer with its age": lambda h: add_stale_lookup(h, age_ms=10_001),
+    "restart after the sender lost its disk": lambda h: (
+        h.faults.append(Fault(FaultKind.KILL_EMPTY_DISK, "alice", 12, 12.5)),
+        restart_transfer(h),
+        h.calls.clear(),
+    ),
+}
+
+
+@pytest.mark.parametrize("check", PLANTED_BUGS)
+def test_planted_bug_violates_only_its_check(history, check):
+    PLANTED_BUGS[check](history)
+    assert get_violated_checks(history) == {check}
+
+
+@pytest.mark.parametrize("behavior", PERMITTED_BEHAVIORS)
+def test_permitted_behavior_is_no_violation(history, behavior):
+    PERMITTED_BEHAVIORS[behavior](history)
+    assert get_violated_checks(history) == set()
+
+
+@pytest.mark.parametrize(("stall_ms", "is_violation"), [(19, True), (21, False)])
+def test_stall_explains_only_an_excess_of_its_own_length(history, stall_ms, is_violation):
+    drop_frames(history, 20.3, 20.32)
+    history.stalls.append(Stall("alice", 20.1, 20.2, stall_ms))
+    verdict = check_history(history)
+    assert (len(verdict.violations), len(verdict.stalled)) == (is_violation, not is_violation)
