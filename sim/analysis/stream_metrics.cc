@@ -191,9 +191,14 @@ class StreamMeter {
       count_stream("excluded_new_call_callee");
       return;
     }
+    // The observation ends with the first talkspurt, so that silence does not count as setup time.
+    const std::size_t talk_end = submit_times_.empty() ? 0 : history_.find_talkspurt_end(0);
     const DeliveredFrame* delivery = history_.find_delivery(0);
-    const RunTime end_time = delivery != nullptr ? history_.get_delivery_time(*delivery)
-                                                 : context_.world.scenario.duration;
+    if (delivery != nullptr && delivery->index >= talk_end) delivery = nullptr;
+    const RunTime talk_end_time =
+        talk_end == 0 ? open_time : submit_times_[talk_end - 1] + deadline_;
+    const RunTime end_time =
+        delivery != nullptr ? history_.get_delivery_time(*delivery) : talk_end_time;
     std::vector<Interval> episodes = history_.list_episodes(open_time);
     std::erase_if(episodes, [&](const Interval& episode) { return episode.start >= end_time; });
     if (episodes.empty()) {

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRedialDelay = 1s;
 /// The caller of a new call keeps talking until this long after the call has connected.
-constexpr Duration kMinTalkAfterConnect = 200ms;
+constexpr Duration kMinTalkAfterConnect = 1s;
 
 bool is_caller(Index stream) { return stream % 2 == 0; }
 
