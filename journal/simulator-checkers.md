@@ -36,10 +36,11 @@ asked for it. The generator now also combines a partition, an address change and
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| Late frames, or silence for minutes, after a clock step | A step shorter than the RTT moved one bound of the clock offset and left the other stale. | Fixed, unless an earlier path had an RTT below 30 ms: the step then looks like asymmetry. |
+| Late frames, or silence for minutes, after a clock step | A step shorter than the RTT moved one bound of the clock offset and left the other stale. | Mostly fixed. A small step can still look like asymmetry. |
 | A call never connects again | Keys that the peer had dropped were kept for as long as the application redialled. | Fixed. |
 | A peer's handshakes are ignored for 2 minutes | An idle connection that was never confirmed still claimed precedence. | Fixed. |
-| The first call takes 7 s on a host with many bridges | The registry client tried links one by one, with backoff. | See `FieldTest.BridgesWithoutRoutesCostLittle`. |
+| The first call takes 7 s on a host with many bridges | The registry client tried links one by one, with backoff. | Fixed. |
+| A new call's frames arrive in 65 ms and are dropped for 3 s | The silent callee's only outbound clock sample was taken in a queue, and the next came with the renewal 4 s later. | Fixed: such a drop requests a check. 3,124 to 444 ms in the test; p99 of `call_setup_ms` 3,739 to 2,250 over 10 small peaks. |
 | Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but has no binding or lease. | Open. |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
 

@@ -77,6 +77,10 @@ bool ClockOffset::suspects_step() const {
   return has_jumped_ && (width == Duration{} || width < path_rtt_ - 2 * kMaxErrorMargin);
 }
 
+bool ClockOffset::is_distorted_by_queue() const {
+  return get_deadline_margin() > kMaxErrorMargin + kDeliveryMargin;
+}
+
 Duration ClockOffset::get_deadline_margin() const {
   if (!update_time_) return kMaxErrorMargin + kDeliveryMargin;
   const Duration error = (upper_bound_ - lower_bound_) / 2;

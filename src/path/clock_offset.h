@@ -54,6 +54,8 @@ class ClockOffset {
   /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
   /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
   [[nodiscard]] Duration get_deadline_margin() const;
+  /// Returns whether the margin exceeds its usual limit.
+  [[nodiscard]] bool is_distorted_by_queue() const;
 
  private:
   TimePoint handshake_time_;

@@ -37,8 +37,13 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   // A very late frame may mean that a clock has stepped, which the response to a check reveals.
   Path* active = paths_.get_selector().get_active();
-  if ((now > expiry_time + 500ms || clock.suspects_step()) && active != nullptr)
+  // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
+  const bool is_late_by_margin = now > expiry_time && clock.is_distorted_by_queue() &&
+                                 now <= submit_time + call->entry.options.deadline;
+  if ((now > expiry_time + 500ms || is_late_by_margin || clock.suspects_step()) &&
+      active != nullptr) {
     paths_.request_check(*active, now);
+  }
   return true;
 }
 

@@ -218,6 +218,16 @@ TEST(FieldTest, HandshakeThatWasCutOffDoesNotBlockTheNextCall) {
   }
 }
 
+TEST(FieldTest, SilentCalleeRecoversFromClockSamplesTakenInAQueue) {
+  const FieldRun run(
+      {"voice={talk_share=0, talkspurt_median_s=6, talkspurt_sigma=0}",
+       "populations.phone.links=['lte']", "links.lte.delay_ms=32",
+       "links.queued={like='lte', uplink_extra_delay_ms=50}",
+       "calls.pair={start_s=10.1, is_new_call=true}",
+       make_fault("a", "link_change", "profile='queued', start_s=10, duration_s=1.3")});
+  EXPECT_THAT(list_values(run.summary, "call_setup_ms"), ElementsAre(testing::Le(600)));
+}
+
 TEST(FieldTest, CallOutlivesAPoolOutage) {
   const FieldRun run({"duration_s=80", "measurement.liveness_start_s=75",
                       "lookups.a={from='phone', start_s=76}",
