@@ -163,6 +163,7 @@ void Device::advance(TimePoint now) {
     gateway_.advance(now);
     process_candidate_change(now);
     connections_.advance(now);
+    path_context_.is_in_group = is_in_group();
     publisher_.advance(now);
     transfers_.advance(now);
     if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {

@@ -23,6 +23,7 @@ struct PathContext {
   RandomSource& random;
   DirectoryClient& directory;
   LocalLinks& links;
+  bool is_in_group = false;  ///< Whether the device has calls with several peers.
 };
 
 /// Returns the bytes that IP, UDP, the relay and packet protection add to a payload on `path`.
@@ -35,6 +36,7 @@ class PacketSender {
   PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)
       : context_(context), peer_(peer), protector_(protector) {}
 
+  [[nodiscard]] const PathContext& get_context() const { return context_; }
   [[nodiscard]] std::uint64_t get_next_realtime_number() const {
     return protector_.get_next_packet_number(PacketSpace::kRealtime);
   }

@@ -79,8 +79,8 @@ class PeerConnector {
   /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed.
   virtual Result<void> retain_peer(std::string_view peer, TimePoint now) = 0;
   virtual void release_peer(DeviceId peer, TimePoint now) = 0;
-  /// Returns the number of peers with which this device has a call. Takes constant time.
-  [[nodiscard]] virtual std::size_t count_call_peers() const = 0;
+  /// Returns whether this device has calls with several peers. Takes constant time.
+  [[nodiscard]] virtual bool is_in_group() const = 0;
 };
 
 }  // namespace roamlink

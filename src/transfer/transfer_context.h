@@ -30,7 +30,7 @@ struct TransferContext {
   /// The number of paths, to all peers, that are sending on each local link.
   std::array<unsigned, kMaxLinkCount> busy_path_counts{};
 
-  /// See AcknowledgementSample::is_in_group.
+  /// See LinkUsage::is_in_group.
   bool is_in_group = false;
 
   std::list<TransferEvent> events;

@@ -17,7 +17,6 @@ namespace {
 /// A transfer expires at most this fraction of the expiry late.
 constexpr int kExpiryChecksPerExpiry = 16;
 constexpr Duration kMinExpiryCheckInterval = 100ms;
-constexpr std::size_t kMinGroupPeerCount = 2;
 
 Result<void> validate_submission(const TransferRecord& record) {
   if (auto valid = validate_device_name(record.peer); !valid) return valid;
@@ -132,7 +131,7 @@ class TransferManager::Implementation {
 
   void advance(TimePoint now) {
     latest_time_ = now;
-    context_.is_in_group = connector_.count_call_peers() >= kMinGroupPeerCount;
+    context_.is_in_group = connector_.is_in_group();
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
     check_expiry(now);
     for (PendingAbort& abort : std::exchange(context_.aborts, {})) {

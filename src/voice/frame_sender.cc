@@ -43,7 +43,8 @@ bool FrameSender::defer_newest_frame(TimePoint now) {
   if (pairing_timeout_ != kNever) return true;
   const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
   if (!policy_.should_pair_frame(get_time_left(frame, now), interval,
-                                 paths_.get_table().get_disturbance_time(), now))
+                                 paths_.get_table().get_disturbance_time(),
+                                 paths_.get_sender().get_context().is_in_group, now))
     return false;
   pairing_timeout_ = now + interval;
   return true;

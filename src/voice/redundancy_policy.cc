@@ -59,7 +59,8 @@ RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, Time
 }
 
 bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
-                                         TimePoint disturbance_time, TimePoint now) const {
+                                         TimePoint disturbance_time, bool is_in_group,
+                                         TimePoint now) const {
   const Path* active = selector_.get_active();
   if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever)
     return false;
@@ -72,6 +73,8 @@ bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
                              : estimate.get_pessimistic_delay() + kPairingHeadroom;
   if ((!is_congested && !is_disturbed) || estimate.is_local() || delay + interval > time_left)
     return false;
+  // Outside a group, a short queue comes from files, which would take the capacity saved.
+  if (!is_in_group && !is_disturbed && !estimate.is_overloaded()) return false;
   // Pairing slows the detection of a failure, which matters while a standby could take over.
   const PathSelector::Paths& standbys = selector_.get_standbys();
   return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||

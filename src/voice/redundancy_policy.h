@@ -39,7 +39,8 @@ class RedundancyPolicy {
   /// Returns whether a frame should wait `interval` for the next one, and share its packet.
   /// `disturbance_time` is when either end last lost or changed a link.
   [[nodiscard]] bool should_pair_frame(Duration time_left, Duration interval,
-                                       TimePoint disturbance_time, TimePoint now) const;
+                                       TimePoint disturbance_time, bool is_in_group,
+                                       TimePoint now) const;
 
   /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
   [[nodiscard]] static bool can_meet_deadline(const Path& path, Duration time_left, TimePoint now) {
