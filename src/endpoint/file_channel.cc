@@ -40,7 +40,6 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
                            .rtt = path->estimate.get_rtt(),
                            .overhead_size = overhead_size,
                            .max_payload_size = packet_size - overhead_size,
-                           .disturbance_time = paths_.get_table().get_disturbance_time(),
                            .congestion_time = path->get_congestion_time()});
   }
   return file_paths_;

@@ -26,9 +26,6 @@ struct FilePath {
   std::size_t overhead_size = 0;
   /// The largest payload that fits the local link's MTU and `kMaxDatagramSize`.
   std::size_t max_payload_size = 0;
-  /// When either end last lost a link. Voice then moves to the remaining links, often from a whole
-  /// tower at once, faster than any queue can signal it.
-  TimePoint disturbance_time;
   /// When the voice or the checks of any connection last measured a queue on the path's links.
   TimePoint congestion_time;
 };
