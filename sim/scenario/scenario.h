@@ -184,7 +184,8 @@ struct Fault {
   std::variant<LinkFailure, NatRebind, LinkChange, PhoneFault, ServerFault> effect;
 };
 
-/// The CPU costs are those of docs/performance.md, measured on real sockets.
+/// The CPU costs are measured times of the system calls and cryptography involved, on one core of
+/// an AMD EPYC virtual machine.
 struct PoolSettings {
   std::size_t server_count = 3;
   std::size_t zone_count = 3;
