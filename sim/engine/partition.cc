@@ -31,13 +31,33 @@ Partition::Partition(const PartitionContext& context, Duration lag)
 RunTime Partition::run_until(RunTime end) {
   if (has_inbox_events_) receive_events();
   for (; !heap_.empty() && heap_.front().time + lag_ < end; ++event_count_) {
-    std::pop_heap(heap_.begin(), heap_.end(), kIsLater);
-    SimulationEvent event = std::move(heap_.back());
-    heap_.pop_back();
-    if (!heap_.empty()) prefetch_datagram(heap_.front());
-    handle_event(std::move(event));
+    handle_event(pop_event());
   }
   return std::min(flush_outbox(), heap_.empty() ? kEndOfTime : heap_.front().time + lag_);
+}
+
+Duration Partition::run_in_real_time(RunTime now) {
+  if (has_inbox_events_) receive_events();
+  const Duration lateness = heap_.empty() ? Duration::zero() : now - heap_.front().time;
+  std::vector<SimulationEvent> events;
+  while (!heap_.empty() && heap_.front().time <= now) events.push_back(pop_event());
+  // A late event must not run in a state of the world that has ended.
+  std::ranges::stable_partition(
+      events, [](const SimulationEvent& event) { return event.kind == EventKind::kWorldChange; });
+  for (SimulationEvent& event : events) {
+    event.time = now;
+    handle_event(std::move(event));
+  }
+  flush_outbox();
+  return std::max(lateness, Duration::zero());
+}
+
+SimulationEvent Partition::pop_event() {
+  std::pop_heap(heap_.begin(), heap_.end(), kIsLater);
+  SimulationEvent event = std::move(heap_.back());
+  heap_.pop_back();
+  if (!heap_.empty()) prefetch_datagram(heap_.front());
+  return event;
 }
 
 void Partition::schedule_event(EventKind kind, Index index, RunTime time) {

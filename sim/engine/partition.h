@@ -49,6 +49,9 @@ class Partition {
   /// Runs the events before the engine time `end`. Returns the engine time of the earliest event
   /// that it still holds or has just posted.
   RunTime run_until(RunTime end);
+  /// Runs the events that are due at `now` as if they occurred at `now`. Returns the longest time
+  /// by which one was late.
+  Duration run_in_real_time(RunTime now);
   /// Completes the record after the last window.
   virtual void finish() {}
   /// Destroys the Endpoints, so that the caller can measure their memory.
@@ -72,6 +75,7 @@ class Partition {
   [[nodiscard]] ObserverRecord& get_observer_record() { return observer_record_; }
 
  private:
+  SimulationEvent pop_event();
   void push_event(SimulationEvent event);
   void receive_events();
   RunTime flush_outbox();

@@ -26,7 +26,7 @@ void PhonePartition::release_endpoints() {
 
 void PhonePartition::handle_event(SimulationEvent event) {
   RunTime& timer_time = timer_times_[event.index - first_phone_];
-  if (event.kind == EventKind::kTimer && event.time != timer_time) return;
+  if (event.kind == EventKind::kTimer && event.time < timer_time) return;
   PhoneDriver& driver = drivers_[event.index - first_phone_];
   if (event.kind == EventKind::kDelivery) {
     driver.deliver_datagram(*event.datagram, event.time);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/program.h"
+#include "sim/load/endpoints/endpoint_load.h"
 #include "sim/load/pool/pool_load.h"
 #include "sim/report/text_report.h"
 #include "sim/scenario/scenario_loader.h"
@@ -56,19 +57,29 @@ Result<void> report_summary(const Json& summary, bool is_json) {
   return {};
 }
 
-Result<Json> run_world(const sim::World& world, const RunOptions& options) {
-  if (!world.calls.empty() || !world.transfers.empty()) {
+Result<sim::World> load_world(const RunArguments& arguments) {
+  return sim::load_scenario(arguments.scenario_path, arguments.load_options)
+      .and_then([&](const auto& scenario) { return sim::build_world(scenario, arguments.seed); });
+}
+
+Result<Json> run_world(RunArguments& arguments, const sim::World& world) {
+  const RunOptions& options = arguments.options;
+  if (world.calls.empty() && world.transfers.empty()) return run_pool_load(world, options);
+  if (options.ends_with_input) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the scenario has calls or transfers; run it with roamlink-sim");
+                      "--end-with-stdin needs a scenario without calls and transfers");
   }
-  return run_pool_load(world, options);
+  // Each shard is a smaller world of its own, so that it can check both ends of every session.
+  arguments.load_options.scale /= static_cast<double>(options.shard_count);
+  arguments.seed += options.shard_index;
+  return load_world(arguments).and_then(
+      [&](sim::World shard) { return run_endpoint_load(std::move(shard), options); });
 }
 
 Result<void> run_scenario(RunArguments& arguments) {
   return parse_shard(arguments.shard, arguments.options)
-      .and_then([&] { return sim::load_scenario(arguments.scenario_path, arguments.load_options); })
-      .and_then([&](const auto& scenario) { return sim::build_world(scenario, arguments.seed); })
-      .and_then([&](const sim::World& world) { return run_world(world, arguments.options); })
+      .and_then([&] { return load_world(arguments); })
+      .and_then([&](const sim::World& world) { return run_world(arguments, world); })
       .and_then(
           [&](const Json& summary) { return report_summary(summary, arguments.options.is_json); });
 }

@@ -7,7 +7,7 @@
 
 namespace roamlink::sim {
 
-Fleet create_fleet(const World& world) {
+std::vector<ServerSpec> list_server_specs(const World& world) {
   const PoolSettings& pool = world.scenario.pool;
   std::vector<ServerSpec> specs;
   for (Index index = 0; index < world.servers.size(); ++index) {
@@ -21,8 +21,12 @@ Fleet create_fleet(const World& world) {
     }
     specs.push_back(spec);
   }
+  return specs;
+}
+
+Fleet create_fleet(const World& world) {
   SeededRandom random(derive_seed(world.seed, SeedPurpose::kFleet));
-  FleetAuthority authority = FleetAuthority::create(specs, random).value();
+  FleetAuthority authority = FleetAuthority::create(list_server_specs(world), random).value();
 
   Fleet fleet;
   for (const ServerInfo& server : authority.get_pool_map()->get_servers()) {

@@ -11,6 +11,9 @@ struct Fleet {
   std::vector<std::shared_ptr<const ServerIdentity>> servers;
 };
 
+/// Returns the servers with the addresses of the address plan.
+[[nodiscard]] std::vector<ServerSpec> list_server_specs(const World& world);
+
 /// Derives all keys from the World's seed. The servers have the addresses of the address plan.
 [[nodiscard]] Fleet create_fleet(const World& world);
 

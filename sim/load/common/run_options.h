@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time_util.h"
+
 namespace roamlink::load {
 
 /// The command line of `roamlink-load run`, apart from what selects the scenario.
@@ -18,5 +20,9 @@ struct RunOptions {
   bool ends_with_input = false;
   bool is_json = false;
 };
+
+/// Returns the reading of `read_clock()` at which the scenario begins.
+[[nodiscard]] TimePoint select_start_time(const RunOptions& options);
+void announce_start(const RunOptions& options);
 
 }  // namespace roamlink::load

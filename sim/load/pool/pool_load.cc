@@ -19,8 +19,6 @@ namespace {
 using Workers = std::vector<std::unique_ptr<PoolWorker>>;
 
 constexpr auto kFaultPollInterval = 5ms;
-/// Lets every worker thread start before the first event.
-constexpr Duration kStartDelay = 50ms;
 
 /// Keeps each region on one thread, because its phones share links.
 std::vector<std::vector<sim::Index>> partition_phones(const sim::World& world,
@@ -54,12 +52,6 @@ Result<Workers> create_workers(const sim::World& world, const FleetAuthority& au
   Workers workers;
   for (auto& construction : constructions) workers.push_back(construction.get());
   return workers;
-}
-
-TimePoint select_start_time(const RunOptions& options) {
-  const double delay_s =
-      options.start_unix_time - to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  return read_clock() + std::max(kStartDelay, sim::scale_duration(1s, delay_s));
 }
 
 bool is_input_closed() {
@@ -135,9 +127,7 @@ Result<Json> run_pool_load(const sim::World& world, const RunOptions& options) {
   if (!workers) return tl::unexpected(workers.error());
 
   const TimePoint start_time = select_start_time(options);
-  print_record(options.is_json, {{"event", "started"}},
-               *pool ? "Started the pool and the phones."
-                     : "Started the phones. Server faults of the scenario are not applied.");
+  announce_start(options);
   PoolSupervisor supervisor(world, pool->get(), start_time);
   const auto supervise = [&] {
     supervisor.advance();
