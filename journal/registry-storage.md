@@ -64,6 +64,10 @@ The profile is flat: sending 22%, receiving 10%, the disk thread 17%, ChaCha20-P
 34% in the server's own code and `memmove`, where the largest entries are the first touches of a
 record, of a pending operation and of a device's replay window.
 
+On an idle machine the default takes 33 to 35 microseconds, 0.074 of etcd's CPU and 0.61 of that of
+Redis. On the busy one it took 0.2 of etcd's: our cost grew, while etcd's fell, probably because its
+backlog made its batches larger.
+
 ## Recovery
 
 The merge lists versions first and then fetches only what is missing, in random order, so that two

@@ -42,7 +42,7 @@ def main() -> int:
         print(f"needs {MIN_CORE_COUNT} cores")
         return EXIT_SKIPPED
     for is_naive, rates in (
-        (False, (20_000, 40_000, 100_000, 200_000)),
+        (False, (25_000, 50_000, 250_000)),
         (True, (1_000, 20_000)),
     ):
         for rate in rates:
