@@ -8,6 +8,7 @@ void read_tuning(TableReader& reader, Tuning& tuning) {
   reader.read_choice("redundancy_mode", tuning.redundancy_mode, kRedundancyModeNames);
   reader.read("max_gap_frames", tuning.max_gap_frames);
   reader.read("pairs_frames", tuning.pairs_frames);
+  reader.read("thins_frames", tuning.thins_frames);
   reader.read("checks_all_pairs", tuning.checks_all_pairs);
   reader.read("waits_for_registry", tuning.waits_for_registry);
   reader.read("skips_leases", tuning.skips_leases);

@@ -52,6 +52,7 @@ class PathEstimate {
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
   /// Returns whether no recent sample exists.
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
+  [[nodiscard]] bool is_outdated(TimePoint now) const { return now - sample_time_ > 6s; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
   /// Returns the lower of the last two samples, which follows a queue without lag and ignores a
@@ -78,6 +79,10 @@ class PathEstimate {
   [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
   /// Returns whether the path has a queue that jitter does not explain.
   [[nodiscard]] bool is_congested() const { return get_queue_delay() > get_queue_threshold(); }
+  /// As `is_congested`, but one sample sooner.
+  [[nodiscard]] bool has_met_queue() const {
+    return delay_.is_settled() && latest_delay_ - base_delay_ > get_queue_threshold();
+  }
   /// Returns whether the queue is longer than transfers make it, so that copies should stay away.
   [[nodiscard]] bool is_overloaded() const {
     return get_queue_delay() > get_queue_threshold() + 12ms;

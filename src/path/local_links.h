@@ -79,6 +79,8 @@ class LocalLinks {
         links_, [](const LocalLink* link) { return link->candidates.pool_delay != Duration{}; });
   }
 
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
+
   /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
   void add_link(LinkId id, const LinkConfig& config, TimePoint now);
   /// Precondition: the link exists and `config` has the same addresses.

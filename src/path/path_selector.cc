@@ -21,14 +21,14 @@ constexpr Duration kFailureMemory = 10s;
 constexpr Duration kRelayCost = 14ms;      // Server load, 16 more bytes and one more part to fail.
 constexpr Duration kMixedKindCost = 12ms;  // The path fails with either of two networks.
 constexpr Duration kCellularCost = 2ms;    // Per end, and again if that end is metered.
-constexpr Duration kIpv6Cost = 3ms;        // 20 more bytes.
+constexpr Duration kIpv6Cost = 8ms;        // 20 more bytes.
 constexpr Duration kCostPerLoss = 400ms;
 constexpr Duration kMaxLossCost = 60ms;
 constexpr Duration kPeerChoiceBonus = 14ms;
 constexpr Duration kStandbyBonus = 6ms;
 constexpr Duration kFailureOverlapCost = 10ms;
 constexpr Duration kStandbyOverlapCost = 40ms;
-constexpr Duration kDependentCost = 400ms;  // More than any overlap, less than being late.
+constexpr Duration kDependentCost = 600ms;  // More than any overlap, less than being late.
 constexpr Duration kLateCost = 900ms;
 constexpr Duration kOverdueCost = 2s;
 constexpr Duration kSilentLinkCost = 4s;
@@ -37,10 +37,6 @@ constexpr Duration kSilentLinkCost = 4s;
 constexpr Duration kPenaltyStep = 5s;
 constexpr Duration kMaxPenaltyDuration = 80s;
 constexpr int kPenaltyTimePerCost = 250;
-
-std::uint8_t get_radio_bit(LinkKind kind) {
-  return kind == LinkKind::kWired ? 0 : 1U << to_underlying(kind);
-}
 
 Duration get_link_cost(const Path& path) {
   const LinkKind local_kind = path.local->config.kind;
@@ -73,23 +69,11 @@ Path* find_cheapest_path(const PathTable& table, const CostFunction& get_cost) {
 
 }  // namespace
 
-FailureDomains::FailureDomains(const Path& path)
-    : local_generation(path.local->generation),
-      remote_link(path.remote->link),
-      radio_kind_mask(get_radio_bit(path.local->config.kind) |
-                      get_radio_bit(path.remote->link_kind)),
-      relay(path.is_relayed() ? std::optional(path.remote->binding.server) : std::nullopt) {}
-
-int FailureDomains::get_overlap(const FailureDomains& other) const {
-  return (local_generation == other.local_generation ? 3 : 0) +
-         (remote_link == other.remote_link ? 3 : 0) +
-         ((radio_kind_mask & other.radio_kind_mask) != 0 ? 2 : 0) +
-         (relay && relay == other.relay ? 1 : 0);
-}
-
 Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   const PathEstimate& estimate = path.estimate;
-  const Duration delay = estimate.get_delay() + estimate.get_jitter();
+  // The queue that a check met long ago says nothing about the path now.
+  const Duration delay = estimate.is_outdated(now) ? estimate.get_optimistic_delay(now) + 4ms
+                                                   : estimate.get_delay() + estimate.get_jitter();
   const auto loss_cost =
       std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
   Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
@@ -100,7 +84,8 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (last_failure_ && path.answered_send_time < last_failure_->time) {
     cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
   }
-  if (delay > demand_.delay_limit) cost += kLateCost;
+  if (std::min(delay, estimate.get_optimistic_delay(now) + 4ms) > demand_.delay_limit)
+    cost += kLateCost;
   if (path.is_overdue()) cost += kOverdueCost;
   return path.has_silent_link() ? cost + kSilentLinkCost : cost;
 }
@@ -254,7 +239,9 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
   const FailureDomains domains(path);
   const int active_overlap = domains.get_overlap(FailureDomains(*active_));
   int standby_overlap = 0;
+  FailureDomains uncovered(*active_);  // What would take down every path selected so far.
   for (const Path* standby : standbys_) {
+    uncovered = uncovered.intersect(FailureDomains(*standby));
     standby_overlap += domains.get_overlap(FailureDomains(*standby));
   }
   // A direct lease costs renewals, so only the first standby may be direct without independence.
@@ -263,8 +250,8 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
     return std::nullopt;
   }
   const Duration bonus = path.role == PathRole::kOther ? Duration{} : kStandbyBonus;
-  return get_cost(path, now) - bonus + active_overlap * kStandbyOverlapCost +
-         standby_overlap * kStandbyOverlapCost / 4;
+  return get_cost(path, now) - bonus + domains.get_overlap(uncovered) * kStandbyOverlapCost +
+         (3 * active_overlap + standby_overlap) * kStandbyOverlapCost / 8;
 }
 
 void PathSelector::select_standbys(TimePoint now) {

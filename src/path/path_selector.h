@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "path/failure_domains.h"
 #include "path/path_table.h"
 
 namespace roamlink {
@@ -23,18 +24,6 @@ struct PathDemand {
   Duration delay_limit = 95ms;
 
   friend bool operator==(const PathDemand&, const PathDemand&) = default;
-};
-
-/// The links, networks and relay whose failure would take a path down.
-struct FailureDomains {
-  std::uint32_t local_generation = 0;
-  LinkId remote_link{};
-  std::uint8_t radio_kind_mask = 0;
-  std::optional<ServerId> relay;
-
-  explicit FailureDomains(const Path& path);
-  /// Returns 0 for independent paths, and more the likelier they are to fail together.
-  [[nodiscard]] int get_overlap(const FailureDomains& other) const;
 };
 
 /// Chooses the active path and the standbys of one connection.

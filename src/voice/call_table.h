@@ -35,6 +35,7 @@ struct CallState {
   TimePoint last_submit_time = kDistantPast;
   /// Consecutive frames that a working path could not have delivered in time.
   std::uint32_t infeasible_frame_count = 0;
+  bool skips_next_frame = false;
 
   Cadence receive_cadence;
   ReorderBuffer reorder_buffer{stats};

@@ -18,6 +18,8 @@ struct PendingFrame {
   bool ends_talkspurt = false;
   bool is_new = true;         ///< No path has been sought for it yet.
   bool is_scheduled = false;  ///< A path was found for it.
+  bool is_skipped = false;    ///< It is never sent, to relieve an overload.
+  bool precedes_skip = false;
   /// No earlier frame of the call was sent and can still arrive in time.
   bool has_no_predecessor = false;
   absl::InlinedVector<std::uint64_t, 4> packet_numbers;  ///< Of its copies.

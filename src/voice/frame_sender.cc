@@ -37,8 +37,8 @@ bool FrameSender::defer_newest_frame(TimePoint now) {
   const PendingFrame& frame = frames.back();
   const CallState* call = calls_.find_call(frame.call);
   const bool has_partner = frames.size() > 1 && frames[frames.size() - 2].is_new;
-  if (has_partner || call == nullptr || !call->send_cadence.is_in_talkspurt() ||
-      now >= pairing_timeout_)
+  if (has_partner || call == nullptr || call->skips_next_frame ||
+      !call->send_cadence.is_in_talkspurt() || now >= pairing_timeout_)
     return false;
   if (pairing_timeout_ != kNever) return true;
   const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
@@ -101,7 +101,12 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   const bool is_new = std::exchange(frame.is_new, false);
   CallState* call = calls_.find_call(frame.call);
   const Path* active = paths_.get_selector().get_active();
-  if (call == nullptr || active == nullptr) return;
+  if (call == nullptr || active == nullptr || frame.is_skipped) return;
+  if (is_new && std::exchange(call->skips_next_frame, false)) {
+    frame.is_skipped = true;
+    policy_.record_skipped_frame();
+    return;
+  }
   const FramePlan plan =
       policy_.plan_frame(get_time_left(frame, now), is_doubted(*active, peer), now);
   if (plan.copies.empty()) {
@@ -115,7 +120,12 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     if (other.call == frame.call && other.is_scheduled) previous = &other;
   }
   frame.is_scheduled = true;
-  frame.has_no_predecessor = previous == nullptr;
+  frame.has_no_predecessor = previous == nullptr || previous->precedes_skip;
+  frame.precedes_skip = call->skips_next_frame =
+      index + 1 == frames.size() && frame.sequence % 3 == 1 && !frame.ends_talkspurt &&
+      paths_.is_crew_call() &&
+      policy_.should_thin_frames(get_time_left(frame, now),
+                                 paths_.get_table().get_disturbance_time(), now);
   const FrameCopy& first_copy = plan.copies.front();
   if (plan.repeats_previous && previous != nullptr &&
       RedundancyPolicy::can_meet_deadline(*first_copy.path, get_time_left(*previous, now), now)) {
@@ -185,7 +195,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
     if (!frame->packet_numbers.empty()) ++call->stats.redundant_copy_count;
     payload.frames.push_back({.call = call->entry.number,
                               .sequence = static_cast<std::uint16_t>(frame->sequence),
-                              .ends_talkspurt = frame->ends_talkspurt,
+                              .ends_talkspurt = frame->ends_talkspurt || frame->precedes_skip,
                               .has_no_predecessor = frame->has_no_predecessor,
                               .age = std::chrono::round<TimestampTicks>(now - frame->submit_time),
                               .payload = frame->payload});

@@ -22,6 +22,7 @@ constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 constexpr Duration kDisturbanceMemory = 15s;
 constexpr Duration kCongestionMemory = 5s;
 constexpr Duration kPairingHeadroom = 2ms;
+constexpr Duration kThinningHeadroom = 4ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
 
@@ -79,6 +80,14 @@ bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
   const PathSelector::Paths& standbys = selector_.get_standbys();
   return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||
          estimate.is_overloaded();
+}
+
+bool RedundancyPolicy::should_thin_frames(Duration time_left, TimePoint disturbance_time,
+                                          TimePoint now) const {
+  const PathEstimate& estimate = selector_.get_active()->estimate;
+  return tuning_.thins_frames && now - disturbance_time < kDisturbanceMemory &&
+         !estimate.is_stale(now) && estimate.has_met_queue() &&
+         estimate.get_current_delay() + kFrameInterval + kThinningHeadroom > time_left;
 }
 
 FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
@@ -139,10 +148,12 @@ void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& pla
   if (!choice.alternatives.front()->avoids_radio_link(*choice.primary) &&
       (index != 2 || choice.primary->is_near_congestion(now)))
     return;
-  // The first standby may have failed during the silence too, so the second takes turns with it.
-  const bool uses_second = index % 3 == 1 && choice.alternatives.size() > 1;
-  plan.copies.push_back({.path = choice.alternatives[uses_second ? 1 : 0],
-                         .requests_feedback = index % 3 == 2 || index == 0});
+  // The first standby may have failed during the silence too, so the others take turns with it.
+  const std::size_t other_count = choice.alternatives.size() - 1;
+  const std::size_t standby_index =
+      index % 2 == 1 && other_count > 0 ? 1 + index / 2 % other_count : 0;
+  plan.copies.push_back({.path = choice.alternatives[standby_index],
+                         .requests_feedback = index < 2 || index % 3 == 1});
 }
 
 void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {

@@ -42,6 +42,12 @@ class RedundancyPolicy {
                                        TimePoint disturbance_time, bool is_in_group,
                                        TimePoint now) const;
 
+  /// Returns whether every third frame should be skipped, because the links are overloaded and
+  /// frames are too slow to pair. Short gaps in many streams then replace long gaps in the slowest.
+  [[nodiscard]] bool should_thin_frames(Duration time_left, TimePoint disturbance_time,
+                                        TimePoint now) const;
+  void record_skipped_frame() { ++frames_since_request_; }
+
   /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
   [[nodiscard]] static bool can_meet_deadline(const Path& path, Duration time_left, TimePoint now) {
     return path.has_lease(now) && path.estimate.get_optimistic_delay(now) <= time_left;

@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::size_t kBindingIdSize = 6;
-constexpr std::size_t kMaxListSize = 2;
+constexpr std::size_t kMaxAddressCount = 2;
+// A link has a third binding while it replaces one.
+constexpr std::size_t kMaxBindingCount = 3;
 
 // First byte of a link: the id, the kind and two flags.
 constexpr unsigned kKindShift = 4;
@@ -24,7 +26,15 @@ constexpr std::uint8_t kUnchangedMarker = 0xff;
 // Replaces a reflexive address that equals the host address with the index in the low bit.
 constexpr std::uint8_t kHostReference = 0x80;
 
-void encode_link(const LinkCandidates& link, ByteWriter& writer) {
+template <typename List>
+void limit_size(List& list, std::size_t max_size) {
+  list.resize(std::min(list.size(), max_size));
+}
+
+void encode_link(LinkCandidates link, ByteWriter& writer) {
+  limit_size(link.host_addresses, kMaxAddressCount);
+  limit_size(link.reflexive_addresses, kMaxAddressCount);
+  limit_size(link.bindings, kMaxBindingCount);
   writer.write(to_underlying(link.id) | to_underlying(link.kind) << kKindShift |
                    (link.is_metered ? kMeteredBit : 0) | (link.is_silent ? kSilentBit : 0),
                1);
@@ -77,7 +87,7 @@ LinkCandidates decode_link(ByteReader& reader) {
   const std::size_t host_count = sizes & 3;
   const std::size_t reflexive_count = sizes >> 2 & 3;
   const std::size_t binding_count = sizes >> 4 & 3;
-  if (std::max({host_count, reflexive_count, binding_count}) > kMaxListSize) reader.invalidate();
+  if (std::max(host_count, reflexive_count) > kMaxAddressCount) reader.invalidate();
   while (link.host_addresses.size() < host_count) {
     link.host_addresses.push_back(reader.read_address());
   }

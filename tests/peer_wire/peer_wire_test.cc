@@ -79,6 +79,19 @@ TEST(CandidateSetTest, RoundTrips) {
   EXPECT_EQ(decoded->links, set.links);
 }
 
+TEST(CandidateSetTest, ListOfAnySizeGivesDecodableSet) {
+  for (std::size_t size = 0; size < 6; ++size) {
+    LinkCandidates link;
+    link.host_addresses.resize(size, parse_address("10.0.0.1:9"));
+    link.reflexive_addresses.resize(size, parse_address("192.0.2.1:9"));
+    link.bindings.resize(size);
+    const std::optional<CandidateSet> decoded =
+        decode_candidate_set(encode_candidate_set({1, {link}}));
+    ASSERT_TRUE(decoded) << size;
+    EXPECT_EQ(decoded->links.at(0).bindings.size(), std::min<std::size_t>(size, 3));
+  }
+}
+
 TEST(CandidateSetTest, OmitsLinksBeyondSizeLimit) {
   CandidateSet set;
   for (std::uint8_t id = 0; id < kMaxLinkCount; ++id) set.links.push_back(make_full_link(id));
