@@ -1,0 +1,53 @@
+# Congestion control for files
+
+## Problem
+
+Files must use 85% of two lossy links, and add at most 30 ms to calls that share a queue with them,
+also with ten senders. All figures are from `congestion_bench`, in virtual time, worst seed.
+
+## Two controllers
+
+| Case | Delay target: utilization, added voice delay (p99) | Delivery rate |
+|---|---|---|
+| 20 + 10 Mbit/s, 1% loss | 0.88, 14 ms | 0.90, 70 ms |
+| 1 Mbit/s | 0.92, 24 ms | 0.92, 96 ms |
+| Ten senders on 5 Mbit/s | 0.90, 21 ms | 0.94, 301 ms |
+| Beside CUBIC | 0.21 | 0.02 |
+| 600 ms satellite path | 0.82 | 0.80 |
+
+The delivery rate controller limits its queue with a window of rate x (minimum RTT + 20 ms). A sender
+that starts later measures its minimum on top of the others' queue, so the queues add up. It also
+overshoots in startup. It has no RTT probing phase, which might help both; that was not tried.
+
+The delay target controller is the default. It does not hold a queue at a target as LEDBAT does,
+which would have the same latecomer problem. It empties the queue in every cycle.
+
+## Steps, each with its own effect
+
+| Change | Effect |
+|---|---|
+| First version | 0.71 on two links. The second decrease came one RTT after the first, while the gradient still showed the old growth. |
+| Wait 80 ms of sending between decreases | 0.71 to 0.89 |
+| One base delay per exact packet size | 1 Mbit/s: 0.64 to 0.91. The base from 576-byte packets made the serialization of 1,500-byte packets look like a queue. |
+| Limit the rate to the delivery rate while the queue is long | Rate falls tenfold: voice p99 235 to 11 ms |
+| Raise the base if a small delay ignores a decrease | The same case: 0.81 to 0.95. A slower link adds serialization delay. |
+| Treat loss as congestion only if a decrease reduces it, and not in startup | 5% loss: 0.68 to 0.84 against a fixed test for excess loss. With a 3 ms queue, voice loses under 1%. |
+| Return quickly after a deep decrease, and accelerate sooner on short paths | Two links: 0.87 to 0.89; rate rises tenfold: 0.81 to 0.88 |
+| Undo a decrease if the queue is gone before it could act | 20 ms jitter: 0.48 to 0.93, but ten senders' voice 21 to 25 ms; 21 ms again when slow senders need the queue to fall to half the threshold |
+
+Wrong guesses:
+
+- A longer filter (20 ms instead of 12) against scheduling stalls gained nothing (0.85 both ways),
+  and raised the startup overshoot from 31 to 49 ms.
+- Starting a new packet size's base at "sample minus current queue estimate" passed five seeds, and
+  gave 0.47 on a sixth: jitter in the estimate became a permanent false queue.
+- Multiplicative growth beside CUBIC took the whole link in one seed and collapsed in others (0.07).
+  Reno's growth gives a steady 0.21.
+- MPTCP first measured 0.62. The benchmark closed its listener, so the second subflow never joined.
+- Ten phones added 41 ms in the lab against 21 ms here. The call reacted to the files' queue by
+  pairing frames, which costs 20 ms and only gives the files more capacity. Without it: 23 to 25 ms.
+
+## Open
+
+Shares between different senders converge slowly: the smallest of ten staggered senders gets 0.4 of
+the mean in the first minute. With 5% loss the controller stays 2 to 3 points below MPTCP.
