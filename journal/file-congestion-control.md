@@ -9,10 +9,10 @@ also with ten senders. All figures are from `congestion_bench`, in virtual time,
 
 | Case | Delay target: utilization, added voice delay (p99) | Delivery rate |
 |---|---|---|
-| 20 + 10 Mbit/s, 1% loss | 0.88, 14 ms | 0.90, 70 ms |
-| 1 Mbit/s | 0.92, 24 ms | 0.92, 96 ms |
+| 20 + 10 Mbit/s, 1% loss | 0.88, 14 ms | 0.90, 69 ms |
+| 1 Mbit/s | 0.92, 23 ms | 0.92, 112 ms |
 | Ten senders on 5 Mbit/s | 0.90, 21 ms | 0.94, 301 ms |
-| Beside CUBIC | 0.21 | 0.02 |
+| Beside CUBIC | 0.26 | 0.02 |
 | 600 ms satellite path | 0.82 | 0.80 |
 
 The delivery rate controller limits its queue with a window of rate x (minimum RTT + 20 ms). A sender
@@ -42,7 +42,7 @@ Wrong guesses:
 - Starting a new packet size's base at "sample minus current queue estimate" passed five seeds, and
   gave 0.47 on a sixth: jitter in the estimate became a permanent false queue.
 - Multiplicative growth beside CUBIC took the whole link in one seed and collapsed in others (0.07).
-  Reno's growth gives a steady 0.21.
+  Reno's growth gives 0.21 to 0.26.
 - MPTCP first measured 0.62. The benchmark closed its listener, so the second subflow never joined.
 - Ten phones added 41 ms in the lab against 21 ms here. The call reacted to the files' queue by
   pairing frames, which costs 20 ms and only gives the files more capacity. Without it: 23 to 25 ms.

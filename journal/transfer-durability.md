@@ -50,5 +50,5 @@ its successor took as durable. Ancestors are now synced once per start.
 
 Of the CPU time on loopback, ChaCha20-Poly1305 takes 43% at the sender and 47% at the receiver, the
 kernel 33% and 36%, and all of Roamlink's own code 11% and 13%. A faster cipher is the only large gain
-left. Goodput was at first 0.5 Gbit/s on a busy machine, with idle cores at both ends: each
+left. Goodput was at first 0.5 Gbit/s on an overloaded machine: each
 scheduling stall cut the rate, and it returned too slowly (see file-congestion-control.md).
