@@ -126,11 +126,11 @@ class DirectoryClient::Implementation {
   TimePoint next_timeout_ = kNever;
 };
 
-DirectoryClient::DirectoryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
-                                 RandomSource& random, StateCache& cache, const Tuning& tuning,
-                                 DropCounters& drop_counters, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(std::move(identity), sink, random, cache,
-                                                       tuning, drop_counters, now)) {}
+DirectoryClient::DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity,
+                                 DatagramSink& sink, RandomSource& random, StateCache& cache,
+                                 const Tuning& tuning, DropCounters& drop_counters, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, tuning,
+                                                       drop_counters, now)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 

@@ -82,7 +82,7 @@ using DirectoryEvent =
 /// bindings and the beacons. Performs no I/O and reads no clock.
 class DirectoryClient {
  public:
-  DirectoryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
+  DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                   RandomSource& random, StateCache& cache, const Tuning& tuning,
                   DropCounters& drop_counters, TimePoint now);
   ~DirectoryClient();
