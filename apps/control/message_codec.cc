@@ -8,11 +8,49 @@
 #include <bit>
 #include <cstring>
 
+#include "wire/byte_io.h"
+
 namespace roamlink {
 namespace {
 
 constexpr std::size_t kHeaderSize = sizeof(std::uint32_t);
 constexpr std::size_t kReadSize = 16 << 10;
+/// A status, the deepest message, has about 8 levels.
+constexpr unsigned kMaxNestingDepth = 32;
+
+/// Skips one CBOR item (RFC 8949). Invalidates `reader` at an indefinite length, a tag, a length
+/// beyond the input or more than `max_depth` levels. `Json::from_cbor` recurses without a limit on
+/// such input, or throws even if exceptions are not allowed.
+void skip_item(ByteReader& reader, unsigned max_depth) {
+  enum class MajorType : std::uint8_t { kBytes = 2, kText, kArray, kMap, kTag };
+  constexpr unsigned kFirstSizeCode = 24;
+  constexpr unsigned kLastSizeCode = 27;
+  const auto head = reader.read<std::uint8_t>();
+  const auto type = static_cast<MajorType>(head >> 5);
+  const unsigned code = head & 0x1f;
+  if (max_depth == 0 || code > kLastSizeCode || type == MajorType::kTag) {
+    reader.invalidate();
+    return;
+  }
+  const std::uint64_t length =
+      code < kFirstSizeCode ? code : reader.read<std::uint64_t>(1U << (code - kFirstSizeCode));
+  if (type == MajorType::kBytes || type == MajorType::kText) {
+    reader.read_bytes(length);
+  } else if (type == MajorType::kArray || type == MajorType::kMap) {
+    for (std::uint64_t index = 0; index < length && reader.is_valid(); ++index) {
+      if (type == MajorType::kMap) skip_item(reader, max_depth - 1);
+      skip_item(reader, max_depth - 1);
+    }
+  }
+}
+
+/// Returns a value that is not an object if `body` is malformed.
+Json decode_message(ByteView body) {
+  ByteReader reader(body);
+  skip_item(reader, kMaxNestingDepth);
+  if (!reader.is_complete()) return nullptr;
+  return Json::from_cbor(body.begin(), body.end(), /*strict=*/true, /*allow_exceptions=*/false);
+}
 
 }  // namespace
 
@@ -49,9 +87,8 @@ Result<std::optional<Json>> MessageReader::poll_message() {
   if (buffer_.size() - kHeaderSize < size) {
     return std::nullopt;
   }
-  const auto body = buffer_.begin() + kHeaderSize;
-  Json message = Json::from_cbor(body, body + size, /*strict=*/true, /*allow_exceptions=*/false);
-  buffer_.erase(buffer_.begin(), body + size);
+  Json message = decode_message(ByteView(buffer_).subspan(kHeaderSize, size));
+  buffer_.erase(buffer_.begin(), buffer_.begin() + kHeaderSize + size);
   if (!message.is_object()) {
     return make_error(ErrorCode::kCorruptData, "a control message is not a CBOR map");
   }

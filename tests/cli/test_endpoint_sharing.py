@@ -52,7 +52,14 @@ def test_malformed_control_messages_leave_up_running(alice, monkeypatch):
     alice.start_up()
     monkeypatch.chdir(alice.state_directory)
     empty_map = b"\0\0\0\1\xa0"
-    for message in [b"\xff" * 64, b"\0\0\0\3abc", empty_map]:
+    bodies = [
+        b"abc",
+        b"\x9b" + b"\xfe" * 8,  # An array that claims almost 2^64 elements.
+        b"\x81" * 1_000_000 + b"\0",  # Nested arrays.
+        b"\x7f" * 1_000_000,  # Nested strings of indefinite length.
+    ]
+    framed_bodies = [len(body).to_bytes(4, "big") + body for body in bodies]
+    for message in [b"\xff" * 64, *framed_bodies, empty_map]:
         with socket.socket(socket.AF_UNIX) as client:
             client.settimeout(20)
             client.connect("control.sock")
