@@ -3,11 +3,13 @@
 JOBS ?= $(shell nproc)
 # Each Python test runs several processes in real time, so it gets four cores.
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+FUZZ_SECONDS ?= 600
 # Debian's python3-* packages are installed for this interpreter only.
 PYTHON := /usr/bin/python3
 BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build test test-asan test-tsan test-aarch64 test-install package demo bench lint format configure clean
+.PHONY: build test test-asan test-tsan test-aarch64 test-install fuzz
+.PHONY: package demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -38,6 +40,11 @@ test-aarch64: packages/build+aarch64
 	cmake --build --preset aarch64 --parallel $(JOBS)
 	ctest --preset aarch64 --parallel $(JOBS)
 
+fuzz: packages/build+fuzz
+	cmake --preset fuzz
+	cmake --build --preset fuzz --parallel $(JOBS)
+	scripts/run_fuzzers.sh $(FUZZ_SECONDS)
+
 demo: packages/build+lab configure
 	$(BUILD_RELEASE) --target apps/all lab/all
 	$(PYTHON) -m lab.demo
@@ -53,7 +60,7 @@ format: packages/lint
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-aarch64 build-asan build-tsan dist
+	rm -rf build build-aarch64 build-asan build-fuzz build-tsan dist
 
 # packages/A+B installs scripts/packages/{A,B}.txt. It comes first, so sudo asks before the build.
 packages/%:

@@ -4,7 +4,7 @@ if(ROAMLINK_SANITIZERS)
   add_compile_options(-O1 -g1 -fno-omit-frame-pointer -fsanitize=${ROAMLINK_SANITIZERS}
                       -fno-sanitize-recover=all)
   # GCC reports false positives in the standard library when sanitizers are on.
-  add_compile_options(-Wno-maybe-uninitialized)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${ROAMLINK_SANITIZERS})
 endif()

@@ -1,6 +1,7 @@
 """Fixtures that every Python test can use."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -9,6 +10,10 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 
 pytest_plugins = ["tests.support.loopback_fixtures"]
+
+# A shell starts background jobs with SIGINT ignored, and child processes inherit that. With a
+# handler here, they start with the default action.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")

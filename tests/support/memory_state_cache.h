@@ -19,6 +19,8 @@ class MemoryStateCache final : public StateCache {
     values_[std::string(key)].assign(value.begin(), value.end());
   }
 
+  [[nodiscard]] const auto& get_values() const { return values_; }
+
  private:
   std::map<std::string, Bytes, std::less<>> values_;
 };

@@ -1,0 +1,54 @@
+// Overrides functions of libsodium so that every tag and signature is valid and ciphertext equals
+// plaintext. Any fuzzer input then counts as sent by an enrolled device or a server.
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <cstdint>
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int crypto_aead_chacha20poly1305_ietf_encrypt(unsigned char* output, unsigned long long*,
+                                              const unsigned char*, unsigned long long size,
+                                              const unsigned char*, unsigned long long,
+                                              const unsigned char*, const unsigned char*,
+                                              const unsigned char*) {
+  // The only caller encrypts in place.
+  std::fill_n(output + size, crypto_aead_chacha20poly1305_ietf_ABYTES, 0);
+  return 0;
+}
+
+int crypto_aead_chacha20poly1305_ietf_decrypt_detached(unsigned char*, unsigned char*,
+                                                       const unsigned char*, unsigned long long,
+                                                       const unsigned char*, const unsigned char*,
+                                                       unsigned long long, const unsigned char*,
+                                                       const unsigned char*) {
+  return 0;
+}
+
+int crypto_stream_chacha20_ietf_xor_ic(unsigned char*, const unsigned char*, unsigned long long,
+                                       const unsigned char*, std::uint32_t, const unsigned char*) {
+  return 0;
+}
+
+int crypto_shorthash(unsigned char* output, const unsigned char*, unsigned long long,
+                     const unsigned char*) {
+  std::fill_n(output, crypto_shorthash_BYTES, 0);
+  return 0;
+}
+
+int crypto_scalarmult(unsigned char* output, const unsigned char*, const unsigned char*) {
+  std::fill_n(output, crypto_scalarmult_BYTES, 1);
+  return 0;
+}
+
+int crypto_sign_verify_detached(const unsigned char*, const unsigned char*, unsigned long long,
+                                const unsigned char*) {
+  return 0;
+}
+
+int sodium_memcmp(const void*, const void*, std::size_t) { return 0; }
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,100 @@
+// Passes the input to one decoder, which the first byte selects.
+
+#include "crypto/certificate.h"
+#include "crypto/pool_key.h"
+#include "crypto/pool_map_codec.h"
+#include "registry/registry_status.h"
+#include "support/fuzz_input.h"
+#include "wire/beacon.h"
+#include "wire/call_list.h"
+#include "wire/packet_header.h"
+#include "wire/peer_datagram.h"
+#include "wire/realtime_payload.h"
+#include "wire/registry_messages.h"
+#include "wire/relay_messages.h"
+#include "wire/replication_messages.h"
+#include "wire/stream_frame.h"
+#include "wire/transfer_messages.h"
+#include "wire/tunnel_messages.h"
+
+namespace roamlink::fuzz {
+namespace {
+
+template <auto Decode>
+void run_decoder(ByteView input) {
+  std::ignore = Decode(input);
+}
+
+template <auto Encode>
+Bytes encode_to_bytes(const auto& message) {
+  if constexpr (requires { Encode(message); }) {
+    return Encode(message);
+  } else {
+    Bytes encoded(2 * kMaxDatagramSize);
+    ByteWriter writer(encoded);
+    Encode(message, writer);
+    encoded.resize(writer.get_size());
+    return encoded;
+  }
+}
+
+/// `TagSize` is the size of the tag that `Decode` expects and `Encode` does not write.
+template <auto Decode, auto Encode, std::size_t TagSize = 0>
+void check_round_trip(ByteView input) {
+  const auto message = Decode(input);
+  if (!message) return;
+  const Bytes encoded = encode_to_bytes<Encode>(*message);
+  Bytes tagged = encoded;
+  tagged.resize(encoded.size() + TagSize);
+  const auto decoded = Decode(tagged);
+  check_invariant(decoded && encode_to_bytes<Encode>(*decoded) == encoded,
+                  "a decoded message has a stable encoding");
+}
+
+void decode_stream(ByteView input) {
+  Bytes buffer(input.begin(), input.end());
+  MutableByteView remaining(buffer);
+  while (const auto frame = decode_stream_frame(remaining)) {
+    check_invariant(!frame->payload.empty() && frame->payload.size() <= kMaxDatagramSize,
+                    "a stream frame has 1 to kMaxDatagramSize bytes");
+  }
+}
+
+constexpr std::array<void (*)(ByteView), 24> kDecoders{
+    check_round_trip<decode_call_list, encode_call_list>,
+    check_round_trip<decode_candidate_set, encode_candidate_set>,
+    check_round_trip<decode_gateway_envelope, encode_gateway_envelope>,
+    check_round_trip<decode_handshake_payload, encode_handshake_payload>,
+    check_round_trip<decode_local_message, encode_local_message, kBeaconTagSize>,
+    check_round_trip<decode_peer_datagram, encode_peer_datagram>,
+    check_round_trip<decode_pool_map_contents, encode_pool_map_contents>,
+    check_round_trip<decode_realtime_payload, encode_realtime_payload>,
+    check_round_trip<decode_registry_reply, encode_registry_reply>,
+    check_round_trip<decode_registry_request, encode_registry_request>,
+    check_round_trip<decode_relay_message, encode_relay_message, kRelayTagSize>,
+    check_round_trip<decode_transfer_message, encode_transfer_message>,
+    check_round_trip<decode_tunnel_datagram, encode_tunnel_datagram, kRelayTagSize>,
+    check_round_trip<decode_unsealed_datagram, encode_unsealed_datagram>,
+    run_decoder<decode_file_segment>,
+    run_decoder<decode_packet_header>,
+    run_decoder<decode_pool_keys>,
+    run_decoder<decode_registry_status>,
+    run_decoder<decode_replication_header>,
+    run_decoder<decode_reply_header>,
+    run_decoder<decode_request_header>,
+    decode_stream,
+    [](ByteView input) { std::ignore = decode_certificate(input); },
+    [](ByteView input) {
+      std::vector<ReplicationMessage> messages;
+      std::ignore = decode_replication_messages(input, messages);
+    }};
+
+}  // namespace
+}  // namespace roamlink::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using roamlink::fuzz::kDecoders;
+  if (size == 0 || size - 1 > roamlink::kMaxDatagramSize) return -1;
+  kDecoders[data[0] % kDecoders.size()]({data + 1, size - 1});
+  return 0;
+}
