@@ -9,7 +9,7 @@ declare -A process_ids
 for program in bin/*_fuzzer; do
   directory=runs/$(basename "$program")
   mkdir -p "$directory/corpus"
-  UBSAN_OPTIONS=print_stacktrace=1 "$program" -max_total_time="$1" -timeout=30 -len_control=20 \
+  UBSAN_OPTIONS=print_stacktrace=1 "$program" -max_total_time="$1" -timeout=30 -len_control=0 \
     -artifact_prefix="$directory/" "$directory/corpus" &>"$directory/log" &
   process_ids[$directory]=$!
 done

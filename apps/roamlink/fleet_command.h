@@ -20,7 +20,7 @@ struct FleetOptions {
 /// Adds a subcommand with `--fleet-dir` and `--json`. `Options` derives from `FleetOptions`.
 template <typename Options, typename Action>
 CLI::App& add_fleet_subcommand(CLI::App& parent, const CommandHelp& help,
-                               const std::shared_ptr<Options>& options, Action action) {
+                               const std::shared_ptr<Options>& options, const Action& action) {
   CLI::App& command = add_command(parent, help);
   command.add_option("--fleet-dir", options->fleet_directory, "The fleet directory")
       ->type_name("DIR")

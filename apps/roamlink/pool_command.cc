@@ -5,8 +5,8 @@
 namespace roamlink {
 
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
-                              std::function<Result<void>(const PoolOptions&)> action) {
-  return add_fleet_subcommand(pool, help, std::make_shared<PoolOptions>(), std::move(action));
+                              const std::function<Result<void>(const PoolOptions&)>& action) {
+  return add_fleet_subcommand(pool, help, std::make_shared<PoolOptions>(), action);
 }
 
 void add_pool_command(CLI::App& app) {

@@ -13,7 +13,7 @@ using PoolOptions = FleetOptions;
 
 /// Adds a subcommand with `--fleet-dir` and `--json`.
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
-                              std::function<Result<void>(const PoolOptions&)> action);
+                              const std::function<Result<void>(const PoolOptions&)>& action);
 
 /// Adds `add`, `remove`, `finish` and `publish`.
 void add_membership_subcommands(CLI::App& pool);
