@@ -184,8 +184,7 @@ struct Fault {
   std::variant<LinkFailure, NatRebind, LinkChange, PhoneFault, ServerFault> effect;
 };
 
-/// The CPU costs are measured times of the system calls and cryptography involved, on one core of
-/// an AMD EPYC virtual machine.
+/// docs/scenarios.md says how each CPU cost was measured.
 struct PoolSettings {
   std::size_t server_count = 3;
   std::size_t zone_count = 3;
@@ -195,7 +194,7 @@ struct PoolSettings {
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;
   Duration relay_datagram_cost = 8300ns;
-  Duration registry_datagram_cost = 5200ns;
+  Duration registry_datagram_cost = 10500ns;
   Duration public_key_cost = 250us;
   Duration commit_cost = 106us;
 };
