@@ -61,14 +61,16 @@ def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
     bob = add_remote_peer(fleet)
     alice = add_unstarted_phone(fleet)
     concentrator = lab.add_host("concentrator", wired=lab.internet)
-    tunnel = "ip link add office up address 02:00:00:00:00:01 arp off type vxlan id 1 dstport 4789"
+    # VXLAN drops frames from its own MAC address, so the two ends need distinct ones.
+    tunnel = "ip link add office up address 02:00:00:00:00:0{} arp off type vxlan id 1 dstport 4789"
     public_address = alice.wifi.network.public_address
     alice.wifi.network.router.run_script(f"""nft '
         insert rule inet router forward ct status dnat accept
         add chain inet router prerouting {{ type nat hook prerouting priority dstnat; }}
         add rule inet router prerouting iifname wan udp dport 4789 dnat ip to {alice.wifi.ipv4}'""")
     concentrator.run_script(f"""
-        {tunnel} remote {public_address} dev eth0
+        {tunnel.format(1)} remote {public_address} dev eth0
+        ip neighbor add 10.200.0.2 lladdr 02:00:00:00:00:02 dev office
         ip address add 10.200.0.1/24 dev office
         echo 1 > /proc/sys/net/ipv4/ip_forward
         nft 'add table ip vpn
@@ -76,7 +78,8 @@ def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
              add rule ip vpn output ip saddr 10.200.0.0/24 oifname eth0 masquerade'
     """)
     alice.run_script(f"""
-        {tunnel} remote {concentrator.wired.ipv4} dev wlan0
+        {tunnel.format(2)} remote {concentrator.wired.ipv4} dev wlan0
+        ip neighbor add 10.200.0.1 lladdr 02:00:00:00:00:01 dev office
         ip address add 10.200.0.2/24 dev office
         ip route add default via 10.200.0.1 dev office metric 500
     """)
