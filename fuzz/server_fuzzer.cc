@@ -38,7 +38,7 @@ void run_pool(ByteReader input) {
       datagram.payload.insert(datagram.payload.end(), chunk.begin(), chunk.end());
     }
     for (int count = flags % 4; count > 0; --count) apply_edit(input, datagram.payload);
-    deployment.deliver_datagram(std::move(datagram));
+    deployment.deliver_datagram(datagram);
     if ((flags & 0x40) != 0) deployment.run_for(10ms);
   }
   deployment.run_for(30ms);

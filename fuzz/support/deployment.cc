@@ -106,14 +106,14 @@ void Deployment::run_for(Duration duration, bool is_talking) {
   for (const TimePoint end_time = now + duration; now < end_time; now += kStep) {
     for (Datagram& datagram : std::exchange(in_flight_, {})) {
       on_datagram(datagram);
-      deliver_datagram(std::move(datagram));
+      deliver_datagram(datagram);
     }
     for (Phone& phone : phones) advance_phone(phone, is_talking);
     for (Server& server : servers) advance_server(server);
   }
 }
 
-void Deployment::deliver_datagram(Datagram datagram) {
+void Deployment::deliver_datagram(const Datagram& datagram) {
   const auto& [source, destination, payload] = datagram;
   if (payload.size() > kMaxDatagramSize) return;
   for (Phone& phone : phones) {

@@ -58,7 +58,7 @@ class Deployment {
   void start_workload();
   /// Submits a frame on every call at each step if `is_talking`.
   void run_for(Duration duration, bool is_talking = false);
-  void deliver_datagram(Datagram datagram);
+  void deliver_datagram(const Datagram& datagram);
 
   SeededRandom random{1};
   std::array<Phone, 3> phones;

@@ -179,7 +179,8 @@ class RelayServer::Implementation {
     const SymmetricKey key = derive_binding_key(pool_secret_, request.serial, request.device);
     Binding* binding = bindings_.find_binding(request.binding);
     if (!verify_relay_tag(arrival.datagram, key) || pool_map_->is_revoked(request.serial) ||
-        (binding != nullptr && binding->serial != request.serial)) {
+        (binding != nullptr &&
+         (binding->serial != request.serial || binding->device != request.device))) {
       ++stats_.unauthenticated_count;
       return;
     }

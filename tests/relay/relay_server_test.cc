@@ -111,6 +111,17 @@ class RelayServerTest : public ::testing::Test {
   Bytes check_ = make_packet(/*has_media=*/false);
 };
 
+TEST_F(RelayServerTest, RefusesRenewalOfBindingUnderAnotherDeviceId) {
+  bind_member(alice_);
+  const Bytes certificate = encode_certificate(alice_.identity.certificate);
+  alice_.request.certificate = certificate;
+  alice_.request.device = bob_.identity.device_id;
+  alice_.keys =
+      derive_pool_keys(identity_.pool_secret, alice_.request.serial, alice_.request.device);
+  EXPECT_THAT(send_bind_request(alice_), IsEmpty());
+  EXPECT_EQ(relay_.get_stats().unauthenticated_count, 1);
+}
+
 TEST_F(RelayServerTest, ForwardsThePacketAloneFromTheAddressThatTheDeviceBoundTo) {
   const SocketAddress bound_local_address = local_address_;
   bind_member(bob_);
