@@ -68,7 +68,9 @@ def base_port():
 @pytest.fixture
 def create_fleet(tmp_path, run_roamlink):
     def create(*addresses):
-        servers = [f"--server={name}={address}" for name, address in zip("abc", addresses, strict=False)]
+        servers = [
+            f"--server={name}={address}" for name, address in zip("abc", addresses, strict=False)
+        ]
         run_roamlink("fleet", "init", "--fleet-dir", tmp_path / "fleet", *servers)
         return tmp_path / "fleet"
 

@@ -1,6 +1,5 @@
 #include "platform/stream/stream_gateway.h"
 
-
 #include <algorithm>
 
 #include "base/ids.h"
