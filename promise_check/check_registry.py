@@ -44,7 +44,7 @@ def check_registry(history: History, verdict: Verdict) -> None:
             content == answer["candidates"], "p4.one_content", lookup.start_time, message
         )
         addresses = {
-            candidate["address"].rpartition(":")[0]
+            candidate["address"].rpartition(":")[0].strip("[]")
             for candidate in answer["candidates"]
             if candidate["kind"] == "host"
         }

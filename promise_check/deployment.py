@@ -6,7 +6,20 @@ import threading
 import time
 from pathlib import Path
 
-from lab import Fleet, Lab, LabError, Nat, Network, Phone, Process, Server, wait_until
+from lab import (
+    LOSSY_LTE,
+    LOSSY_WIFI,
+    LTE,
+    WIFI,
+    Fleet,
+    Lab,
+    LabError,
+    Nat,
+    Phone,
+    Process,
+    Server,
+    wait_until,
+)
 from lab.fleet import Device
 from lab.sandbox import find_program
 from promise_check.history import CommandRun, History
@@ -17,6 +30,8 @@ CALL_PAIRS = ((0, 1), (0, 2), (0, 3), (3, 4), (4, 5), (5, 0))
 """Indices of caller and callee. Phone 0 is the busiest; a phone has one bridge to answer with."""
 UNLEASED_PORT = 9000
 RECOVERY_TIMEOUT_S = 60
+IPV6_SHARE = 0.3
+MESH_SHARE = 0.3
 SERVER_COUNTS = (3, 3, 5)
 NAT_KINDS = (Nat.PORT_PRESERVING, Nat.PORT_PRESERVING, Nat.SYMMETRIC)
 
@@ -32,8 +47,23 @@ class Deployment:
         self.fleet = Fleet(lab, generator.choice(SERVER_COUNTS))
         self.bystander = lab.add_host("bystander", wired=lab.internet)
         self.bystander.wired.start_capture()
-        self.access_points = [lab.add_wifi(generator.choice(NAT_KINDS)) for _ in range(3)]
-        self.towers = [lab.add_lte(generator.choice(NAT_KINDS)) for _ in range(2)]
+        self.access_points = [
+            lab.add_wifi(
+                generator.choice(NAT_KINDS),
+                generator.choice([WIFI, LOSSY_WIFI]),
+                ipv6=generator.random() < IPV6_SHARE,
+            )
+            for _ in range(3)
+        ]
+        self.towers = [
+            lab.add_lte(
+                generator.choice(NAT_KINDS),
+                generator.choice([LTE, LOSSY_LTE]),
+                ipv6=generator.random() < IPV6_SHARE,
+            )
+            for _ in range(2)
+        ]
+        self._mesh = lab.add_mesh()
         self.phones = [
             self._add_phone(f"phone{index}", generator) for index in range(CALLING_PHONE_COUNT)
         ]
@@ -48,16 +78,14 @@ class Deployment:
             self.start_device(device)
         for phone in [*self.phones, self.roamer]:
             phone.process.wait_for_event("registered")
-            history.link_names[phone.name] = [f"{phone.name}/{name}" for name in phone.links]
+            history.link_names[phone.name] = [
+                f"{phone.name}/{name}" for name in phone.links if name != "mesh0"
+            ]
             self.record_addresses(phone)
-
-    @property
-    def networks(self) -> list[Network]:
-        return self.access_points + self.towers
 
     def record_addresses(self, phone: Phone) -> None:
         addresses = self.history.host_addresses.setdefault(phone.name, set())
-        addresses.update(link.ipv4 for link in phone.links.values())
+        addresses.update(str(each.ip) for link in phone.links.values() for each in link.addresses)
 
     def start_device(self, device: Device) -> None:
         start_time = time.monotonic()
@@ -133,4 +161,5 @@ class Deployment:
 
     def _add_phone(self, name: str, generator: random.Random) -> Phone:
         wifi, lte = generator.choice(self.access_points), generator.choice(self.towers)
-        return self.fleet.add_phone(name, wifi=wifi, lte=lte, start=False)
+        mesh = self._mesh if generator.random() < MESH_SHARE else None
+        return self.fleet.add_phone(name, wifi=wifi, lte=lte, mesh=mesh, start=False)

@@ -34,6 +34,7 @@ class FaultInjector:
         self._stop_event = stop_event
         self._mean_interval_s = mean_interval_s
         self._lock = threading.Lock()
+        self._server_lock = threading.Lock()
         self._faulty_targets: set[str] = set()
         self.tasks: dict[FaultGroup, Task] = {
             FaultGroup.LINKS: self._inject_link_faults,
@@ -87,7 +88,7 @@ class FaultInjector:
             link = generator.choice([phone.wifi, phone.wifi, phone.lte])
             assert link.network is not None
             duration_s = generator.uniform(0.5, 5)
-            match generator.randrange(8):
+            match generator.randrange(10):
                 case 0:
                     self._fail_links([link], duration_s, "silent failure")
                 case 1:
@@ -108,8 +109,25 @@ class FaultInjector:
                         for each in claimed:
                             each.attach(network)
                             deployment.record_addresses(phone)
+                case 8:
+                    with self._claim_links([link], "UDP block") as claimed:
+                        for each in claimed:
+                            each.block_udp()
+                            self._stop_event.wait(duration_s)
+                            each.unblock_udp()
+                case 9:
+                    self._fail_network_and_server(link.network, generator, duration_s)
                 case choice:
                     self._rebind_nat(link.network, is_takeover=choice == 7)
+
+    def _fail_network_and_server(
+        self, network: Network, generator: random.Random, duration_s: float
+    ) -> None:
+        server = generator.choice(self._deployment.fleet.servers)
+        with self._server_lock, self._record_faults(FaultKind.CUT_OFF, [server.name]):
+            server.wired.fail()
+            self._fail_links(network.links, duration_s, "network failure with a server")
+            server.wired.restore()
 
     def _rebind_nat(self, network: Network, *, is_takeover: bool) -> None:
         names = [_get_name(link) for link in network.links]
@@ -125,7 +143,7 @@ class FaultInjector:
     def _inject_total_outages(self, generator: random.Random) -> None:
         while self._wait_for_next_fault(generator, 6):
             links = list(generator.choice(self._deployment.phones).links.values())
-            # Either link may be the first to return.
+            # One link returns after the others.
             generator.shuffle(links)
             duration_s = generator.choice(OUTAGE_DURATIONS_S)
             late_link = threading.Thread(
@@ -151,8 +169,9 @@ class FaultInjector:
             if kind in (FaultKind.PAUSE, FaultKind.CUT_OFF, FaultKind.KILL):
                 failed_count = generator.choice([1, 1, len(servers) - 1, len(servers)])
             failed_servers = generator.sample(servers, failed_count)
-            self._fail_devices(failed_servers, kind, generator.uniform(0, 6))
-            self._deployment.wait_for_recovery()
+            with self._server_lock:
+                self._fail_devices(failed_servers, kind, generator.uniform(0, 6))
+                self._deployment.wait_for_recovery()
 
     def _fail_devices(self, devices: Sequence[Device], kind: FaultKind, duration_s: float) -> None:
         with self._record_faults(kind, [device.name for device in devices]):

@@ -134,7 +134,7 @@ class History:
     end_time: float = math.inf
     server_names: list[str] = field(default_factory=list)
     link_names: dict[str, list[str]] = field(default_factory=dict)
-    """By phone; each as PHONE/LINK."""
+    """The links of each phone that reach the Internet, each as PHONE/LINK."""
     host_addresses: dict[str, set[str]] = field(default_factory=dict)
     """Every IP address that each phone has had."""
     faults: list[Fault] = field(default_factory=list)

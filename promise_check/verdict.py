@@ -34,4 +34,4 @@ class Verdict:
         (self.stalled if excess_ms <= stall_ms else self.violations).append(finding)
 
     def update_maximum(self, name: str, value: float) -> None:
-        self.maxima[name] = max(self.maxima.get(name, value), round(value, 1))
+        self.maxima[name] = round(max(self.maxima.get(name, value), value), 1)
