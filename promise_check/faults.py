@@ -88,7 +88,7 @@ class FaultInjector:
             link = generator.choice([phone.wifi, phone.wifi, phone.lte])
             assert link.network is not None
             duration_s = generator.uniform(0.5, 5)
-            match generator.randrange(10):
+            match generator.randrange(12):
                 case 0:
                     self._fail_links([link], duration_s, "silent failure")
                 case 1:
@@ -117,6 +117,11 @@ class FaultInjector:
                             each.unblock_udp()
                 case 9:
                     self._fail_network_and_server(link.network, generator, duration_s)
+                case 10 | 11:
+                    assert phone.lte.network is not None
+                    self._rebind_nat(phone.lte.network, is_takeover=generator.random() < 0.5)
+                    self._stop_event.wait(generator.uniform(1.2, 4))
+                    self._fail_links([phone.wifi], duration_s, "failure after a standby's rebind")
                 case choice:
                     self._rebind_nat(link.network, is_takeover=choice == 7)
 

@@ -117,7 +117,7 @@ class TransferRecord:
 
 @dataclass(frozen=True)
 class StrayPacket:
-    """A media packet that the bystander, a host outside the fleet, captured."""
+    """A packet with media or plaintext that the bystander, a host outside the fleet, captured."""
 
     time: float
     source: str

@@ -1,6 +1,7 @@
 """Runs the workload and the faults in a lab, and returns the history."""
 
 import random
+import re
 import threading
 import time
 from collections.abc import Iterable
@@ -20,8 +21,8 @@ COOL_DOWN_S = 6
 MAX_THREAD_COUNT = 64
 MEDIA_HEADER_BITS = 0xC0
 """In the first byte of a media packet; see docs/formats/packet-protection.md."""
-PLAINTEXT_MARKER = bytes(32)
-"""The payload of a voice probe's frame is zeros."""
+PLAINTEXT_PATTERN = re.compile(rb"\x80\x6f.{10}\x00{68}", re.DOTALL)
+"""A voice probe's frame: an RTP header and a payload of zeros."""
 
 
 def record_history(
@@ -78,8 +79,8 @@ def _collect_stray_packets(deployment: Deployment) -> None:
         address, port = packet.destination
         if packet.is_sent or not port or not packet.payload:
             continue
-        has_plaintext = PLAINTEXT_MARKER in packet.payload
-        if packet.payload[0] & MEDIA_HEADER_BITS == MEDIA_HEADER_BITS:
+        has_plaintext = bool(PLAINTEXT_PATTERN.search(packet.payload))
+        if has_plaintext or packet.payload[0] & MEDIA_HEADER_BITS == MEDIA_HEADER_BITS:
             history.stray_packets.append(
                 StrayPacket(
                     packet.time, packet.source[0], address, packet.payload[1:5], has_plaintext
