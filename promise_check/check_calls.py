@@ -30,6 +30,8 @@ HOLD_S = 30.0
 SETTLE_S = 6.0
 """A link, a server or a call counts as working this long after it returns: one 5 s proof interval
 for its relay bindings, and their announcement."""
+UNSETTLED_S = 1.0
+"""Gaps on links that have worked only this long are measured too, but are no violation."""
 RESUME_LIMIT_MS = 6000
 """P5 states no time to resume. This is the slack between the 30 s hold and its 36 s expiry."""
 MIN_RETURN_S = 1.0
@@ -58,6 +60,7 @@ def check_calls(history: History, verdict: Verdict) -> None:
                 first, last = (bisect.bisect(send_times, each) for each in (start_time, end_time))
                 frames = report.frames[first:last]
                 _check_gaps(history, stream, frames, start_time, verdict)
+                _measure_unsettled_gaps(history, stream, frames, verdict)
                 _check_resumption(stream, frames, outages, verdict)
 
 
@@ -171,12 +174,16 @@ def _check_deliveries(
 
 
 def _has_working_path(
-    history: History, phones: list[str], start_time: float, end_time: float
+    history: History,
+    phones: list[str],
+    start_time: float,
+    end_time: float,
+    settle_s: float = SETTLE_S,
 ) -> bool:
     """Whether both phones ran and had a settled link, and at most one server had a fault."""
 
     def is_faulty(target: str) -> bool:
-        return bool(history.find_faults([target], start_time - SETTLE_S, end_time))
+        return bool(history.find_faults([target], start_time - settle_s, end_time))
 
     return sum(map(is_faulty, history.server_names)) <= 1 and not any(
         is_faulty(phone) or all(map(is_faulty, history.link_names[phone])) for phone in phones
@@ -229,6 +236,20 @@ def _check_gaps(
                     for target in [EMULATOR, *phones, *history.server_names]
                 ),
             )
+
+
+def _measure_unsettled_gaps(
+    history: History, stream: StreamRecord, frames: list[FrameOutcome], verdict: Verdict
+) -> None:
+    phones = [stream.sender, stream.receiver]
+    for gap in _find_gaps(frames):
+        times = gap[0].send_time, gap[-1].send_time
+        is_settled = _has_working_path(history, phones, *times)
+        if not is_settled and _has_working_path(history, phones, *times, UNSETTLED_S):
+            gap_ms = len(gap) * FRAME_INTERVAL_MS
+            verdict.counts["p2.unsettled_gaps"] += 1
+            verdict.counts["p2.unsettled_gaps_over_limit"] += gap_ms > GAP_LIMIT_MS
+            verdict.update_maximum("p2.unsettled_gap_ms", gap_ms)
 
 
 def _find_gaps(frames: list[FrameOutcome]) -> list[list[FrameOutcome]]:
