@@ -5,9 +5,9 @@ namespace roamlink {
 GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
     : timer_(media_loop, [this] { advance(); }), links_(std::move(log)) {}
 
-void GuardedCore::start(std::shared_ptr<const DeviceIdentity> identity,
+void GuardedCore::start(const std::shared_ptr<const DeviceIdentity>& identity,
                         EndpointEnvironment environment, const EndpointSettings& settings) {
-  core_.emplace(std::move(identity), environment, settings, read_clock());
+  core_.emplace(identity, environment, settings, read_clock());
   timer_.set_deadline(kDistantPast);
 }
 

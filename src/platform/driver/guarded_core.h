@@ -24,7 +24,7 @@ class GuardedCore {
   GuardedCore(EventLoop& media_loop, LogFunction log);
 
   /// `environment.sink` must lead to `get_links()`. Precedes all other use.
-  void start(std::shared_ptr<const DeviceIdentity> identity, EndpointEnvironment environment,
+  void start(const std::shared_ptr<const DeviceIdentity>& identity, EndpointEnvironment environment,
              const EndpointSettings& settings);
   /// Closes the connections, destroys the core and ends all waits.
   void close();
