@@ -233,6 +233,7 @@ Scenario read_scenario(const toml::table& document, double scale) {
     reader.read("forwards_for_neighbors", scenario.gateway.forwards_for_neighbors);
     reader.read("rate_limit_bits_per_s", scenario.gateway.rate_limit_bits_per_s);
     reader.read("uses_neighbors", scenario.gateway.uses_neighbors);
+    reader.read("is_always_eager", scenario.gateway.is_always_eager);
   });
   root.read_table("tuning", [&](TableReader& reader) { read_tuning(reader, scenario.tuning); });
   read_link_profiles(root, scenario.link_profiles);

@@ -17,6 +17,8 @@ constexpr Duration kStandbyJitter = 600ms;
 constexpr Duration kStandbyDelayAfterFailure = 15s;
 constexpr Duration kSilentDelayAfterFailure = 4s;
 constexpr Duration kFailureJitter = 1s;
+// A phone with more peers belongs to a crew, whose voice would overload the remaining uplinks.
+constexpr std::size_t kMaxEagerPeerCount = 3;
 // Covers the time from the last frame that arrived to the detection of the failure.
 constexpr Duration kVoiceMemory = 1500ms;
 // A second uplink must last this long, so that a flapping one does not cause handshakes.
@@ -40,6 +42,10 @@ constexpr unsigned kMeteredCost = 1U << 8;
 
 }  // namespace
 
+bool UplinkClient::is_eager() const {
+return context_.settings.is_always_eager || context_.links.get_connection_count() <= kMaxEagerPeerCount;
+}
+
 void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now) {
   Need need = Need::kNone;
   const bool has_local_link = std::ranges::any_of(context_.links.get_links(), [](const auto* link) {
@@ -49,7 +55,7 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
   if (context_.settings.uses_neighbors && has_local_link) {
     if (uplinks.empty()) {
       need = Need::kUrgent;
-    } else if (has_sessions && std::ranges::count(uplinks, false, &Uplink::is_dependent) < 2) {
+    } else if (has_sessions && is_eager() && std::ranges::count(uplinks, false, &Uplink::is_dependent) < 2) {
       need = Need::kStandby;
     }
   }
@@ -66,7 +72,7 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
 void UplinkClient::plan_solicitations(TimePoint now) {
   solicitation_count_ = 0;
   solicitation_time_ = now;
-  if (need_ == Need::kUrgent && now - voice_time_ < kVoiceMemory) return;
+  if (need_ == Need::kUrgent && is_eager() && now - voice_time_ < kVoiceMemory) return;
   if (need_ == Need::kStandby) {
     solicitation_time_ += kMinStandbyDelay + generate_jitter(context_.random, kStandbyJitter);
   }
