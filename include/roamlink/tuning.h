@@ -31,7 +31,7 @@ enum class FileCongestionControl : std::uint8_t {
 struct Tuning {
   RedundancyMode redundancy_mode = RedundancyMode::kAdaptive;
   /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
-  std::uint32_t max_gap_frames = 2;
+  std::uint32_t max_gap_frames = 3;
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
   /// changed. Turn off only to measure its gain; see journal/overload.md.
   bool pairs_frames = true;

@@ -19,7 +19,7 @@ constexpr std::uint32_t kInitialChallengeCount = 8;
 constexpr Duration kVoiceSearchDelay = 100ms;
 // The delay after each round. Even the fastest rate is far below that of the voice that it
 // replaces.
-constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 90ms, 120ms, 150ms};
+constexpr std::array<Duration, 4> kVoiceSearchIntervals{45ms, 120ms, 150ms, 200ms};
 constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
@@ -162,7 +162,9 @@ void PathChecker::search_for_voice(TimePoint now) {
   for (LocalLink* link : links) {
     if (link->is_silent() && has_heard_link && search_round_count_ % 4 != 1) continue;
     if (search_round_count_ % 2 == 1) request_challenge(*link, now);
-    for (const bool is_relayed : {true, false}) {
+    // Later rounds alternate, because the peer has probably lost all its links and will announce itself.
+if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
+for (const bool is_relayed : {true, false}) {
       if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
     }
   }
