@@ -43,7 +43,8 @@ constexpr unsigned kMeteredCost = 1U << 8;
 }  // namespace
 
 bool UplinkClient::is_eager() const {
-return context_.settings.is_always_eager || context_.links.get_connection_count() <= kMaxEagerPeerCount;
+  return context_.settings.is_always_eager ||
+         context_.links.get_connection_count() <= kMaxEagerPeerCount;
 }
 
 void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now) {
@@ -55,7 +56,8 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
   if (context_.settings.uses_neighbors && has_local_link) {
     if (uplinks.empty()) {
       need = Need::kUrgent;
-    } else if (has_sessions && is_eager() && std::ranges::count(uplinks, false, &Uplink::is_dependent) < 2) {
+    } else if (has_sessions && is_eager() &&
+               std::ranges::count(uplinks, false, &Uplink::is_dependent) < 2) {
       need = Need::kStandby;
     }
   }

@@ -53,8 +53,8 @@ class UplinkClient {
   [[nodiscard]] unsigned rate_offer(DeviceId device, const UplinkOffer& offer) const;
   [[nodiscard]] bool has_gateway_failed(const Gateway& gateway) const;
   /// Returns whether the device keeps a standby gateway, and uses one at once for voice.
-[[nodiscard]] bool is_eager() const;
-void plan_solicitations(TimePoint now);
+  [[nodiscard]] bool is_eager() const;
+  void plan_solicitations(TimePoint now);
   void send_solicitation(TimePoint now);
   void open_gateway(const Candidate& candidate, TimePoint now);
   void send_request(Gateway& gateway, TimePoint now);

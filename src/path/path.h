@@ -87,8 +87,10 @@ struct Path {
     return local == other.local && remote->link == other.remote->link;
   }
 
-  [[nodiscard]] bool uses_cellular_link() const { return local->config.kind == LinkKind::kCellular || remote->link_kind == LinkKind::kCellular; }
-/// Returns whether this path avoids a radio link of `other`. Only then does a copy on it guard
+  [[nodiscard]] bool uses_cellular_link() const {
+    return local->config.kind == LinkKind::kCellular || remote->link_kind == LinkKind::kCellular;
+  }
+  /// Returns whether this path avoids a radio link of `other`. Only then does a copy on it guard
   /// against a likely failure, and add no load to the link that carries the original.
   [[nodiscard]] bool avoids_radio_link(const Path& other) const {
     return (local != other.local && other.local->config.kind != LinkKind::kWired) ||

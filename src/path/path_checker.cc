@@ -162,9 +162,10 @@ void PathChecker::search_for_voice(TimePoint now) {
   for (LocalLink* link : links) {
     if (link->is_silent() && has_heard_link && search_round_count_ % 4 != 1) continue;
     if (search_round_count_ % 2 == 1) request_challenge(*link, now);
-    // Later rounds alternate, because the peer has probably lost all its links and will announce itself.
-if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
-for (const bool is_relayed : {true, false}) {
+    // Later rounds alternate, because the peer has probably lost all its links and will announce
+    // itself.
+    if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
+    for (const bool is_relayed : {true, false}) {
       if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
     }
   }

@@ -61,15 +61,15 @@ constexpr unsigned kMaxOverloadedIntervalCount = 3;
 
 // In a group, a queue is the rare exception: the rate falls far below the capacity, and takes about
 // ten seconds to return. See journal/file-headroom.md.
-constexpr double kHeadroomFactor = 0.5;
+constexpr double kHeadroomFactor = 0.25;
 /// 2 Mbit/s, the capacity for about 35 further voice streams.
 constexpr double kMaxHeadroom = 250'000;
 /// The relative growth per second at kHeadroomReferenceRate; it falls with the fourth root.
-constexpr double kHeadroomGrowth = 0.06;
+constexpr double kHeadroomGrowth = 0.03;
 constexpr double kHeadroomReferenceRate = 25'000;
 constexpr Duration kHeadroomQuietTime = 10s;
 constexpr double kHeadroomAcceleration = 0.05;
-constexpr double kMaxGroupGrowth = 1;
+constexpr double kMaxGroupGrowth = 0.4;
 /// A shorter queue may be jitter, and causes only the ordinary decrease.
 constexpr Duration kQueueConfirmationTime = 40ms;
 

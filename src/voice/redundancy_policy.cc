@@ -79,8 +79,9 @@ bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
   // Pairing slows the detection of a failure, which matters while a standby could take over.
   const PathSelector::Paths& standbys = selector_.get_standbys();
   // A crew that has lost a tower is exposed only where it still uses cellular links.
-const bool is_settled = is_in_group && is_disturbed && !active->uses_cellular_link();
-return standbys.empty() || !standbys.front()->avoids_radio_link(*active) || estimate.is_overloaded() || is_settled;
+  const bool is_settled = is_in_group && is_disturbed && !active->uses_cellular_link();
+  return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||
+         estimate.is_overloaded() || is_settled;
 }
 
 bool RedundancyPolicy::should_thin_frames(Duration time_left, TimePoint disturbance_time,
@@ -121,7 +122,7 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
                                choice.alternatives.front()->avoids_radio_link(*choice.primary);
   const std::uint32_t copy_period = (is_overloaded ? 2 : 1) * (has_other_radio ? 1 : 2);
   if (index % copy_period != 0) return;
-if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
+  if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
     plan.copies.push_back({choice.alternatives.front()});
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (has_other_radio && recovery_time != kNever && now - recovery_time >= kFanOutDelay) {

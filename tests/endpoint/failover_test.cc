@@ -54,7 +54,7 @@ TEST(FailoverTest, RescueSavesEveryFrameWhenPathsAreFast) {
 
 TEST(FailoverTest, CopiesBoundGapWhenPathsAreSlow) {
   for (int frame_count = 50; frame_count < 56; ++frame_count) {
-    EXPECT_LE(measure_gap(50ms, 80ms, frame_count), 2) << frame_count;
+    EXPECT_LE(measure_gap(50ms, 80ms, frame_count), Tuning{}.max_gap_frames) << frame_count;
   }
 }
 
