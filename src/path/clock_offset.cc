@@ -19,6 +19,7 @@ constexpr Duration kMinJump = 15ms;
 // A link that came up during an overload has measured the pool through the same queue as the
 // connection's first samples. At first, a base delay is therefore trusted only up to a usual value.
 constexpr Duration kSettlingDuration = 6s;
+constexpr Duration kMaxQueueDuration = 15s;
 constexpr Duration kUsualBaseDelay = 70ms;
 constexpr Duration kMaxSettlingMargin = 30ms;
 
@@ -86,7 +87,9 @@ Duration ClockOffset::get_deadline_margin() const {
   const Duration error = (upper_bound_ - lower_bound_) / 2;
   // Until a round trip settles it, the lower bound may be stale.
   if (suspects_step()) return path_rtt_ / 2 - error + kMaxErrorMargin;
-  Duration base_delay = base_delay_.value_or(error);
+  // An excess that outlasts every queue is a route that has become slower since it was measured.
+  const bool may_be_queue = *update_time_ - handshake_time_ < kMaxQueueDuration;
+  Duration base_delay = may_be_queue ? base_delay_.value_or(error) : error;
   if (base_delay_ && *update_time_ - handshake_time_ < kSettlingDuration) {
     base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
   }

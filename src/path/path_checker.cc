@@ -26,7 +26,7 @@ constexpr Duration kBackgroundSearchInterval = 480ms;
 constexpr Duration kBackgroundSearchDelay = 2500ms;
 constexpr Duration kAnnouncementWait = 2500ms;
 constexpr Duration kFinalSearchAge = 22s;
-constexpr std::uint32_t kRoundsPerProbe = 8;
+constexpr std::uint32_t kRoundsPerProbe = 3;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
@@ -126,11 +126,11 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   const TimePoint recovery_time = selector_.get_recovery_time();
   if (recovery_time != kNever && !demand.needs_path &&
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time)
-    probe_links(now);
+    probe_links(demand.has_voice, now);
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))
-    probe_links(now);
+    probe_links(demand.has_voice, now);
   const bool is_congested = std::ranges::any_of(table_.get_paths(), [now](const Path& path) {
     return now - path.remote->congestion_time < kCongestionHoldTime;
   });
@@ -149,10 +149,12 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   ++search_round_count_;
 }
 
-void PathChecker::probe_links(TimePoint now) {
+void PathChecker::probe_links(bool has_voice, TimePoint now) {
   if (!selector_.has_confirmed_path_before()) return;
   for (LocalLink* link : context_.links.get_links()) {
-    if (selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
+    // A standby's link may have lost its NAT mappings unnoticed, and voice cannot wait to find out.
+    const bool is_unheard = has_voice && link->receive_time < selector_.get_recovery_time();
+    if (is_unheard || selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
   }
 }
 

@@ -41,7 +41,7 @@ class PathChecker {
 
   void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
-  void probe_links(TimePoint now);
+  void probe_links(bool has_voice, TimePoint now);
   void search_for_voice(TimePoint now);
   void search_in_background(TimePoint now);
   /// Asks the peer, wherever it is bound now, to challenge `link`.

@@ -225,9 +225,12 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   if (context_.tuning.skips_leases) {
     for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
   }
-  const bool has_selected = selector_.update_selection(demand, now);
-  if (has_selected) checker_.invalidate_plan();
-  return has_selected;
+  if (!selector_.update_selection(demand, now)) return false;
+  checker_.invalidate_plan();
+  // In a crew, a failover is the first sign of a tower failure, before any link is known to be
+  // lost.
+  if (context_.is_in_group) table_.mark_disturbance(selector_.get_failover_time());
+  return true;
 }
 
 void PathManager::send_checks(TimePoint now) {

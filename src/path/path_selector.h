@@ -62,6 +62,10 @@ class PathSelector {
   }
   /// Returns whether a path on `link` has failed during the current recovery.
   [[nodiscard]] bool is_suspect_link(const LocalLink& link) const;
+  /// Returns when the active path was last replaced because it had failed, if that was recently.
+  [[nodiscard]] TimePoint get_failover_time() const {
+    return last_failure_ ? last_failure_->time : kDistantPast;
+  }
   /// Returns when the selection changes if nothing is answered, or `kNever`.
   [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
 

@@ -60,12 +60,12 @@ constexpr double kCompetingLossFactor = 0.8;
 constexpr unsigned kMaxOverloadedIntervalCount = 3;
 
 // In a group, a queue is the rare exception: the rate falls far below the capacity, and takes about
-// ten seconds to return. See journal/file-headroom.md.
-constexpr double kHeadroomFactor = 0.25;
+// twenty seconds to return. See journal/file-headroom.md.
+constexpr double kHeadroomFactor = 0.3;
 /// 2 Mbit/s, the capacity for about 35 further voice streams.
 constexpr double kMaxHeadroom = 250'000;
 /// The relative growth per second at kHeadroomReferenceRate; it falls with the fourth root.
-constexpr double kHeadroomGrowth = 0.03;
+constexpr double kHeadroomGrowth = 0.035;
 constexpr double kHeadroomReferenceRate = 25'000;
 constexpr Duration kHeadroomQuietTime = 10s;
 constexpr double kHeadroomAcceleration = 0.05;
