@@ -32,6 +32,11 @@ files stop for 8 to 12 s after a failover, so they miss the target of progress w
 The pause needs a group, a connection that is 6 s old, and a rate below 4 Mbit/s; a single call or a
 fast link never causes it.
 
+A lossy link can also lose every path for 600 ms, which stopped files for the whole pause (fuzz seed
+66251). The pause therefore ends when the failed pairs of links return on paths that carried files
+before. On seeds 1 to 5 this changed the on-time ratio by at most 0.001, and the longest gaps from 100,
+40, 900, 320 and 40 ms to 200, 80, 720, 320 and 40 ms.
+
 ## Open
 
 Senders whose own paths do not fail get no signal, and keep about 7% of the shared Wi-Fi uplink while

@@ -23,24 +23,35 @@ constexpr Duration kMinPauseInterval = 10s;
 
 void FailoverGuard::handle_observation(const Observation& observation, RandomSource& random,
                                        TimePoint now) {
-  if (detect_failover(observation, now) && observation.is_in_group &&
-      observation.remote_rate < kMaxCrowdedRate && now - start_time_ >= kMinConnectionAge &&
-      now - pause_end_ >= kMinPauseInterval) {
-    pause_end_ = now + kMinPause + generate_jitter(random, kPauseJitter);
-  }
-}
-
-bool FailoverGuard::detect_failover(const Observation& observation, TimePoint now) {
-  decltype(known_link_pairs_) link_pairs;
+  LinkPairSet link_pairs;
   for (const FilePath& path : observation.paths) {
     link_pairs.set(to_underlying(path.local_link) * kMaxLinkCount +
                    to_underlying(path.remote_link));
   }
+  if (detect_failover(observation, link_pairs, now) && observation.is_in_group &&
+      observation.remote_rate < kMaxCrowdedRate && now - start_time_ >= kMinConnectionAge &&
+      now - pause_end_ >= kMinPauseInterval) {
+    pause_end_ = now + kMinPause + generate_jitter(random, kPauseJitter);
+  }
+  if (now >= pause_end_) {
+    failed_link_pairs_.reset();
+    return;
+  }
+  const bool has_recovered = failed_link_pairs_.any() && (failed_link_pairs_ & ~link_pairs).none();
+  if (!has_recovered) return;
+  failed_link_pairs_.reset();
+  // The previous paths work again, so the outage was packet loss and no call changed its network.
+  if (!observation.has_unused_path) pause_end_ = now;
+}
+
+bool FailoverGuard::detect_failover(const Observation& observation, LinkPairSet link_pairs,
+                                    TimePoint now) {
   known_link_pairs_ |= link_pairs;
   const bool is_pair_missing = known_link_pairs_ != link_pairs;
   missing_time_ = is_pair_missing ? std::min(missing_time_, now) : kNever;
   if (is_pair_missing || observation.has_unresponsive_path) suspicion_time_ = now;
   if (is_pair_missing && now - missing_time_ >= kFailureConfirmationTime) {
+    failed_link_pairs_ |= known_link_pairs_ & ~link_pairs;
     known_link_pairs_ = link_pairs;
     return true;
   }

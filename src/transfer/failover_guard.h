@@ -19,6 +19,7 @@ class FailoverGuard {
     std::span<const FilePath> paths;
     bool has_unresponsive_path = false;
     bool has_new_path = false;
+    bool has_unused_path = false;  ///< One of `paths`, selected or not, has never carried files.
     bool is_in_group = false;
     /// The sum of the pacing rates of the paths that were recently used and are not local.
     double remote_rate = 0;
@@ -31,9 +32,13 @@ class FailoverGuard {
   [[nodiscard]] TimePoint get_pause_end() const { return pause_end_; }
 
  private:
-  [[nodiscard]] bool detect_failover(const Observation& observation, TimePoint now);
+  using LinkPairSet = std::bitset<kMaxLinkCount * kMaxLinkCount>;
 
-  std::bitset<kMaxLinkCount * kMaxLinkCount> known_link_pairs_;
+  [[nodiscard]] bool detect_failover(const Observation& observation, LinkPairSet link_pairs,
+                                     TimePoint now);
+
+  LinkPairSet known_link_pairs_;
+  LinkPairSet failed_link_pairs_;  ///< The pairs that have had no path during the current pause.
   TimePoint start_time_;
   TimePoint missing_time_ = kNever;  ///< Since when a known pair of links has had no path.
   TimePoint suspicion_time_ = kDistantPast;

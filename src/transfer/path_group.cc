@@ -68,12 +68,13 @@ void PathGroup::refresh_selection(TimePoint now) {
   refresh_time_ = now + kRefreshInterval;
   const std::span<const FilePath> available_paths = channel_.get_file_paths(now);
   const std::vector<FilePath> paths = choose_paths(available_paths, now);
+  const auto is_new = [&](const FilePath& path) { return find_sender(path.id) == nullptr; };
   if (!failover_guard_) failover_guard_.emplace(now);
   failover_guard_->handle_observation(
       {.paths = available_paths,
        .has_unresponsive_path = !std::ranges::all_of(selected_, &PathSender::is_responsive),
-       .has_new_path = std::ranges::any_of(
-           paths, [&](const FilePath& path) { return find_sender(path.id) == nullptr; }),
+       .has_new_path = std::ranges::any_of(paths, is_new),
+       .has_unused_path = std::ranges::any_of(available_paths, is_new),
        .is_in_group = is_in_group(),
        .remote_rate = get_remote_rate(now)},
       context_.random, now);
@@ -89,7 +90,7 @@ void PathGroup::refresh_selection(TimePoint now) {
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
   for (PathSender* sender : selected_) {
-    if (!sender->is_local()) sender->pause_until(failover_guard_->get_pause_end());
+    sender->set_pause_end(sender->is_local() ? kDistantPast : failover_guard_->get_pause_end());
   }
 }
 

@@ -49,7 +49,7 @@ bool PathSender::is_window_full() const {
 }
 
 std::size_t PathSender::get_segment_size(TimePoint now) {
-  if (!is_responsive() || pacing_time_ > now || is_window_full()) return 0;
+  if (!is_responsive() || std::max(pacing_time_, pause_end_) > now || is_window_full()) return 0;
   const double rate = controller_->get_pacing_rate();
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
   if (rate > kFullPacketRate) sends_small_packets_ = false;
@@ -254,10 +254,11 @@ TimePoint PathSender::get_next_timeout() const {
 }
 
 TimePoint PathSender::get_send_time() const {
-  if (!is_responsive() || is_window_full() || application_limited_time_ >= pacing_time_) {
+  const TimePoint ready_time = std::max(pacing_time_, pause_end_);
+  if (!is_responsive() || is_window_full() || application_limited_time_ >= ready_time) {
     return kNever;
   }
-  return std::max(pacing_time_, send_time_ + kPacingQuantum);
+  return std::max(ready_time, send_time_ + kPacingQuantum);
 }
 
 }  // namespace roamlink

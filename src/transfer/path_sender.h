@@ -41,7 +41,8 @@ class PathSender {
   /// Returns false, and reports the bytes as lost, if the path has lost its lease.
   /// Precondition: `data` is not empty and fits `get_segment_size`.
   bool send_segment(TransferHandle handle, std::uint64_t offset, ByteView data, TimePoint now);
-  void pause_until(TimePoint time) { pacing_time_ = std::max(pacing_time_, time); }
+  /// No file bytes are sent before `time`, which replaces the previous value.
+  void set_pause_end(TimePoint time) { pause_end_ = time; }
   /// Records that the path could have sent, but no transfer had bytes for it.
   void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
 
@@ -109,6 +110,7 @@ class PathSender {
 
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = 0;
+  TimePoint pause_end_ = kDistantPast;
   TimePoint pacing_time_;
   TimePoint send_time_ = kDistantPast;
   TimePoint data_time_ = kDistantPast;

@@ -53,6 +53,13 @@ TEST_P(FuzzTest, FixedSeedsViolateNothing) {
   }
 }
 
+TEST(FuzzRegressionTest, PreviouslyFailingSeedsViolateNothing) {
+  for (const std::uint64_t seed : {12'505U, 30'992U, 66'251U}) {
+    const FuzzResult result = unwrap(run_fuzz_case(seed));
+    EXPECT_THAT(list_violations(result.world, result.summary), IsEmpty());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, FuzzTest, testing::Range<std::uint64_t>(0, 5));
 
 }  // namespace

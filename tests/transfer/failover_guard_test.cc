@@ -42,6 +42,26 @@ TEST_F(FailoverGuardTest, PausesAtOnceWhenNewPathReplacesUnresponsivePath) {
   EXPECT_TRUE(is_paused());
 }
 
+TEST_F(FailoverGuardTest, ResumesWhenPreviousPathRecovers) {
+  remove_path();
+  observe_for(1s);
+  EXPECT_TRUE(is_paused());
+  observation_.paths = paths_;
+  observe_for(100ms);
+  EXPECT_FALSE(is_paused());
+}
+
+TEST_F(FailoverGuardTest, StaysPausedWhenLinkRecoversWithAnotherPath) {
+  remove_path();
+  observe_for(1s);
+  observation_.paths = paths_;
+  observation_.has_unused_path = true;
+  observe_for(100ms);
+  observation_.has_unused_path = false;
+  observe_for(1s);
+  EXPECT_TRUE(is_paused());
+}
+
 TEST_F(FailoverGuardTest, IgnoresShortOutageAndAdditionalPath) {
   remove_path();
   observe_for(400ms);
