@@ -1,8 +1,8 @@
 """A pool and its devices as real processes on the loopback interface. Needs no namespace."""
 
 import contextlib
+import functools
 import itertools
-import random
 import socket
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -17,6 +17,7 @@ SERVER_COUNT = 3
 SERVER_PORT_COUNT = 4
 FIRST_PORT, LAST_PORT = 10_000, 32_000
 """Below the kernel's ephemeral range, so that no Endpoint takes a port before its use."""
+PORT_RANGE_SIZE = 250
 COMMAND_TIMEOUT_S = 60.0
 MAX_DATAGRAM_SIZE = 65_535
 BINDING_ENVIRONMENT = {
@@ -25,10 +26,36 @@ BINDING_ENVIRONMENT = {
 }
 
 
+class PortRange:
+    """Ports that no other process takes from this module, so parallel tests cannot collide."""
+
+    def __init__(self) -> None:
+        # The name of an abstract socket is a lock that ends with its process.
+        self._lock = socket.socket(socket.AF_UNIX)
+        for start in range(FIRST_PORT, LAST_PORT, PORT_RANGE_SIZE):
+            with contextlib.suppress(OSError):
+                self._lock.bind(f"\0roamlink-lab-ports-{start}")
+                self._start = self._next_port = start
+                return
+        raise LabError(f"other processes hold all ports from {FIRST_PORT} to {LAST_PORT}")
+
+    def allocate_ports(self, count: int) -> int:
+        """Return the first of the next `count` ports. Wraps around at the end of the range."""
+        if self._next_port + count > self._start + PORT_RANGE_SIZE:
+            self._next_port = self._start
+        self._next_port += count
+        return self._next_port - count
+
+
+@functools.cache
+def get_port_range() -> PortRange:
+    return PortRange()
+
+
 def find_free_ports(count: int) -> int:
     """Return the first of `count` consecutive ports that are free for UDP and TCP."""
-    while True:
-        first_port = random.SystemRandom().randrange(FIRST_PORT, LAST_PORT - count)
+    for _ in range(PORT_RANGE_SIZE):
+        first_port = get_port_range().allocate_ports(count)
         with contextlib.suppress(OSError):
             for port, kind in itertools.product(
                 range(first_port, first_port + count), (socket.SOCK_DGRAM, socket.SOCK_STREAM)
@@ -36,6 +63,7 @@ def find_free_ports(count: int) -> int:
                 with socket.socket(type=kind) as probe:
                     probe.bind(("127.0.0.1", port))
             return first_port
+    raise LabError(f"no {count} consecutive ports are free in this process's range")
 
 
 class LocalProcess(Process):
