@@ -87,6 +87,16 @@ void Connection::close(CloseReason reason, TimePoint now) {
   handle_reset(reason, now);
 }
 
+void Connection::handle_revocation(TimePoint now) {
+  if (channel_) {
+    close(CloseReason::kRevoked, now);
+    return;
+  }
+  drop_keys();
+  start_handshake(now);
+  is_peer_revoked_ = true;
+}
+
 void Connection::handle_reset(CloseReason reason, TimePoint now) {
   calls_.restart_table(reason);
   release_transfers(reason, now);
@@ -99,7 +109,7 @@ void Connection::start_handshake(TimePoint now) {
   initiator_ =
       std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
   connect_time_ = now;
-  is_peer_unregistered_ = is_pool_impaired_ = false;
+  is_peer_revoked_ = is_peer_unregistered_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
     initiator_->set_certificate(*certificate, now);
   }
@@ -225,15 +235,17 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
 }
 
 TimePoint Connection::advance_handshake(TimePoint now) {
-  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
+  const bool is_unknown =
+      (is_peer_unregistered_ || is_peer_revoked_) && !initiator_->get_peer_serial();
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout =
       is_pool_impaired_ ? kRebindDuration + kConnectTimeout / 2 : kConnectTimeout;
   const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
   if (is_pool_impaired_) calls_.extend_connect_timeouts(failure_time);
   if (now >= failure_time) {
-    if (is_unknown) calls_.close_calls(CloseReason::kUnknownPeer);
-    release_transfers(is_unknown ? CloseReason::kUnknownPeer : CloseReason::kPeerUnreachable, now);
+    const CloseReason reason = is_peer_revoked_ ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
+    if (is_unknown) calls_.close_calls(reason);
+    release_transfers(is_unknown ? reason : CloseReason::kPeerUnreachable, now);
     // A call that was opened later has its own timeout, and gets a new handshake.
     drop_keys();
     return now;

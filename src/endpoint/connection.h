@@ -62,6 +62,8 @@ class Connection final : private FileChannel::Owner {
   /// Sets whether transfers use the connection.
   void set_retained(bool is_retained);
   void close(CloseReason reason, TimePoint now);
+  /// Closes an established connection. A handshake first looks for a replacement of the peer.
+  void handle_revocation(TimePoint now);
 
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
   void handle_certificate(const Certificate& certificate, TimePoint now);
@@ -98,6 +100,7 @@ class Connection final : private FileChannel::Owner {
   DeviceId peer_;
   bool is_retained_ = false;
   bool is_confirmed_ = false;
+  bool is_peer_revoked_ = false;
   bool is_peer_unregistered_ = false;
   bool is_pool_impaired_ = false;  ///< There are signs that the peer's bindings may be lost.
   std::uint32_t handshake_count_ = 0;

@@ -104,7 +104,7 @@ void Device::close_revoked_connections(TimePoint now) {
   update_connections([&](Connection& connection) {
     const std::optional<std::uint32_t> serial = connection.get_peer_serial();
     if (serial && directory_.get_pool_map().is_revoked(*serial)) {
-      connection.close(CloseReason::kRevoked, now);
+      connection.handle_revocation(now);
     }
   });
 }

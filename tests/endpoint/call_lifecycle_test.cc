@@ -37,6 +37,34 @@ TEST_F(CallLifecycleTest, ConnectsWithoutServerAndCarriesFramesBothWays) {
   EXPECT_THAT(alice.deliveries, SizeIs(500));
 }
 
+/// alice calls with bob's cached certificate, and learns from a neighbor that it is revoked.
+class RevocationDuringHandshakeTest : public CallLifecycleTest {
+ protected:
+  void SetUp() override {
+    network.connect(alice, bob);
+    bob.core->remove_link(LinkId{0}, network.now);
+    network.revoke_phone(bob);
+    network.restart_phone(alice);
+    alice.events.clear();
+    ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+    network.add_phone("carol");
+    network.run_for(500ms);
+    ASSERT_TRUE(alice.core->get_pool_map().is_revoked(bob.identity->certificate));
+  }
+};
+
+TEST_F(RevocationDuringHandshakeTest, CallReachesTheReplacement) {
+  const Phone& replacement = network.add_phone("bob");
+  network.run_for(3s);
+  EXPECT_THAT(replacement.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), IsEmpty());
+}
+
+TEST_F(RevocationDuringHandshakeTest, CallClosesWithoutReplacement) {
+  network.run_for(3s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kRevoked)));
+}
+
 TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
   const CallId call = network.connect(alice, bob);
   ASSERT_THAT(alice.core->send_frame(call, Bytes(80), {}, network.now), IsOk());

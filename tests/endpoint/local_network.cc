@@ -33,6 +33,10 @@ void LocalNetwork::restart_phone(Phone& phone) {
   }
 }
 
+void LocalNetwork::revoke_phone(const Phone& phone) {
+  ASSERT_TRUE(fleet_.revoke_serials(std::array{phone.identity->certificate.serial}));
+}
+
 void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& datagram) {
   const auto& [link, destination] = datagram.route;
   const Segment& segment = segments.at(to_underlying(link));

@@ -63,6 +63,8 @@ class LocalNetwork {
   Phone& add_phone(const std::string& name);
   /// Replaces the phone's Endpoint, as after a crash.
   void restart_phone(Phone& phone);
+  /// Only phones that are added later start with the pool map that revokes `phone`.
+  void revoke_phone(const Phone& phone);
   void run_for(Duration duration);
   /// Submits one frame on `call` every 20 ms.
   void talk(Phone& phone, CallId call, int frame_count);
