@@ -31,13 +31,12 @@ enum class FileCongestionControl : std::uint8_t {
 struct Tuning {
   RedundancyMode redundancy_mode = RedundancyMode::kAdaptive;
   /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
-  std::uint32_t max_gap_frames = 3;
+  std::uint32_t max_gap_frames = 4;
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
   /// changed. Turn off only to measure its gain; see journal/overload.md.
   bool pairs_frames = true;
-  /// Skips every third frame that is too slow to pair, while a queue grows after a link has
-  /// changed.
-  /// Turn off only to measure its gain; see journal/overload.md.
+  /// Skips every third or second frame that is too slow to pair, while a queue grows after a link
+  /// has changed. Turn off only to measure its gain; see journal/overload.md.
   bool thins_frames = true;
   /// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
   /// but floods shared links. For experiments only; see journal/check-budget.md.

@@ -20,7 +20,8 @@ std::uint64_t get_slot_bit(Duration offset) {
 
 TimePoint Lease::get_end_time() const {
   if (unanswered_slots_ == 0) return expiry_time_;
-  return std::min(expiry_time_, first_slot_time_ + unanswered_limit_ - kSlotDuration);
+  const Duration limit = has_unanswered_voice_ ? kUnansweredMediaLimit : unanswered_limit_;
+  return std::min(expiry_time_, first_slot_time_ + limit - kSlotDuration);
 }
 
 void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt) {
@@ -29,7 +30,8 @@ void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt)
   clear_media_until(challenge_time);
 }
 
-void Lease::record_media(TimePoint now) {
+void Lease::record_media(TimePoint now, bool is_voice) {
+  has_unanswered_voice_ = is_voice || (has_unanswered_voice_ && has_unanswered_media());
   if (unanswered_slots_ == 0) first_slot_time_ = now;
   const std::uint64_t slot_bit = get_slot_bit(now - first_slot_time_);
   // An answer clears a whole slot, so a later packet of the same slot is also noted in the next.

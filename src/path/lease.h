@@ -25,7 +25,8 @@ class Lease {
   void grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt);
   void revoke() { expiry_time_ = kDistantPast; }
 
-  void record_media(TimePoint now);
+  /// `is_voice` keeps the limit for unanswered media at 300 ms, however slow the path seems.
+  void record_media(TimePoint now, bool is_voice = false);
   /// Records that media sent at `send_time` was answered. Never revives an ended lease.
   void record_answer(TimePoint send_time, TimePoint now);
 
@@ -34,6 +35,7 @@ class Lease {
 
   TimePoint expiry_time_ = kDistantPast;
   Duration unanswered_limit_ = kUnansweredMediaLimit;
+  bool has_unanswered_voice_ = false;
   TimePoint last_media_time_ = kDistantPast;
   /// Bit i is set if unanswered media was sent in slot i after `first_slot_time_`. Bit 63 also
   /// stands for all later slots. If any bit is set, bit 0 is.

@@ -41,6 +41,9 @@ class PacketSender {
     return protector_.get_next_packet_number(PacketSpace::kRealtime);
   }
 
+  /// Sets whether every call has a deadline that suits a path too slow for ordinary voice.
+  void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
+
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);
   /// Sends `header` and `data` as one payload. Returns the packet's number, or `std::nullopt` if
@@ -63,6 +66,7 @@ class PacketSender {
   DeviceId peer_;
   PacketProtector& protector_;
   std::uint8_t addressed_count_ = 0;
+  bool has_long_deadline_ = false;
 };
 
 /// Returns which of a device's home servers the attempt with this index should use. Devices bind to

@@ -122,8 +122,8 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   frame.is_scheduled = true;
   frame.has_no_predecessor = previous == nullptr || previous->precedes_skip;
   frame.precedes_skip = call->skips_next_frame =
-      index + 1 == frames.size() && frame.sequence % 3 == 1 && !frame.ends_talkspurt &&
-      paths_.is_crew_call() &&
+      index + 1 == frames.size() && (frame.sequence % 3 == 1 || active->estimate.is_overloaded()) &&
+      !frame.ends_talkspurt && paths_.is_crew_call() &&
       policy_.should_thin_frames(get_time_left(frame, now),
                                  paths_.get_table().get_disturbance_time(), now);
   const FrameCopy& first_copy = plan.copies.front();

@@ -22,7 +22,7 @@ constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 constexpr Duration kDisturbanceMemory = 15s;
 constexpr Duration kCongestionMemory = 5s;
 constexpr Duration kPairingHeadroom = 2ms;
-constexpr Duration kThinningHeadroom = 4ms;
+constexpr Duration kThinningHeadroom = 14ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
 

@@ -59,6 +59,12 @@ TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
   EXPECT_FALSE(voice_lease.is_valid(kStart + 2300ms));
 }
 
+TEST(LeaseTest, VoiceKeepsLimitWhenQueueMakesPathSeemSlow) {
+  Lease lease = make_granted_lease(400ms);
+  lease.record_media(kStart + 2s, /*is_voice=*/true);
+  EXPECT_FALSE(lease.is_valid(kStart + 2300ms));
+}
+
 TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
   SeededRandom random(1);
   for (int trial = 0; trial < 300; ++trial) {
