@@ -36,6 +36,9 @@ The same code at full scale gave p99 820 ms: a few of the 80 regions still colla
 | No standby gateway, and no immediate gateway, on a phone with over three peers | 160 | 98 / 51 | 0.979 |
 | The same with transfers | 280 | 143 / 73 | 0.978 |
 | Transfers in a group cut to a quarter, not a half, and regrow half as fast (utilization 0.33 to 0.23) | 180 | 116 / 51 | 0.978 |
+| Factor 0.3, a failover counts as a link loss, standby links are probed in a recovery | 240 | 128 / 62 | 0.978 |
+| A copy every fifth frame; skipping starts with 14 ms of slack (five of the six seeds) | 140 | 81 / 33 | 0.980 |
+| Every second frame is skipped past 22 ms of queue (five of the six seeds) | 120 | 65 / 21 | 0.980 |
 
 A quarter left a link that is 90% voice with too little for files (0.39 against the test's 0.40), so the factor is 0.3.
 

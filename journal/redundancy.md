@@ -28,6 +28,7 @@ Simulated, `peak_tower_failure --scale 0.2`, seed 1, no transfers, no gateways, 
 its radio awake. It is sent only where a rescue would be too slow, and only over other radios.
 
 I expected more copies to be better up to 1.6 times the bytes. They are not: past about 1.3, overload costs more than failures
-do. The default began at every third frame, and was thinned when larger runs showed the copies feeding the overload. The unit
-test of the gap follows `Tuning::max_gap_frames`. Copies over the same radios (a dispatcher's second wired link, a second relay)
+do. The default began at every third frame, and was thinned when larger runs showed the copies feeding the overload. It is now
+every fifth, and the unit test of the gap follows `Tuning::max_gap_frames`. That test then showed that a slower standby's copy missed
+its feedback and let the lease lapse, so the copy now leads the request by the difference in delay. Copies over the same radios (a dispatcher's second wired link, a second relay)
 were pure load.

@@ -33,6 +33,14 @@ std::uint32_t get_slow_feedback_period(const Path& path) {
       std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), 3, 6));
 }
 
+/// Returns by how many frames a copy precedes the request for feedback, so that it arrives first
+/// and the same feedback answers both. Otherwise the standby's lease could lapse in a failure.
+std::uint32_t get_copy_lead(const Path& primary, const Path& standby, std::uint32_t period) {
+  const Duration lag = standby.estimate.get_pessimistic_delay() - primary.estimate.get_delay();
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(lag / kFrameInterval + 1, 1, period - 1));
+}
+
 /// Returns the frames that a failure of `active` costs if `standby` is used only after detection.
 std::int64_t predict_gap_frames(const Path& active, const Path& standby, Duration time_left) {
   const Duration standby_delay = standby.estimate.get_delay();
@@ -175,9 +183,10 @@ void RedundancyPolicy::plan_steady(const Choice& choice, FramePlan& plan) {
   if (needs_copies) period = tuning_.max_gap_frames + 1;
   plan.copies.front().requests_feedback = frames_since_request_ + 1 >= std::max(period, 2U);
 
-  // The copy precedes the request, so that the same feedback answers both.
-  const bool is_copy_due = needs_copies && frames_since_request_ + 2 >= period &&
-                           (period == 1 || !plan.copies.front().requests_feedback);
+  const bool is_copy_due =
+      needs_copies &&
+      (period == 1 ||
+       frames_since_request_ + 1 + get_copy_lead(primary, *standby, period) == period);
   const bool is_lossy = is_adaptive && !is_timeout_useful && !primary.estimate.is_congested() &&
                         primary.estimate.get_loss_ratio() > kMaxUnprotectedLoss;
   const bool always_copies = tuning_.redundancy_mode == RedundancyMode::kAlwaysDuplicate;
