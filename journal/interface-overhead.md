@@ -8,16 +8,17 @@ requests and events. A command with its own Endpoint uses the same code over a s
 bridge charges a datagram's wait in the socket, from the kernel's timestamp, to its deadline.
 Forwarding frames over the control socket was not built. Python uses ctypes, which needs no compiler.
 
-`bench.bindings.overhead_bench --rounds 3`, always on 32 cores shared with builds and simulations:
+`bench.bindings.overhead_bench --rounds 3`, on 32 cores that, except in the last row, also ran builds and simulations:
 
 | Load average, priority | C++ p99, ms | Added p99, ms: C, Python, CLI | Goodput ratio: C, Python, CLI |
 |---|---|---|---|
 | 32 to 73, normal | 4.83 | 1.68, 5.31, 6.34 | 0.99, 0.91, 0.94 |
 | 61 to 70, normal | 1.70 | 0.62, 1.69, 1.49 | 0.90, 0.86, 0.94 |
 | 70 to 76, nice -10 | 0.90 | -0.05, 1.29, 1.49 | 0.87, 0.91, 0.94 |
+| Idle, normal | 0.36 | -0.02, 0.16, 0.26 | 1.02, 1.02, 1.00 |
 
 The added median was at most 0.05 ms for C, 0.31 ms for Python and 0.25 ms for the CLI. Python and
-the CLI missed the 1 ms target in every run. The likely cause is waiting for a core at each extra
-wakeup, but no profile or idle machine has confirmed it. No file byte crosses any of these
+the CLI missed the 1 ms target in every run under load, and met it on the idle machine. That fits a
+wait for a core at each extra wakeup, but no profile has confirmed it. No file byte crosses any of these
 interfaces, and the C ABI's ratio moved from 0.99 to 0.87 with no change to it, so three rounds
 under this load cannot resolve 10%.

@@ -20,14 +20,17 @@ These were built together and not measured one by one.
 
 ## Result
 
-1.0 to 1.4 times coturn up to 100,000 packets/s, and 1.8 to 2.1 at 400,000. The second figure is not a
+Under load, 1.0 to 1.4 times coturn up to 100,000 packets/s, and 1.8 to 2.1 at 400,000. The second figure is not a
 pass: coalescing only starts when packets have queued for tens of milliseconds. With 4,000 flows at 50
 packets/s, two packets to one destination are never in one batch.
 
-Every run shared the machine with a load average of 65 to 100, and the relay got 0.4 to 1.0 of a core.
+Those runs shared the machine with a load average of 65 to 100, and the relay got 0.4 to 1.0 of a core.
 A profile at 100,000 packets/s had 68% in the kernel, and 17% in three functions that each do one hash
 lookup or one copy (`find_binding`, `push_datagram`, `authenticate_sender`), which suggests cache misses.
 No tuning could be judged under that noise.
+
+On an idle machine the ratios are 1.2 to 1.4 up to 100,000 packets/s, 1.7 to 1.8 at 200,000 (all
+delivered, at a median delay of 16 ms) and 1.7 to 2.6 at 400,000. The target is missed there too.
 
 ## Not tried
 
