@@ -13,9 +13,9 @@ constexpr Duration kHoldDuration = 36s;
 constexpr Duration kIdleDuration = 120s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
 constexpr Duration kFirstLookupDelay = 500ms;
-// When servers have failed, an idle peer binds again only with its next keepalive, within this
-// time.
-constexpr Duration kRebindDuration = 28s;
+// When servers have failed, an idle peer binds again only after its next keepalive (up to 25 s) has
+// timed out repeatedly. Finding that binding can then take most of `kConnectTimeout`.
+constexpr Duration kRebindDuration = 30s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
 
@@ -238,8 +238,7 @@ TimePoint Connection::advance_handshake(TimePoint now) {
   const bool is_unknown =
       (is_peer_unregistered_ || is_peer_revoked_) && !initiator_->get_peer_serial();
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
-  const Duration timeout =
-      is_pool_impaired_ ? kRebindDuration + kConnectTimeout / 2 : kConnectTimeout;
+  const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
   if (is_pool_impaired_) calls_.extend_connect_timeouts(failure_time);
   if (now >= failure_time) {
