@@ -3,7 +3,6 @@
 import os
 import random
 import shutil
-import time
 from pathlib import Path
 
 import pytest
@@ -17,7 +16,6 @@ SCENARIO_PATH = Path(__file__).resolve().parents[2] / "scenarios" / "registry_ch
 REPLICATION_PORT = SERVER_PORT + 2
 PROGRESS_UPDATE_COUNT = 400
 TIMEOUT_S = 120
-MAP_DISTRIBUTION_S = 20
 
 
 class LoadedPool:
@@ -231,9 +229,6 @@ def test_servers_are_added_removed_and_declared_lost(pool):
     pool.start_pool_command("remove", "--lost", second.name).wait_for_success(TIMEOUT_S)
     assert [row["name"] for row in pool.get_status()] == [third.name, "new1", "new2"]
 
-    # docs/registry.md requires each device to make contact before the last server of its map stops.
-    # A device sends an update every 2 s on average.
-    time.sleep(MAP_DISTRIBUTION_S)
     pool.processes[third].kill()
     pool.finish_load()
 
