@@ -73,7 +73,7 @@ void Connection::drop_keys() {
   initiator_.reset();
   channel_.reset();
   is_confirmed_ = false;
-  hold_time_ = kNever;
+  hold_time_ = peer_close_time_ = kNever;
 }
 
 void Connection::release_transfers(CloseReason reason, TimePoint now) {
@@ -194,8 +194,9 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
   bool is_valid = false;
   if (packet.header.space == PacketSpace::kRealtime) {
     const Channel::PacketResult result = channel_->handle_packet(packet, now);
-    if (result == Channel::PacketResult::kClosesConnection)
-      handle_reset(CloseReason::kPeerClose, now);
+    if (result == Channel::PacketResult::kClosesConnection) {
+      peer_close_time_ = calls_.handle_peer_close(now);
+    }
     is_valid = result != Channel::PacketResult::kMalformed;
   } else if (packet.header.has_media == (packet.header.space >= PacketSpace::kFirstFile)) {
     const PathTable& table = channel_->get_paths().get_table();
@@ -216,6 +217,7 @@ void Connection::prepare_paths(TimePoint now) {
 }
 
 TimePoint Connection::get_expiry_time() const {
+  if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
   return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
 }
@@ -256,7 +258,8 @@ TimePoint Connection::advance_handshake(TimePoint now) {
 
 TimePoint Connection::advance_channel(TimePoint now) {
   if (now >= get_expiry_time()) {
-    handle_reset(CloseReason::kHoldExpired, now);
+    const bool is_closed = peer_close_time_ != kNever;
+    handle_reset(is_closed ? CloseReason::kPeerClose : CloseReason::kHoldExpired, now);
     return now;
   }
   if (channel_->advance(now)) context_.transfers.handle_paths_changed(peer_, now);

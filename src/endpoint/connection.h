@@ -106,6 +106,8 @@ class Connection final : private FileChannel::Owner {
   std::uint32_t handshake_count_ = 0;
   TimePoint connect_time_;        ///< When the current handshake started.
   TimePoint hold_time_ = kNever;  ///< From when the connection counts as held.
+  /// When the channel that the peer has closed is dropped: once its last frames have expired.
+  TimePoint peer_close_time_ = kNever;
   TimePoint lookup_time_ = kDistantPast;
   CallTable calls_;
   FrameQueue frames_;

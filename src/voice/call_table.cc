@@ -6,6 +6,17 @@
 #include <tuple>
 
 namespace roamlink {
+namespace {
+
+/// Keeps `call` open while its last frames may be in flight or waiting for the application.
+void schedule_peer_close(CallState& call, TimePoint now) {
+  if (call.is_closing()) return;
+  const TimePoint frame_time = call.receive_cadence.get_frame_time();
+  call.close_time = std::max(now, frame_time + call.entry.options.deadline);
+  call.close_reason = CloseReason::kPeerClose;
+}
+
+}  // namespace
 
 CallTable::CallTable(std::uint32_t table_serial, const std::string& peer_name,
                      bool opens_even_numbers, EventQueue& events)
@@ -92,6 +103,16 @@ void CallTable::restart_table(CloseReason reason) {
   }
 }
 
+TimePoint CallTable::handle_peer_close(TimePoint now) {
+  TimePoint close_time = now;
+  for (CallState& call : get_calls()) {
+    if (!call.is_accepted) continue;
+    schedule_peer_close(call, now);
+    close_time = std::max(close_time, call.close_time);
+  }
+  return close_time;
+}
+
 void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
   if (list.version <= peer_version_) return;
   peer_version_ = list.version;
@@ -106,11 +127,8 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
         call.entry.revision = entry->revision;
         call.entry.options.deadline = entry->options.deadline;
       }
-    } else if (to_underlying(call.entry.number) < limit && !call.is_closing()) {
-      // The last frames may still be in flight on a slower path.
-      const TimePoint frame_time = call.receive_cadence.get_frame_time();
-      call.close_time = std::max(now, frame_time + call.entry.options.deadline);
-      call.close_reason = CloseReason::kPeerClose;
+    } else if (to_underlying(call.entry.number) < limit) {
+      schedule_peer_close(call, now);
     }
   }
   for (const CallEntry& entry : list.calls) {

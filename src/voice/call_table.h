@@ -74,6 +74,8 @@ class CallTable {
   /// Closes the calls that the peer knew, and numbers the others anew for a new connection.
   void restart_table(CloseReason reason);
 
+  /// Schedules the end of every call that the peer knew, and returns when the last one ends.
+  [[nodiscard]] TimePoint handle_peer_close(TimePoint now);
   /// Applies `list` unless a newer one is known.
   void handle_peer_list(const CallList& list, TimePoint now);
   [[nodiscard]] std::uint32_t get_peer_version() const { return peer_version_; }

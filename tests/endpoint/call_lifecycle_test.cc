@@ -78,6 +78,17 @@ TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
               IsError(ErrorCode::kClosed, "closed"));
 }
 
+TEST_F(CallLifecycleTest, ClosingTheEndpointDeliversLastFrame) {
+  const CallId call = network.connect(alice, bob);
+  ASSERT_THAT(alice.core->send_frame(call, Bytes(80), {}, network.now), IsOk());
+  alice.core->advance(network.now);
+  alice.core->close_connections(network.now);
+  network.run_for(kDefaultFrameDeadline + 20ms);
+  EXPECT_THAT(bob.deliveries, SizeIs(1));
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kPeerClose)));
+  EXPECT_THAT(bob.core->get_status(network.now).peers, IsEmpty());
+}
+
 TEST_F(CallLifecycleTest, CalleeCanDecline) {
   network.connect(alice, bob);
   bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
