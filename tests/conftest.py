@@ -1,19 +1,30 @@
 """Fixtures that every Python test can use."""
 
+import faulthandler
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
+TEARDOWN_TIMEOUT_S = 120
 
 pytest_plugins = ["tests.support.loopback_fixtures"]
 
 # A shell starts background jobs with SIGINT ignored, and child processes inherit that. With a
 # handler here, they start with the default action.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_teardown():
+    """Ends a worker whose teardown hangs. pytest-timeout stops its timer when a test fails."""
+    faulthandler.dump_traceback_later(TEARDOWN_TIMEOUT_S, exit=True, file=sys.__stderr__)
+    yield
+    faulthandler.cancel_dump_traceback_later()
 
 
 @pytest.fixture(scope="session")
