@@ -214,7 +214,8 @@ class RegistryClient::Implementation {
       ++drop_counters_.unauthenticated_count;
     } else if (!reply) {
       ++drop_counters_.malformed_count;
-    } else if (!dispatch_reply(request_id, *reply, now)) {
+    } else if (reply->status != RegistryReplyStatus::kEpochNotice &&
+               !dispatch_reply(request_id, *reply, now)) {
       ++drop_counters_.replayed_count;
     } else {
       is_revoked_ |= reply->status == RegistryReplyStatus::kRevoked;

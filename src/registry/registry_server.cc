@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "base/paced_rounds.h"
 #include "base/random.h"
 #include "registry/map_exchange.h"
 #include "registry/request_handler.h"
@@ -35,7 +36,7 @@ class RegistryServer::Implementation {
         voter_(context_, synchronizer_),
         replies_(pool_, client_sink, random),
         coordinator_(context_, synchronizer_, voter_, replies_),
-        requests_(context_, coordinator_, replies_, options.is_shedding_enabled) {}
+        requests_(context_, coordinator_, replies_, devices_, options.is_shedding_enabled) {}
 
   void handle_client_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                               TimePoint now) {
@@ -76,12 +77,13 @@ class RegistryServer::Implementation {
     coordinator_.advance(now);
     deliver_votes(now);
     log_.start_commit(now);
+    send_epoch_notices(now);
     transport_.flush_messages();
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min({input_time_, log_.get_next_timeout(), synchronizer_.get_next_timeout(),
-                     coordinator_.get_next_timeout()});
+                     coordinator_.get_next_timeout(), epoch_notices_.get_next_timeout()});
   }
 
   [[nodiscard]] double get_admitted_share(TimePoint now) const {
@@ -98,6 +100,7 @@ class RegistryServer::Implementation {
     if (!has_same_servers) {
       table_.update_placements();
       synchronizer_.restart_merges(has_skipped_epoch, now);
+      epoch_notices_.start_rounds(devices_.list_serials(), now);
     }
     for (const ServerId peer : pool_.get_peers()) {
       transport_.queue_message(peer, replication::EpochNotice{});
@@ -111,12 +114,13 @@ class RegistryServer::Implementation {
   }
 
   [[nodiscard]] RegistryStatus get_status() const {
-    RegistryStatus status{.epoch = pool_.get_epoch(),
-                          .record_count = table_.get_record_count(),
-                          .unmerged_servers = synchronizer_.get_unmerged_servers(),
-                          .is_handoff_complete = synchronizer_.is_handoff_complete(),
-                          .storage_error = log_.get_error(),
-                          .counters = counters_};
+    RegistryStatus status{
+        .epoch = pool_.get_epoch(),
+        .record_count = table_.get_record_count(),
+        .unmerged_servers = synchronizer_.get_unmerged_servers(),
+        .is_handoff_complete = synchronizer_.is_handoff_complete() && !epoch_notices_.is_active(),
+        .storage_error = log_.get_error(),
+        .counters = counters_};
     status.counters.commit_count = log_.get_commit_count();
     return status;
   }
@@ -150,6 +154,17 @@ class RegistryServer::Implementation {
     }
   }
 
+  /// A device that makes no request until the last server of its map stops could never find the
+  /// pool.
+  void send_epoch_notices(TimePoint now) {
+    while (const std::optional<std::uint32_t> serial = epoch_notices_.poll_recipient(now)) {
+      if (const DeviceContact* contact = devices_.find_contact(*serial)) {
+        replies_.send_reply(replies_.make_requester(*contact),
+                            {.status = RegistryReplyStatus::kEpochNotice});
+      }
+    }
+  }
+
   DatagramSink& client_sink_;
   StunResponder stun_;
   RegistryCounters counters_;
@@ -163,7 +178,9 @@ class RegistryServer::Implementation {
   Voter voter_;
   ReplySender replies_;
   Coordinator coordinator_;
+  RecentDevices devices_;
   RequestHandler requests_;
+  PacedRounds<std::uint32_t> epoch_notices_;  ///< By the serials of the devices.
   std::vector<ReplicationMessage> messages_;
   TimePoint input_time_ = kNever;  ///< Of the first input since the last `advance`.
 };

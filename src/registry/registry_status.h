@@ -28,7 +28,8 @@ struct RegistryStatus {
   /// The servers that this start has not merged from yet. Until it has, the server neither votes
   /// nor answers for the records that it shares with them.
   std::vector<ServerId> unmerged_servers;
-  /// The server has merged from all others, durably, under the current membership.
+  /// The server has merged from all others, durably, under the current membership, and has
+  /// announced that membership to the devices that it heard from recently.
   bool is_handoff_complete = false;
   /// Why the last commit failed; empty if it succeeded.
   std::string storage_error;

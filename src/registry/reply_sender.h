@@ -1,7 +1,9 @@
 #pragma once
 
+#include "crypto/pool_key.h"
 #include "crypto/sealed_datagram.h"
 #include "registry/pool_view.h"
+#include "registry/recent_devices.h"
 #include "wire/registry_messages.h"
 
 namespace roamlink {
@@ -17,6 +19,12 @@ class ReplySender {
  public:
   ReplySender(const PoolView& pool, DatagramSink& sink, RandomSource& random)
       : pool_(pool), sink_(sink), nonces_(random) {}
+
+  [[nodiscard]] Requester make_requester(const DeviceContact& contact) const {
+    return {contact.route,
+            derive_registry_key(pool_.get_identity().pool_secret, contact.serial, contact.device),
+            contact.request_id};
+  }
 
   /// Fills in the epoch.
   void send_reply(const Requester& requester, RegistryReply reply) {

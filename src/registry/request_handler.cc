@@ -1,6 +1,5 @@
 #include "registry/request_handler.h"
 
-#include "crypto/pool_key.h"
 #include "crypto/pool_map_download.h"
 
 namespace roamlink {
@@ -20,10 +19,12 @@ constexpr std::uint64_t kMaxVersionIncrement = 1'000'000 * kVersionsPerGeneratio
 }  // namespace
 
 RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator,
-                               ReplySender& replies, bool is_shedding_enabled)
+                               ReplySender& replies, RecentDevices& devices,
+                               bool is_shedding_enabled)
     : context_(context),
       coordinator_(coordinator),
       replies_(replies),
+      devices_(devices),
       is_shedding_enabled_(is_shedding_enabled),
       retry_after_budget_(kRetryAftersPerSecond, kRetryAfterBurstCount),
       handshakes_(context.pool, replies, context.random, context.counters) {}
@@ -60,10 +61,8 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
                                            AeadNonce nonce, MutableByteView datagram,
                                            TimePoint now) {
   DropCounters& drops = context_.counters.dropped_datagrams;
-  const Requester requester{
-      route,
-      derive_registry_key(context_.pool.get_identity().pool_secret, header.serial, header.device),
-      nonce.counter};
+  const DeviceContact contact{header.serial, header.device, route, nonce.counter};
+  const Requester requester = replies_.make_requester(contact);
   const std::optional<ByteView> plaintext =
       open_sealed_datagram(requester.key, datagram, kRegistryRequestHeaderSize);
   if (!plaintext || header.server != context_.pool.get_own_id()) {
@@ -75,15 +74,15 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
     ++drops.malformed_count;
     return;
   }
-  switch (device_limiter_.check_request(header.serial, nonce, request->kind, now)) {
-    case DeviceLimiter::Verdict::kReplayed:
+  switch (devices_.record_request(contact, nonce, request->kind, now)) {
+    case RecentDevices::Verdict::kReplayed:
       ++drops.replayed_count;
       break;
-    case DeviceLimiter::Verdict::kRateLimited:
+    case RecentDevices::Verdict::kRateLimited:
       ++drops.rate_limited_count;
       shed_request(route, nonce.counter, now);
       break;
-    case DeviceLimiter::Verdict::kAccepted:
+    case RecentDevices::Verdict::kAccepted:
       dispatch_request(requester, header, *request, now);
       break;
   }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "registry/coordinator.h"
-#include "registry/device_limiter.h"
 #include "registry/handshake_responder.h"
 #include "registry/load_shedder.h"
+#include "registry/recent_devices.h"
 
 namespace roamlink {
 
@@ -11,7 +11,7 @@ namespace roamlink {
 class RequestHandler {
  public:
   RequestHandler(ReplicaContext& context, Coordinator& coordinator, ReplySender& replies,
-                 bool is_shedding_enabled);
+                 RecentDevices& devices, bool is_shedding_enabled);
 
   void handle_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                        TimePoint now);
@@ -35,11 +35,11 @@ class RequestHandler {
   ReplicaContext& context_;
   Coordinator& coordinator_;
   ReplySender& replies_;
+  RecentDevices& devices_;
   bool is_shedding_enabled_;
   LoadShedder shedder_;
   TokenBucket retry_after_budget_;
   HandshakeResponder handshakes_;
-  DeviceLimiter device_limiter_;
 };
 
 }  // namespace roamlink

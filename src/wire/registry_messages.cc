@@ -157,7 +157,7 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
   RegistryReply reply{.status = reader.read<RegistryReplyStatus>(),
                       .epoch = reader.read_varint(),
                       .version = reader.read_varint()};
-  if (reply.status > RegistryReplyStatus::kPoolMapChunk) return std::nullopt;
+  if (reply.status > RegistryReplyStatus::kEpochNotice) return std::nullopt;
   if (reply.status == RegistryReplyStatus::kStaleRecord) reply.age = decode_duration(reader);
   if (has_record(reply.status)) {
     reply.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);

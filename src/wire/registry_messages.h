@@ -79,6 +79,7 @@ enum class RegistryReplyStatus : std::uint8_t {
   kSuperseded,  ///< The pool holds a higher version than that of the update.
   kRevoked,
   kPoolMapChunk,
+  kEpochNotice,  ///< Answers no request: the servers of the pool have changed.
 };
 
 /// The cleartext prefix of a sealed reply has the request id: the counter of the request's nonce.

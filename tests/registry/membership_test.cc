@@ -125,6 +125,21 @@ TEST_F(MembershipTest, DeviceFindsNewMapWhenAllItsHomesAreGone) {
   EXPECT_NE(pool.run_update(device, 30s), 0);
 }
 
+TEST_F(MembershipTest, DeviceThatSendsNothingDuringHandoffFindsNewServers) {
+  const std::uint64_t version = pool.run_update(writer);
+  pool.should_hold = [&](const Packet& packet) {
+    return packet.destination == writer.node && pool.held_packets.size() < 2;
+  };
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.run_for(100ms);
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  for (const Node server : {0, 1, 2}) pool.stop_server(server);
+
+  EXPECT_EQ(pool.run_update(writer, 30s), version + 1);
+  EXPECT_EQ(pool.held_packets.size(), 2);
+}
+
 TEST_F(MembershipTest, RefusesUnknownDuplicateAndLastServer) {
   PoolMapContents contents = get_contents();
   EXPECT_THAT(mark_servers_joining(pool.fleet, make_server_specs(1), contents),

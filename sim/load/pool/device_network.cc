@@ -12,8 +12,8 @@ namespace {
 /// cheaply than replies to real phones.
 constexpr std::size_t kSocketCount = 32;
 constexpr int kSocketBufferSize = 2 << 20;
-/// Longer than a server holds a request.
-constexpr Duration kSenderRetentionPeriod = 3s;
+/// Replies and notices reach a phone for as long as a common NAT keeps the mapping of its request.
+constexpr Duration kSenderRetentionPeriod = 30s;
 
 std::uint64_t read_request_id(ByteView request) {
   if (const auto unsealed = decode_unsealed_datagram(request)) return unsealed->request_id;
