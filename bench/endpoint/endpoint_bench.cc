@@ -1,151 +1,123 @@
 // The protocol cost of one frame, sent plus received, with its feedback and checks and without
 // system calls, beside the cost of the cipher alone.
+//
+// The inputs of all phones are recorded first, and then replayed to one phone at a time. Each phone
+// so has the processor's caches to itself, as on its own device, and no network model is timed.
 
 #include <benchmark/benchmark.h>
+#include <sodium.h>
 
-#include <array>
 #include <deque>
-#include <memory>
 #include <set>
-#include <stdexcept>
-#include <vector>
 
 #include "base/time_util.h"
-#include "crypto/random_sources.h"
-#include "roamlink/endpoint_core.h"
-#include "support/memory_state_cache.h"
+#include "bench_phone.h"
 #include "support/test_fleet.h"
-#include "virtual_storage/virtual_transfer_storage.h"
-#include "wire/byte_io.h"
 
 namespace roamlink {
 namespace {
 
-constexpr std::size_t kFrameSize = 80;
 constexpr Duration kFrameInterval = 20ms;
-constexpr std::array kLinkKinds{LinkKind::kWifi, LinkKind::kMesh};
+constexpr std::size_t kMeasuredFrameCount = 50'000;
+// Covers two renewals of each silent call.
+constexpr Duration kMinMeasuredDuration = 9s;
 
-SocketAddress get_address(std::size_t phone_index, LinkId link) {
-  return {std::array<std::uint8_t, 4>{10, to_underlying(link), 0, 1},
-          static_cast<std::uint16_t>(phone_index + 1)};
-}
-
-void require_success(const Result<void>& result) {
-  if (!result) throw std::runtime_error(result.error().message);
-}
-
-struct Transit {
-  TimePoint arrival_time;
-  std::size_t receiver_index = 0;
-  Route route;
-  std::size_t size = 0;
-  std::array<std::uint8_t, 480> payload;
-};
-
-/// Phone 0 has a call with each other phone, over two links with the same one-way delay.
-class Star {
+/// Records the inputs of a dispatcher, phone 0, and of its peers. It has one call with each peer,
+/// over two links with the same one-way delay.
+class Recording {
  public:
-  Star(std::size_t peer_count, Duration delay) : delay_(delay), transits_(1 << 16) {
-    for (std::size_t index = 0; index <= peer_count; ++index) add_phone(index);
-    for (std::size_t index = 1; index <= peer_count; ++index) {
-      calls_.push_back(phones_[0].core->open_call(fmt::format("phone{}", index), {}, now_).value());
-      advance_phone(0);
+  Recording(std::size_t peer_count, Duration delay) : delay_(delay), logs_(peer_count + 1) {
+    SeededRandom random(1);
+    FleetAuthority fleet = test::create_test_fleet(random);
+    for (std::size_t index = 0; index <= peer_count; ++index) {
+      identities_.push_back(std::make_shared<DeviceIdentity>(
+          fleet.issue_device(fmt::format("phone{}", index), random)));
+      phones_.emplace_back(identities_, index,
+                           std::bind_front(&Recording::route_datagram, this, index));
+      apply_input(index, {now_});
+    }
+    for (std::uint32_t index = 1; index <= peer_count; ++index) {
+      apply_input(0, {now_, PhoneInput::Kind::kOpenCall, index});
       run_for(2ms);
     }
     run_for(10s);
+    run_talk(peer_count);
   }
 
-  /// Submits one frame on each of the first `call_count` calls and runs for one frame interval.
-  void send_frames(std::size_t call_count) {
-    const std::array<std::uint8_t, kFrameSize> frame{};
-    for (std::size_t index = 0; index < call_count; ++index) {
-      benchmark::DoNotOptimize(phones_[0].core->send_frame(calls_[index], frame, {}, now_));
-    }
-    advance_phone(0);
-    run_for(kFrameInterval);
-  }
+  [[nodiscard]] std::size_t get_phone_count() const { return phones_.size(); }
+  [[nodiscard]] std::int64_t get_submitted_count() const { return submitted_count_; }
+  [[nodiscard]] std::int64_t get_packet_count() const { return packet_count_; }
 
-  std::int64_t delivered_count = 0;
-  std::int64_t packet_count = 0;
+  /// Replays the inputs of one phone. Returns the time that those during the talk took.
+  Duration replay_phone(std::size_t index, std::int64_t& delivered_count) const {
+    BenchPhone phone(identities_, index, [](const Route& /*route*/, ByteView /*datagram*/) {});
+    const std::vector<PhoneInput>& inputs = logs_[index].inputs;
+    const auto talk = std::ranges::lower_bound(inputs, talk_time_, {}, &PhoneInput::time);
+    for (const PhoneInput& input : std::span(inputs.begin(), talk)) phone.handle_input(input);
+    const Duration duration = measure_inputs(phone, {talk, inputs.end()});
+    delivered_count += phone.get_delivered_count();
+    return duration;
+  }
 
  private:
-  struct Phone final : DatagramSink {
-    Phone(Star& owner, std::size_t phone_index) : star(owner), index(phone_index) {}
-    void send_datagram(const Route& route, TrafficClass /*traffic_class*/,
-                       ByteView payload) override {
-      star.route_datagram(index, route, payload);
-    }
-
-    Star& star;
-    std::size_t index;
+  struct Log {
+    std::vector<PhoneInput> inputs;
     TimePoint timeout = kNever;
-    test::MemoryStateCache cache;
-    VirtualTransferStorage storage;
-    std::unique_ptr<EndpointCore> core;
   };
 
-  void add_phone(std::size_t index) {
-    Phone& phone = phones_.emplace_back(*this, index);
-    const auto identity = std::make_shared<DeviceIdentity>(
-        fleet_.issue_device(fmt::format("phone{}", index), random_));
-    phone.core = std::make_unique<EndpointCore>(
-        identity, EndpointEnvironment{phone, random_, phone.cache, phone.storage},
-        EndpointSettings{}, now_);
-    for (std::size_t link_index = 0; link_index < kLinkKinds.size(); ++link_index) {
-      const auto link = static_cast<LinkId>(link_index);
-      require_success(phone.core->add_link(
-          link, {"link", kLinkKinds.at(link_index), {get_address(index, link)}}, now_));
-    }
-    advance_phone(index);
-    // Stands in for the peer's beacon, which would reach every phone on the link.
-    if (index == 0) return;
-    phones_[0].cache.store_value(fmt::format("peer-{:016x}", to_underlying(identity->device_id)),
-                                 encode_certificate(identity->certificate));
-    require_success(phones_[0].core->add_peer_candidate(identity->certificate.name,
-                                                        get_address(index, LinkId{0}), now_));
+  /// Not inlined, so that a profiler can be limited to it.
+  [[gnu::noinline]] static Duration measure_inputs(BenchPhone& phone,
+                                                   std::span<const PhoneInput> inputs) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    for (const PhoneInput& input : inputs) phone.handle_input(input);
+    return std::chrono::steady_clock::now() - start_time;
   }
 
-  void route_datagram(std::size_t sender_index, const Route& route, ByteView payload) {
-    if (route.remote.get_ip()[0] != 10) return;
-    ++packet_count;
-    Transit& transit = transits_[transit_end_++ % transits_.size()];
-    transit.arrival_time = now_ + delay_;
-    transit.receiver_index = route.remote.get_port() - 1U;
-    transit.route = {route.link, get_address(sender_index, route.link)};
-    transit.size = payload.size();
-    std::ranges::copy(payload, transit.payload.begin());
+  /// One call in ten talks, in alternating directions, with evenly spread frames.
+  void run_talk(std::size_t call_count) {
+    const std::size_t talking_count = (call_count + 9) / 10;
+    const Duration spacing = kFrameInterval / talking_count;
+    const Duration duration =
+        std::max<Duration>(kMinMeasuredDuration, spacing * kMeasuredFrameCount);
+    talk_time_ = now_;
+    packet_count_ = 0;
+    for (; now_ < talk_time_ + duration; run_for(spacing)) {
+      const auto call = static_cast<std::uint32_t>(submitted_count_++ % talking_count);
+      const bool is_from_peer = call % 2 == 1;
+      apply_input(is_from_peer ? call + 1 : 0,
+                  {now_, PhoneInput::Kind::kFrame, is_from_peer ? 0 : call});
+    }
+    run_for(2 * delay_);
   }
 
-  void advance_phone(std::size_t index) {
-    Phone& phone = phones_[index];
-    phone.core->advance(now_);
-    while (const std::optional<Event> event = phone.core->poll_event()) {
-      const auto* ready = std::get_if<FrameReadyEvent>(&*event);
-      while (ready != nullptr && phone.core->receive_frame(ready->call, now_)) ++delivered_count;
-    }
-    // As in a real driver, a timer is moved only to an earlier time.
-    if (const TimePoint timeout = phone.core->get_next_timeout(); timeout < phone.timeout) {
-      timers_.erase({phone.timeout, index});
-      timers_.emplace(phone.timeout = timeout, index);
-    }
+  void route_datagram(std::size_t sender_index, const Route& route, ByteView datagram) {
+    ++packet_count_;
+    transits_.emplace_back(
+        route.remote.get_port() - 1U,
+        PhoneInput{.time = now_ + delay_,
+                   .kind = PhoneInput::Kind::kDatagram,
+                   .route = {route.link, get_phone_address(sender_index, route.link)},
+                   .datagram = Bytes(datagram.begin(), datagram.end())});
+  }
+
+  void apply_input(std::size_t index, PhoneInput input) {
+    Log& log = logs_[index];
+    timers_.erase({log.timeout, index});
+    log.timeout = phones_[index].handle_input(log.inputs.emplace_back(std::move(input)));
+    timers_.emplace(log.timeout, index);
   }
 
   void run_for(Duration duration) {
     const TimePoint end_time = now_ + duration;
     while (true) {
-      Transit& transit = transits_[transit_begin_ % transits_.size()];
-      const TimePoint arrival_time = transit_begin_ == transit_end_ ? kNever : transit.arrival_time;
+      const TimePoint arrival_time = transits_.empty() ? kNever : transits_.front().second.time;
       const auto [timeout, timer_index] = *timers_.begin();
       now_ = std::max(now_, std::min({arrival_time, timeout, end_time}));
       if (arrival_time <= now_) {
-        ++transit_begin_;
-        phones_[transit.receiver_index].core->handle_datagram(
-            transit.route, MutableByteView(transit.payload).first(transit.size), now_);
-        advance_phone(transit.receiver_index);
+        apply_input(transits_.front().first, std::move(transits_.front().second));
+        transits_.pop_front();
       } else if (timeout <= now_) {
-        timers_.erase(timers_.begin());
-        phones_[timer_index].timeout = kNever;
-        advance_phone(timer_index);
+        apply_input(timer_index, {now_});
       } else {
         return;
       }
@@ -153,50 +125,64 @@ class Star {
   }
 
   Duration delay_;
-  TimePoint now_{1000s};
-  SeededRandom random_{1};
-  FleetAuthority fleet_ = test::create_test_fleet(random_);
-  std::deque<Phone> phones_;
-  std::vector<CallId> calls_;
-  std::vector<Transit> transits_;
-  std::size_t transit_begin_ = 0;
-  std::size_t transit_end_ = 0;
-  std::set<std::pair<TimePoint, std::size_t>> timers_{{kNever, 0}};
+  TimePoint now_ = kStartTime;
+  TimePoint talk_time_;
+  Identities identities_;
+  std::deque<BenchPhone> phones_;
+  std::vector<Log> logs_;
+  std::deque<std::pair<std::size_t, PhoneInput>> transits_;  ///< With the receiver's index.
+  std::set<std::pair<TimePoint, std::size_t>> timers_;
+  std::int64_t submitted_count_ = 0;
+  std::int64_t packet_count_ = 0;
 };
 
-benchmark::Counter make_frame_cost(std::int64_t frame_count) {
-  return {static_cast<double>(frame_count),
-          benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+/// Returns the time in which libsodium's ChaCha20-Poly1305 seals and opens one packet with a frame.
+Duration measure_cipher() {
+  constexpr int kPacketCount = 20'000;
+  constexpr std::size_t kTextSize = kFrameSize + 7;
+  const SymmetricKey key{};
+  const std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce{};
+  const std::array<std::uint8_t, 7> header{};
+  std::array<std::uint8_t, kTextSize + kAeadTagSize> packet{};
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (int count = 0; count < kPacketCount; ++count) {
+    crypto_aead_chacha20poly1305_ietf_encrypt(packet.data(), nullptr, packet.data(), kTextSize,
+                                              header.data(), header.size(), nullptr, nonce.data(),
+                                              key.data());
+    benchmark::DoNotOptimize(crypto_aead_chacha20poly1305_ietf_decrypt(
+        packet.data(), nullptr, nullptr, packet.data(), packet.size(), header.data(), header.size(),
+        nonce.data(), key.data()));
+  }
+  return (std::chrono::steady_clock::now() - start_time) / kPacketCount;
 }
 
-/// One call in ten talks. The arguments are the number of calls and the one-way delay in ms.
+/// The arguments are the number of calls and the one-way delay in ms.
 void measure_protocol(benchmark::State& state) {
-  const auto call_count = static_cast<std::size_t>(state.range(0));
-  const std::size_t talking_count = (call_count + 9) / 10;
-  Star star(call_count, state.range(1) * 1ms);
-  star.packet_count = 0;
-  for ([[maybe_unused]] const auto iteration : state) star.send_frames(talking_count);
-  if (star.delivered_count < (state.iterations() - 5) * static_cast<std::int64_t>(talking_count)) {
+  const Recording recording(state.range(0), state.range(1) * 1ms);
+  Duration dispatcher_time{};
+  Duration peer_time{};
+  Duration cipher_time{};
+  std::int64_t delivered_count = 0;
+  for ([[maybe_unused]] const auto iteration : state) {
+    cipher_time += measure_cipher();
+    dispatcher_time += recording.replay_phone(0, delivered_count);
+    for (std::size_t index = 1; index < recording.get_phone_count(); ++index) {
+      peer_time += recording.replay_phone(index, delivered_count);
+    }
+  }
+  if (delivered_count != recording.get_submitted_count() * state.iterations()) {
     state.SkipWithError("frames were lost");
   }
-  state.counters["per_frame"] = make_frame_cost(star.delivered_count);
-  state.counters["packets_per_frame"] =
-      static_cast<double>(star.packet_count) / static_cast<double>(star.delivered_count);
+  const double frame_ns = 1e9 / static_cast<double>(delivered_count);
+  const double cipher_ns = 1e9 * to_seconds(cipher_time / state.iterations());
+  state.counters["dispatcher_ns"] = to_seconds(dispatcher_time) * frame_ns;
+  state.counters["peers_ns"] = to_seconds(peer_time) * frame_ns;
+  state.counters["cipher_ns"] = cipher_ns;
+  state.counters["over_cipher"] = to_seconds(dispatcher_time + peer_time) * frame_ns / cipher_ns;
+  state.counters["packets_per_frame"] = static_cast<double>(recording.get_packet_count()) /
+                                        static_cast<double>(recording.get_submitted_count());
 }
-BENCHMARK(measure_protocol)->ArgsProduct({{1, 10, 200, 2000}, {10, 55}});
-
-/// Seals and opens a packet with `state.range(0)` bytes of plaintext.
-void measure_cipher(benchmark::State& state) {
-  const SymmetricKey key{};
-  const std::array<std::uint8_t, 7> header{};
-  Bytes buffer(static_cast<std::size_t>(state.range(0)) + kAeadTagSize);
-  for ([[maybe_unused]] const auto iteration : state) {
-    seal_in_place(key, {}, header, buffer);
-    benchmark::DoNotOptimize(open_in_place(key, {}, header, buffer));
-  }
-  state.counters["per_frame"] = make_frame_cost(state.iterations());
-}
-BENCHMARK(measure_cipher)->Arg(kFrameSize + 7);
+BENCHMARK(measure_protocol)->ArgsProduct({{1, 20, 200, 2000}, {10, 55}})->Iterations(3);
 
 }  // namespace
 }  // namespace roamlink
