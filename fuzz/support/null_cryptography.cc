@@ -9,23 +9,14 @@
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
-int crypto_aead_chacha20poly1305_ietf_encrypt(unsigned char* output, unsigned long long*,
-                                              const unsigned char*, unsigned long long size,
-                                              const unsigned char*, unsigned long long,
-                                              const unsigned char*, const unsigned char*,
-                                              const unsigned char*) {
-  // The only caller encrypts in place.
-  std::fill_n(output + size, crypto_aead_chacha20poly1305_ietf_ABYTES, 0);
+int crypto_stream_chacha20_ietf(unsigned char* output, unsigned long long size,
+                                const unsigned char*, const unsigned char*) {
+  // This includes the Poly1305 key, so every tag is zero too.
+  std::fill_n(output, size, 0);
   return 0;
 }
 
-int crypto_aead_chacha20poly1305_ietf_decrypt_detached(unsigned char*, unsigned char*,
-                                                       const unsigned char*, unsigned long long,
-                                                       const unsigned char*, const unsigned char*,
-                                                       unsigned long long, const unsigned char*,
-                                                       const unsigned char*) {
-  return 0;
-}
+int crypto_verify_16(const unsigned char*, const unsigned char*) { return 0; }
 
 int crypto_stream_chacha20_ietf_xor_ic(unsigned char*, const unsigned char*, unsigned long long,
                                        const unsigned char*, std::uint32_t, const unsigned char*) {

@@ -11,20 +11,6 @@ namespace {
 // Selects the implementations for this processor. The portable ones work before it has run.
 [[maybe_unused]] const int kSodiumStatus = sodium_init();
 
-// Block 0 of the ChaCha20 stream is the Poly1305 key.
-constexpr std::uint32_t kFirstPayloadBlock = 1;
-
-auto encode_nonce(AeadNonce nonce) {
-  std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> bytes{};
-  for (std::size_t index = 0; index < sizeof(nonce.domain); ++index) {
-    bytes[index] = static_cast<std::uint8_t>(nonce.domain >> (8 * index));
-  }
-  for (std::size_t index = 0; index < sizeof(nonce.counter); ++index) {
-    bytes[sizeof(nonce.domain) + index] = static_cast<std::uint8_t>(nonce.counter >> (8 * index));
-  }
-  return bytes;
-}
-
 Digest compute_blake2b(ByteView key, ByteViews parts) {
   Digest digest{};
   crypto_generichash_state state;
@@ -35,29 +21,6 @@ Digest compute_blake2b(ByteView key, ByteViews parts) {
 }
 
 }  // namespace
-
-void seal_in_place(const SymmetricKey& key, AeadNonce nonce, ByteView associated_data,
-                   MutableByteView buffer) {
-  crypto_aead_chacha20poly1305_ietf_encrypt(
-      buffer.data(), nullptr, buffer.data(), buffer.size() - kAeadTagSize, associated_data.data(),
-      associated_data.size(), nullptr, encode_nonce(nonce).data(), key.data());
-}
-
-std::optional<MutableByteView> open_in_place(const SymmetricKey& key, AeadNonce nonce,
-                                             ByteView associated_data, MutableByteView buffer) {
-  if (buffer.size() < kAeadTagSize) return std::nullopt;
-  const MutableByteView text = buffer.first(buffer.size() - kAeadTagSize);
-  const auto nonce_bytes = encode_nonce(nonce);
-  // libsodium clears its output when the tag is wrong, so verify without an output first.
-  if (crypto_aead_chacha20poly1305_ietf_decrypt_detached(
-          nullptr, nullptr, text.data(), text.size(), &buffer[text.size()], associated_data.data(),
-          associated_data.size(), nonce_bytes.data(), key.data()) != 0) {
-    return std::nullopt;
-  }
-  crypto_stream_chacha20_ietf_xor_ic(text.data(), text.data(), text.size(), nonce_bytes.data(),
-                                     kFirstPayloadBlock, key.data());
-  return text;
-}
 
 SymmetricKey derive_key(const SymmetricKey& key, std::string_view label, ByteView context) {
   constexpr std::array<std::uint8_t, 1> kLabelTerminator{};

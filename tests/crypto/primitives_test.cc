@@ -2,10 +2,12 @@
 
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
+#include <sodium.h>
 
 #include <numeric>
 #include <set>
 
+#include "base/random.h"
 #include "crypto/random_sources.h"
 #include "crypto/replay_window.h"
 #include "wire/byte_io.h"
@@ -37,6 +39,32 @@ TEST(AeadTest, MatchesRfc8439Section282) {
   EXPECT_EQ(
       as_string_view(open_in_place(key, nonce, as_byte_view(associated_data), buffer).value()),
       plaintext);
+}
+
+TEST(AeadTest, MatchesLibsodiumAtEverySize) {
+  constexpr AeadNonce kNonce{0x04030201, 0x0c0b0a0908070605};
+  constexpr std::array<std::uint8_t, 12> kEncodedNonce{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+  SeededRandom random(1);
+  for (std::size_t size = 0; size < 2100; ++size) {
+    const auto key = generate_random<SymmetricKey>(random);
+    Bytes associated_data(size % 37);
+    Bytes buffer(size + kAeadTagSize);
+    random.fill_bytes(associated_data);
+    random.fill_bytes(buffer);
+    const Bytes plaintext(buffer.begin(), buffer.end() - kAeadTagSize);
+    Bytes expected(buffer.size());
+    crypto_aead_chacha20poly1305_ietf_encrypt(expected.data(), nullptr, buffer.data(), size,
+                                              associated_data.data(), associated_data.size(),
+                                              nullptr, kEncodedNonce.data(), key.data());
+
+    seal_in_place(key, kNonce, associated_data, buffer);
+    ASSERT_EQ(buffer, expected) << "size " << size;
+    Bytes corrupt = buffer;
+    corrupt[random() % corrupt.size()] ^= 1;
+    ASSERT_FALSE(open_in_place(key, kNonce, associated_data, corrupt)) << "size " << size;
+    const MutableByteView opened = open_in_place(key, kNonce, associated_data, buffer).value();
+    ASSERT_EQ(Bytes(opened.begin(), opened.end()), plaintext) << "size " << size;
+  }
 }
 
 TEST(KeyDerivationTest, SeparatesLabelFromContext) {
