@@ -8,8 +8,25 @@ in three ways that the peak scenario and the fuzzer found.
 |---|---|---|
 | A call set up during an overload has only queued samples. Frames were delivered after up to 156 ms. | The fixed 15 ms cap. | Whatever the half-width exceeds the links' measured delays to the pool is added to the margin. A new link measures the pool through the same queue, so for 6 s a base delay over 70 ms is not trusted. |
 | A route became slower than its measured pool delay, and the added margin dropped every frame for good. | Applying that rule forever. | It ends 15 s after the handshake. |
-| A clock step shorter than the RTT moved one bound only, and the estimate was off by half the step for minutes. | Comparing the width with the lowest RTT ever seen: useless once that was a LAN. Forgetting that RTT after 5.5 s: it took a lasting queue for a step, and caused late frames itself. | A step shows as an abrupt jump of a bound to less than the current path's RTT. Bounds that no path in use explains widen by 2 ms per second. |
+| A clock step shorter than the RTT moved one bound only, and the estimate was off by half the step for minutes. | Comparing the width with the lowest RTT ever seen: useless once that was a LAN. Forgetting that RTT after 5.5 s: it took a lasting queue for a step, and caused late frames itself. Starting anew from the next round trip after a bound jumps, and widening unexplained bounds by 2 ms per second: 20 of 100,000 fuzz seeds delivered a late frame. | The rules below: 0 of those 20. |
 
-Remaining: 9 of 54,000 fuzz seeds deliver a frame late; they were not examined one by one, and the earlier ones all had a step of
-a monotonic clock. Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up and frames that would be on
-time are dropped.
+## Clock steps
+
+I assumed that the remaining late frames were small steps that look like asymmetry. They had two other causes.
+
+- The round trip from which the estimate started anew contained the step. A report's age is measured on the peer's clock, so a
+  step of 130 to 220 ms between the arrival and the report made the RTT look like 0. That value also became the path's lowest
+  RTT, which then explained any bounds.
+- A new, faster link also makes a bound jump, with no step at all. The estimate then started anew from one queued round trip.
+
+The rules now only ever err toward dropping a frame:
+
+| Observation | Reaction |
+|---|---|
+| An inbound packet brings the bounds closer than the path's RTT | The lower bound moves down with the upper one, so frames look older until the next round trip. Reports of earlier arrivals are discarded. |
+| After a jump, or for 5 s, the bounds are closer than the RTT of every round trip | They are widened to that RTT without queues. The estimate moves only as far as this round trip requires, so a queue does not move it. |
+
+Rejected on paper: a second estimate from the last 10 s only, and the more conservative of the two. When Wi-Fi fails in one
+direction and then in both, a round trip that came back over Wi-Fi would drop every frame on LTE for 10 s.
+
+Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up, and frames that would be on time are dropped.

@@ -52,10 +52,10 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return false;
 
   PathEstimate& estimate = path->estimate;
-  const Duration delay = clock_.record_outbound(challenge.send_time, send_time - response.delay,
-                                                estimate.get_baseline());
+  const std::optional<Duration> delay = clock_.record_outbound(
+      challenge.send_time, send_time - response.delay, estimate.get_baseline());
   if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
-  path->record_delay(delay, now);
+  if (delay) path->record_delay(*delay, now);
   estimate.decay_loss();
 
   const TimePoint expiry_time =

@@ -1,6 +1,7 @@
 #include "path/clock_offset.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/realtime_payload.h"
 
@@ -9,8 +10,10 @@ namespace {
 
 // Two clocks that each drift by 100 ppm diverge by one part in 5,000.
 constexpr std::int64_t kDriftDivisor = 5000;
-// Bounds that no path in use explains may predate a small clock step, and widen faster.
-constexpr std::int64_t kStaleDriftDivisor = 500;
+// Bounds that no path has explained for longer than a renewal interval may predate a clock step.
+constexpr Duration kMaxUnexplainedDuration = 5s;
+// Jitter lets the bounds come this fraction of the lowest RTT closer than that RTT.
+constexpr std::int64_t kJitterDivisor = 16;
 // Covers directions whose delays differ by up to 30 ms.
 constexpr Duration kMaxErrorMargin = 15ms;
 constexpr Duration kDeliveryMargin = 1ms;
@@ -36,9 +39,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
     lower_bound_ = upper_bound_ - (now - handshake_time_);
     update_time_ = now;
   }
-  const TimePoint stale_time = std::max(consistent_time_ + kSettlingDuration, *update_time_);
-  const Duration drift = (now - *update_time_) / kDriftDivisor +
-                         std::max(now - stale_time, Duration{}) / kStaleDriftDivisor;
+  const Duration drift = (now - *update_time_) / kDriftDivisor;
   update_time_ = now;
   upper_bound_ += drift;
   lower_bound_ -= drift;
@@ -46,16 +47,29 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   inbound_bound_ = now.time_since_epoch() - time.since_origin;
-  has_jumped_ |= inbound_bound_ < upper_bound_ - kMinJump;
-  upper_bound_ = std::min(upper_bound_, inbound_bound_);
-  lower_bound_ = std::min(lower_bound_, upper_bound_);
+  if (inbound_bound_ < upper_bound_) tighten_upper_bound(time);
   return time;
 }
 
-Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
-                                      const PathBaseline& baseline) {
+void ClockOffset::tighten_upper_bound(PeerTime send_time) {
+  // A packet that is faster than the known RTT allows took a faster path, or the peer's clock has
+  // stepped forward. Only the second would make frames late, so the lower bound moves along.
+  const Duration width = std::min(upper_bound_ - lower_bound_, get_min_width());
+  const Duration shift = lower_bound_ + width - inbound_bound_;
+  upper_bound_ = inbound_bound_;
+  if (shift <= Duration{}) return;
+  lower_bound_ -= shift;
+  if (shift > kMinJump / 4) shift_time_ = send_time;
+  suspects_step_ |= shift > kMinJump;
+}
+
+Duration ClockOffset::get_min_width() const { return path_rtt_ - path_rtt_ / kJitterDivisor; }
+
+std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                                     const PathBaseline& baseline) {
+  if (arrival_time < shift_time_) return std::nullopt;
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  has_jumped_ |= bound > lower_bound_ + kMinJump;
+  const bool has_jumped = std::exchange(suspects_step_, false) || bound > lower_bound_ + kMinJump;
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
 
@@ -63,19 +77,19 @@ Duration ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
   path_rtt_ =
       std::min({rtt, baseline.lowest_rtt.value_or(rtt), 2 * baseline.pool_delay.value_or(rtt)});
-  if (lower_bound_ > upper_bound_ || suspects_step()) {
-    upper_bound_ = inbound_bound_;
-    lower_bound_ = upper_bound_ - rtt;
+  const bool is_outdated = (baseline.lowest_rtt || baseline.pool_delay) &&
+                           *update_time_ - explained_time_ > kMaxUnexplainedDuration;
+  if (upper_bound_ - lower_bound_ >= get_min_width()) {
+    explained_time_ = *update_time_;
+  } else if (has_jumped || is_outdated || lower_bound_ > upper_bound_) {
+    // A queue in this round trip may be in either direction, so the estimate moves no further than
+    // it must.
+    lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
+    upper_bound_ = lower_bound_ + path_rtt_;
     base_delay_ = baseline.pool_delay;
+    explained_time_ = *update_time_;
   }
-  has_jumped_ = false;
-  if (upper_bound_ - lower_bound_ > path_rtt_ - kMinJump / 2) consistent_time_ = send_time;
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
-}
-
-bool ClockOffset::suspects_step() const {
-  const Duration width = upper_bound_ - lower_bound_;
-  return has_jumped_ && (width == Duration{} || width < path_rtt_ - 2 * kMaxErrorMargin);
 }
 
 bool ClockOffset::is_distorted_by_queue() const {
@@ -85,8 +99,6 @@ bool ClockOffset::is_distorted_by_queue() const {
 Duration ClockOffset::get_deadline_margin() const {
   if (!update_time_) return kMaxErrorMargin + kDeliveryMargin;
   const Duration error = (upper_bound_ - lower_bound_) / 2;
-  // Until a round trip settles it, the lower bound may be stale.
-  if (suspects_step()) return path_rtt_ / 2 - error + kMaxErrorMargin;
   // An excess that outlasts every queue is a route that has become slower since it was measured.
   const bool may_be_queue = *update_time_ - handshake_time_ < kMaxQueueDuration;
   Duration base_delay = may_be_queue ? base_delay_.value_or(error) : error;

@@ -27,13 +27,14 @@ struct PathBaseline {
 ///
 /// No packet arrives before it is sent, so each inbound packet bounds the offset from above and
 /// each outbound one from below. The estimate is the middle of the tightest bounds, which widen
-/// with time to allow for drift.
+/// with time to allow for drift. A clock step invalidates one bound, and shows as bounds that are
+/// closer together than the RTT of any path in use.
 class ClockOffset {
  public:
   /// `handshake_time` is when this device first sent its handshake message. The peer sent all its
   /// packets after that, which gives the first lower bound.
   explicit ClockOffset(TimePoint handshake_time)
-      : handshake_time_(handshake_time), consistent_time_(handshake_time) {}
+      : handshake_time_(handshake_time), explained_time_(handshake_time) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -41,16 +42,17 @@ class ClockOffset {
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
   PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
-  /// its estimated delay. Follows `record_inbound` for the packet that reported this.
-  Duration record_outbound(TimePoint send_time, PeerTime arrival_time,
-                           const PathBaseline& baseline = {});
+  /// its estimated delay. Follows `record_inbound` for the packet that reported this. Returns
+  /// `std::nullopt` if the peer's clock may have stepped between the arrival and the report.
+  std::optional<Duration> record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                          const PathBaseline& baseline = {});
 
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
-    return TimePoint(time.since_origin + lower_bound_ + (upper_bound_ - lower_bound_) / 2);
+    return TimePoint(time.since_origin + get_offset());
   }
-  /// Returns whether a bound has jumped closer to the other than a round trip allows, as after a
-  /// clock step. The next `record_outbound` then starts anew.
-  [[nodiscard]] bool suspects_step() const;
+  /// Returns whether the estimate assumes a step of the peer's clock, which makes frames appear
+  /// older than they are if there was none. The next `record_outbound` decides.
+  [[nodiscard]] bool suspects_step() const { return suspects_step_; }
   /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
   /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
   [[nodiscard]] Duration get_deadline_margin() const;
@@ -58,15 +60,25 @@ class ClockOffset {
   [[nodiscard]] bool is_distorted_by_queue() const;
 
  private:
+  [[nodiscard]] Duration get_offset() const {
+    return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
+  }
+  /// Returns the least distance of the bounds that the path of the last round trip explains.
+  [[nodiscard]] Duration get_min_width() const;
+  /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
+  void tighten_upper_bound(PeerTime send_time);
+
   TimePoint handshake_time_;
-  TimePoint consistent_time_;  ///< When a round trip last matched the distance of the bounds.
+  TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
   std::optional<TimePoint> update_time_;
   std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
   Duration lower_bound_{};
   Duration upper_bound_{};
   Duration inbound_bound_{};  ///< Of the last packet.
   Duration path_rtt_{};       ///< Of the last round trip, without queues.
-  bool has_jumped_ = false;   ///< A bound has tightened abruptly since that round trip.
+  /// Earlier readings of the peer's clock may precede a step.
+  PeerTime shift_time_{Duration::min()};
+  bool suspects_step_ = false;
 };
 
 }  // namespace roamlink

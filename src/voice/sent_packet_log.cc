@@ -28,11 +28,12 @@ const SentPacketLog::SentPacket* SentPacketLog::find_packet(std::uint64_t number
 void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
                                   const ArrivalReport& arrival, PeerTime report_time,
                                   TimePoint now) {
-  const Duration delay = paths_.get_clock().record_outbound(
+  const std::optional<Duration> delay = paths_.get_clock().record_outbound(
       packet.send_time, report_time - arrival.age, path.estimate.get_baseline());
+  if (!delay) return;
   if (packet.requests_feedback)
     path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, now);
-  path.record_delay(delay, now);
+  path.record_delay(*delay, now);
 }
 
 bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedback& feedback,

@@ -21,11 +21,12 @@ struct ClockPair {
 
   /// Exchanges a challenge and its response. Returns how much older the response appears than it
   /// is.
-  Duration exchange_packets(Duration outbound_delay, Duration inbound_delay) {
+  Duration exchange_packets(Duration outbound_delay, Duration inbound_delay,
+                            const PathBaseline& baseline = {}) {
     const TimePoint send_time = now;
     now += outbound_delay + inbound_delay;
     const PeerTime time = clock.record_inbound(get_peer_timestamp(now - inbound_delay), now);
-    clock.record_outbound(send_time, time);
+    clock.record_outbound(send_time, time, baseline);
     return now - clock.to_local_time(time) - inbound_delay;
   }
 };
@@ -103,6 +104,36 @@ TEST(ClockOffsetTest, RecoversFromClockStepWithinTwoExchanges) {
     pair.offset += step;
     pair.exchange_packets(20ms, 20ms);
     EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 20ms)), 2ms);
+  }
+}
+
+TEST(ClockOffsetTest, IgnoresReportWhoseAgeIncludesAStep) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms);
+  const TimePoint send_time = pair.now;
+  pair.now += 130ms;
+  pair.offset += 150ms;
+  const PeerTime report_time =
+      pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 60ms), pair.now);
+  EXPECT_EQ(pair.clock.record_outbound(send_time, report_time - 160ms), std::nullopt);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
+}
+
+TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotMoveOffset) {
+  const PathBaseline baseline{.lowest_rtt = 120ms};
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms, baseline);
+  pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 10ms), pair.now);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 180ms, baseline)), 2ms);
+}
+
+TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
+  for (const Duration step : {Duration(-50ms), Duration(50ms)}) {
+    ClockPair pair;
+    pair.exchange_packets(5ms, 5ms);
+    pair.offset += step;
+    pair.now += 6s;
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, {.lowest_rtt = 140ms})), 2ms);
   }
 }
 
