@@ -90,7 +90,9 @@ Result<void> run_server(const ServerOptions& options) {
       select_metrics_address(*server, options.metrics_address);
   if (!metrics_address) return tl::unexpected(metrics_address.error());
 
-  RelayServiceConfig relay_config{.thread_count = options.relay_thread_count};
+  const auto data_directory = std::filesystem::path(options.state_directory) / "data";
+  RelayServiceConfig relay_config{.thread_count = options.relay_thread_count,
+                                  .journal_path = data_directory / "relay-bindings"};
   for (const SocketAddress& address : *bind_addresses) {
     relay_config.bind_addresses.push_back(address.with_port(server->get_port(ServerPort::kRelay)));
   }
@@ -98,7 +100,7 @@ Result<void> run_server(const ServerOptions& options) {
   if (!relay) return make_start_error(relay.error(), *server);
   const auto registry = RegistryService::start(
       {.identity = identity,
-       .data_directory = std::filesystem::path(options.state_directory) / "data",
+       .data_directory = data_directory,
        .bind_addresses = *bind_addresses,
        .options = {.is_shedding_enabled = !options.skips_shedding},
        .handle_pool_map = [&](const std::shared_ptr<const PoolMap>& pool_map) {

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -13,9 +12,9 @@ namespace roamlink {
 template <typename Recipient>
 class PacedRounds {
  public:
-  /// Replaces the rounds that are in progress.
-  void start_rounds(std::vector<Recipient> recipients, TimePoint now) {
-    recipients_ = std::move(recipients);
+  /// Rounds that are in progress begin again, with `recipients` added.
+  void start_rounds(const std::vector<Recipient>& recipients, TimePoint now) {
+    recipients_.insert(recipients_.end(), recipients.begin(), recipients.end());
     position_ = 0;
     round_time_ = now;
   }
@@ -25,7 +24,7 @@ class PacedRounds {
     if (!is_active() || now < round_time_ || !budget_.try_consume(1, now)) return std::nullopt;
     const Recipient recipient = recipients_[position_++ % recipients_.size()];
     if (position_ % recipients_.size() == 0) round_time_ = now + kRoundGap;
-    if (position_ == kRoundCount * recipients_.size()) recipients_ = {};
+    if (position_ == kRoundCount * recipients_.size()) recipients_ = std::vector<Recipient>();
     return recipient;
   }
 

@@ -151,6 +151,7 @@ void DirectoryClient::remove_link(LinkId link, TimePoint now) {
 
 void DirectoryClient::set_has_sessions(bool has_sessions, TimePoint now) {
   implementation_->burst_timer_.set_has_sessions(has_sessions);
+  implementation_->relays_.set_has_sessions(has_sessions, now);
   implementation_->finish_input(now);
 }
 

@@ -38,6 +38,10 @@ AddressFamily get_other_family(AddressFamily family) {
   return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
 }
 
+bool needs_next_request(const BindingState& state) {
+  return state.get_incomplete_count() > 0 && state.get_incomplete_count() <= kMaxIncompleteCount;
+}
+
 /// Prefers IPv4, unless the link has it only through a NAT64 gateway that may not exist.
 AddressFamily select_initial_family(const LinkConfig& config) {
   const bool has_only_native_ipv6 =
@@ -130,6 +134,7 @@ Duration LinkBindings::get_request_timeout(unsigned failure_count) const {
 void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
   family_ = find_local_address(family) ? family : get_other_family(family);
   slots_.clear();
+  spare_.reset();
   probe_.reset();
   probed_address_.reset();
   probe_count_ = 0;
@@ -145,9 +150,19 @@ void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
 void LinkBindings::fill_slots(TimePoint now) {
   while (slots_.size() < kBindingsPerLink && add_slot(!is_isolated(), now)) {
   }
+  renew_spare(now);
 }
 
-bool LinkBindings::add_slot(bool is_speculative, TimePoint now) {
+void LinkBindings::renew_spare(TimePoint now) {
+  const std::optional<ServerId> server = find_unbound_server();
+  if (!server || pool_.has_sessions || is_isolated()) return spare_.reset();
+  if (!spare_ || spare_->get_binding().server != *server) {
+    spare_.emplace(*server, context_.get_identity().device_id, context_.get_random());
+  }
+  send_request(*spare_, *find_relay_address(*server), now);
+}
+
+std::optional<ServerId> LinkBindings::find_unbound_server() const {
   std::optional<ServerId> chosen;
   for (const ServerId server : pool_.home_servers) {
     const bool is_bound = std::ranges::any_of(
@@ -155,7 +170,13 @@ bool LinkBindings::add_slot(bool is_speculative, TimePoint now) {
     if (is_bound || !find_relay_address(server)) continue;
     if (!chosen || chosen == pool_.failed_server) chosen = server;
   }
+  return chosen;
+}
+
+bool LinkBindings::add_slot(bool is_speculative, TimePoint now) {
+  const std::optional<ServerId> chosen = find_unbound_server();
   if (!chosen) return false;
+  spare_.reset();  // A relay keeps one binding per link.
   slots_.push_back({BindingState(*chosen, context_.get_identity().device_id, context_.get_random()),
                     is_speculative});
   start_request(slots_.back(), now);
@@ -220,6 +241,7 @@ void LinkBindings::send_burst(TimePoint now) {
   for (Slot& slot : slots_) {
     if (slot.state.get_next_timeout() == kNever) start_request(slot, now);
   }
+  renew_spare(now);
   // Only a translated address can change without a link event.
   const bool needs_probe = probed_address_
                                ? probed_address_ != find_local_address(get_other_family(family_))
@@ -243,12 +265,23 @@ void LinkBindings::refresh_bindings(TimePoint now) {
 
 void LinkBindings::handle_proof_request(BindingId id, TimePoint now) {
   Slot* slot = find_slot(id);
-  if (slot != nullptr && now - slot->state.get_send_time() > kMinTimeout) start_request(*slot, now);
+  if (slot == nullptr) {
+    // A peer tries the third home server only after the other two, which may be dead.
+    refresh_bindings(now);
+    if (spare_ && now - spare_->get_send_time() > kMinTimeout) renew_spare(now);
+  } else if (now - slot->state.get_send_time() > kMinTimeout) {
+    start_request(*slot, now);
+  }
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
   if (probe_ && probe_->get_binding().id == response.binding) {
     handle_probe_response(response, now);
+    return true;
+  }
+  if (spare_ && spare_->get_binding().id == response.binding) {
+    if (!spare_->handle_response(response, context_.get_random(), now)) return false;
+    if (needs_next_request(*spare_)) renew_spare(now);
     return true;
   }
   Slot* slot = find_slot(response.binding);
@@ -261,8 +294,7 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   lone_probe_answer_count_ = 0;
   const bool is_replaced = answer->outcome == BindingState::Outcome::kReplaced;
   if (is_replaced) slot->is_speculative = true;
-  const unsigned incomplete_count = slot->state.get_incomplete_count();
-  if (incomplete_count > 0 && incomplete_count <= kMaxIncompleteCount) start_request(*slot, now);
+  if (needs_next_request(slot->state)) start_request(*slot, now);
 
   for (Slot& other : slots_) {
     if (&other == slot) continue;

@@ -16,12 +16,17 @@ struct PoolAccess {
   HomeServers home_servers;
   /// The home server that last stopped answering. New links try it last.
   std::optional<ServerId> failed_server;
+  bool has_sessions = false;
 };
 
 /// Keeps one link bound to two home servers, and learns its reflexive addresses.
 ///
 /// All bindings use one address family. A probe, which is a binding that is never proven, learns
 /// the reflexive address of the other family, and takes over if only it is answered.
+///
+/// An idle device notices a dead relay only at its next burst, so it keeps a spare binding on the
+/// third home server. The spare is never advertised: it receives only what is addressed to the
+/// device.
 class LinkBindings {
  public:
   /// Sends the first requests. References must outlive this object.
@@ -33,6 +38,8 @@ class LinkBindings {
   void handle_pool_change(TimePoint now);
   /// Sends the periodic proofs.
   void send_burst(TimePoint now);
+  /// Creates or proves the spare binding if the device is idle, and else drops it.
+  void renew_spare(TimePoint now);
   /// Proves the bindings at once, within a rate limit.
   void refresh_bindings(TimePoint now);
 
@@ -69,6 +76,8 @@ class LinkBindings {
 
   void restart_bindings(AddressFamily family, TimePoint now);
   void fill_slots(TimePoint now);
+  /// Returns the best home server that the link can reach and has no slot on.
+  [[nodiscard]] std::optional<ServerId> find_unbound_server() const;
   /// Binds to one more home server. Returns false if the link can reach no other.
   bool add_slot(bool is_speculative, TimePoint now);
   void remove_surplus_slot();
@@ -86,6 +95,7 @@ class LinkBindings {
   PoolAccess& pool_;
   AddressFamily family_ = AddressFamily::kIpv4;
   std::vector<Slot> slots_;  ///< Two, and a third while one of them fails.
+  std::optional<BindingState> spare_;
 
   std::optional<BindingState> probe_;
   std::optional<SocketAddress> probed_address_;

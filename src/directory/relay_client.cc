@@ -50,6 +50,13 @@ void RelayClient::add_link(LinkId link, const LinkConfig& config, TimePoint now)
 
 void RelayClient::remove_link(LinkId link) { links_.at(to_underlying(link)).reset(); }
 
+void RelayClient::set_has_sessions(bool has_sessions, TimePoint now) {
+  pool_.has_sessions = has_sessions;
+  for (const auto& link : links_) {
+    if (link) link->renew_spare(now);
+  }
+}
+
 void RelayClient::send_burst(TimePoint now) {
   for (const auto& link : links_) {
     if (link) link->send_burst(now);

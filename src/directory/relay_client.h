@@ -23,6 +23,8 @@ class RelayClient {
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
   /// Sends the periodic proofs of all links.
+  /// An idle device binds to all three home servers.
+  void set_has_sessions(bool has_sessions, TimePoint now);
   void send_burst(TimePoint now);
   void refresh_bindings(LinkId link, TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;

@@ -13,8 +13,8 @@ constexpr Duration kHoldDuration = 36s;
 constexpr Duration kIdleDuration = 120s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
 constexpr Duration kFirstLookupDelay = 500ms;
-// When servers have failed, an idle peer binds again only after its next keepalive (up to 25 s) has
-// timed out repeatedly. Finding that binding can then take most of `kConnectTimeout`.
+// If all home servers of an idle peer have lost their bindings and their disks, it binds again only
+// after its next keepalive (up to 25 s).
 constexpr Duration kRebindDuration = 30s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
@@ -242,7 +242,10 @@ TimePoint Connection::advance_handshake(TimePoint now) {
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
-  if (is_pool_impaired_) calls_.extend_connect_timeouts(failure_time);
+  if (is_pool_impaired_) {
+    calls_.extend_connect_timeouts(failure_time);
+    initiator_->use_all_homes();
+  }
   if (now >= failure_time) {
     const CloseReason reason = is_peer_revoked_ ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
     if (is_unknown) calls_.close_calls(reason);

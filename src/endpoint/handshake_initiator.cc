@@ -57,9 +57,10 @@ void HandshakeInitiator::create_initiation(TimePoint now) {
 
 void HandshakeInitiator::send_initiation(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
-    if (link->reaches_pool()) {
-      context_.directory.send_to_device(link->get_id(), peer_, select_home_index(attempt_count_),
-                                        TrafficClass::kHandshake, initiation_, now);
+    for (std::size_t index = 0; link->reaches_pool() && index < kHomeServerCount; ++index) {
+      if (!uses_all_homes_ && index != select_home_index(attempt_count_)) continue;
+      context_.directory.send_to_device(link->get_id(), peer_, index, TrafficClass::kHandshake,
+                                        initiation_, now);
     }
     for (const DirectAddress& direct : addresses_) {
       if (direct.link.value_or(link->get_id()) == link->get_id() &&

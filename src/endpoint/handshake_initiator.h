@@ -33,6 +33,8 @@ class HandshakeInitiator {
   /// Returns `std::nullopt` if `noise_message` is not the response to this initiation.
   [[nodiscard]] std::optional<CompletedHandshake> handle_response(ByteView noise_message) const;
 
+  /// Sends each further attempt through every home server of the peer, because some have failed.
+  void use_all_homes() { uses_all_homes_ = true; }
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return attempt_time_; }
 
@@ -58,6 +60,7 @@ class HandshakeInitiator {
   TimePoint first_send_time_;
   std::vector<DirectAddress> addresses_;
   std::size_t attempt_count_ = 0;
+  bool uses_all_homes_ = false;
   TimePoint attempt_time_;
 };
 

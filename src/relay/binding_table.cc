@@ -39,6 +39,14 @@ std::span<const BindingId> BindingTable::get_device_bindings(DeviceId device) co
   return entry->second.bindings;
 }
 
+std::vector<BoundAddress> BindingTable::list_addresses() const {
+  std::vector<BoundAddress> addresses;
+  addresses.reserve(bindings_.size());
+  for (const auto& [id, binding] : bindings_) addresses.push_back(binding.get_address(id));
+  std::ranges::sort(addresses, {}, &BoundAddress::binding);
+  return addresses;
+}
+
 ByteView BindingTable::find_certificate(DeviceId device) const {
   const auto entry = devices_.find(device);
   return entry == devices_.end() ? ByteView() : entry->second.certificate;

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <span>
+#include <vector>
 
 #include "base/time_util.h"
 #include "crypto/pool_map.h"
@@ -25,6 +26,10 @@ struct Binding {
   std::uint32_t serial = 0;
   std::uint16_t sequence = 0;  ///< That of the last proof.
   LinkId link{};
+
+  [[nodiscard]] BoundAddress get_address(BindingId id) const {
+    return {id, device, serial, link, route};
+  }
 };
 
 /// The bindings of one relay, at most one per link of a device, and their devices' certificates.
@@ -43,6 +48,8 @@ class BindingTable {
   /// Refuses it if such a binding is newer. Precondition: `id` is not in the table.
   InsertResult insert_binding(BindingId id, const Binding& binding);
   [[nodiscard]] std::span<const BindingId> get_device_bindings(DeviceId device) const;
+  /// Returns every binding, in ascending order of id.
+  [[nodiscard]] std::vector<BoundAddress> list_addresses() const;
 
   /// Returns an empty view if the certificate is unknown.
   [[nodiscard]] ByteView find_certificate(DeviceId device) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "base/paced_rounds.h"
 #include "crypto/pool_key.h"
 #include "crypto/relay_authentication.h"
 #include "relay/address_cookies.h"
@@ -20,6 +21,8 @@ namespace {
 // Longer than a usual round trip, so that one proof answers a burst of packets.
 constexpr Duration kProofRequestInterval = 150ms;
 constexpr Duration kSweepInterval = 5s;
+// With one proof in 25 s or less, each binding is reported within its lifetime.
+constexpr Duration kReportPeriod = BindingTable::kLifetime / 2;
 // The cache of senders' keys restarts at this size, about 40 MB.
 constexpr std::size_t kMaxCachedKeyCount = 500'000;
 
@@ -31,13 +34,23 @@ bool is_newer_sequence(std::uint16_t sequence, std::uint16_t reference) {
 
 class RelayServer::Implementation {
  public:
-  Implementation(const ServerIdentity& identity, RandomSource& random)
-      : pool_secret_(identity.pool_secret), pool_map_(identity.pool_map), cookies_(random) {}
+  Implementation(const ServerIdentity& identity, RandomSource& random,
+                 AddressObserver observe_address)
+      : pool_secret_(identity.pool_secret),
+        pool_map_(identity.pool_map),
+        cookies_(random),
+        observe_address_(std::move(observe_address)) {}
 
-  void set_pool_map(std::shared_ptr<const PoolMap> pool_map) {
+  void set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {
+    const bool has_same_servers = pool_map->get_servers() == pool_map_->get_servers();
     pool_map_ = std::move(pool_map);
     forwarding_keys_.clear();
     bindings_.remove_revoked(*pool_map_);
+    if (!has_same_servers) request_proofs(bindings_.list_addresses(), now);
+  }
+
+  void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now) {
+    proof_rounds_.start_rounds(addresses, now);
   }
 
   void handle_datagram(RelayRoute route, ByteView datagram, TimePoint now) {
@@ -79,13 +92,17 @@ class RelayServer::Implementation {
   [[nodiscard]] bool has_output() const { return !send_queue_.is_empty(); }
 
   void advance(TimePoint now) {
+    while (const auto address = proof_rounds_.poll_recipient(now))
+      send_proof_request(*address, now);
     if (now < sweep_time_) return;
     bindings_.remove_expired(now);
     hold_queue_.remove_expired(now);
     sweep_time_ = bindings_.get_binding_count() == 0 ? kNever : now + kSweepInterval;
   }
 
-  [[nodiscard]] TimePoint get_next_timeout() const { return sweep_time_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(sweep_time_, proof_rounds_.get_next_timeout());
+  }
 
   [[nodiscard]] RelayStats get_stats() const {
     RelayStats stats = stats_;
@@ -170,9 +187,13 @@ class RelayServer::Implementation {
   void request_proof(BindingId id, Binding& binding, TimePoint now) {
     if (now - binding.proof_request_time < kProofRequestInterval) return;
     binding.proof_request_time = now;
-    const SymmetricKey key = derive_binding_key(pool_secret_, binding.serial, binding.device);
-    const ByteView datagram = seal_relay_message(ProofRequest{id}, key, buffer_);
-    enqueue_datagram(binding.serial, {binding.route, TrafficClass::kCheck, datagram}, now);
+    send_proof_request(binding.get_address(id), now);
+  }
+
+  void send_proof_request(const BoundAddress& address, TimePoint now) {
+    const SymmetricKey key = derive_binding_key(pool_secret_, address.serial, address.device);
+    const ByteView datagram = seal_relay_message(ProofRequest{address.binding}, key, buffer_);
+    enqueue_datagram(address.serial, {address.route, TrafficClass::kCheck, datagram}, now);
   }
 
   void handle_request(const BindRequest& request, const Arrival& arrival) {
@@ -229,6 +250,9 @@ class RelayServer::Implementation {
                          .serial = request.serial,
                          .sequence = request.sequence,
                          .link = binding != nullptr ? binding->link : request.link};
+    const bool is_report_due =
+        binding == nullptr || binding->proof_time.time_since_epoch() / kReportPeriod !=
+                                  arrival.time.time_since_epoch() / kReportPeriod;
     if (binding != nullptr) {
       *binding = proven;
     } else {
@@ -241,6 +265,7 @@ class RelayServer::Implementation {
       sweep_time_ = std::min(sweep_time_, arrival.time + kSweepInterval);
     }
     ++stats_.proof_count;
+    if (is_report_due && observe_address_) observe_address_(proven.get_address(request.binding));
     store_certificate(request);
     return bindings_.find_certificate(request.device).empty()
                ? BindStatus::kProvenWithoutCertificate
@@ -296,6 +321,8 @@ class RelayServer::Implementation {
   SymmetricKey pool_secret_;
   std::shared_ptr<const PoolMap> pool_map_;
   AddressCookies cookies_;
+  AddressObserver observe_address_;
+  PacedRounds<BoundAddress> proof_rounds_;
   /// By serial, for unrevoked members that have sent an authentic datagram.
   absl::flat_hash_map<std::uint32_t, SymmetricKey> forwarding_keys_;
   StunResponder stun_;
@@ -309,13 +336,19 @@ class RelayServer::Implementation {
   DatagramBuffer envelope_buffer_{};
 };
 
-RelayServer::RelayServer(const ServerIdentity& identity, RandomSource& random)
-    : implementation_(std::make_unique<Implementation>(identity, random)) {}
+RelayServer::RelayServer(const ServerIdentity& identity, RandomSource& random,
+                         AddressObserver observe_address)
+    : implementation_(
+          std::make_unique<Implementation>(identity, random, std::move(observe_address))) {}
 
 RelayServer::~RelayServer() = default;
 
-void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map) {
-  implementation_->set_pool_map(std::move(pool_map));
+void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {
+  implementation_->set_pool_map(std::move(pool_map), now);
+}
+
+void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now) {
+  implementation_->request_proofs(addresses, now);
 }
 
 void RelayServer::handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now) {

@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "crypto/identity.h"
 #include "relay/relay_types.h"
@@ -15,14 +17,21 @@ namespace roamlink {
 ///
 /// The driver passes every datagram of the relay port to `handle_datagram`, and then drains
 /// `poll_datagram` as fast as it can send. Output that it does not take expires. It also calls
-/// `advance` at `get_next_timeout()`, which only releases memory and so need not be punctual.
+/// `advance` at `get_next_timeout()`, which need not be punctual and may produce output.
 class RelayServer {
  public:
-  RelayServer(const ServerIdentity& identity, RandomSource& random);
+  /// Is called for each new binding, and at least once per minute while the binding is renewed.
+  using AddressObserver = std::function<void(const BoundAddress&)>;
+
+  RelayServer(const ServerIdentity& identity, RandomSource& random,
+              AddressObserver observe_address = nullptr);
   ~RelayServer();
 
-  /// Applies the revocations of `pool_map`.
-  void set_pool_map(std::shared_ptr<const PoolMap> pool_map);
+  /// Applies the revocations of `pool_map`. If its servers differ, every bound device is asked for
+  /// a proof, whose answer tells it the new epoch.
+  void set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now);
+  /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
+  void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
   void handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now);
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
 #include "roamlink/environment.h"
 
 namespace roamlink {
@@ -15,6 +16,17 @@ struct RelayRoute {
   std::uint16_t channel = 0;
 
   friend bool operator==(const RelayRoute&, const RelayRoute&) = default;
+};
+
+/// What a relay needs to ask the device of a binding for a proof.
+struct BoundAddress {
+  BindingId binding{};
+  DeviceId device{};
+  std::uint32_t serial = 0;
+  LinkId link{};
+  RelayRoute route;
+
+  friend bool operator==(const BoundAddress&, const BoundAddress&) = default;
 };
 
 struct RelayOutput {

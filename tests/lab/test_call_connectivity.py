@@ -9,6 +9,9 @@ from call_checks import assert_call_continues, kill_servers, wait_for_direct_pat
 
 from lab import Fleet, Nat
 
+BEFORE_KEEPALIVE_S = 15
+"""A phone that has just started sends its first idle keepalive later than this."""
+
 
 @pytest.mark.parametrize(("caller_nat", "callee_nat"), itertools.product(Nat, Nat))
 def test_nat_matrix(lab, fleet, caller_nat, callee_nat):
@@ -79,8 +82,7 @@ def test_new_call_connects_without_a_registry_quorum(lab, fleet, survivor_index)
         fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob")
     )
     kill_servers(server for server in fleet.servers if server is not fleet.servers[survivor_index])
-    # An idle callee may be bound to the two dead servers until its next keepalive, 25 s later.
-    assert_call_continues(alice.start_call(bob, timeout_s=45))
+    assert_call_continues(alice.start_call(bob, timeout_s=BEFORE_KEEPALIVE_S))
 
 
 def test_phones_that_start_without_a_registry_quorum_connect(lab, fleet):
@@ -100,4 +102,4 @@ def test_new_call_reaches_an_idle_phone_after_every_server_restarts(lab, fleet):
     )
     kill_servers(fleet.servers)
     fleet.start_servers()
-    assert_call_continues(alice.start_call(bob, timeout_s=45))
+    assert_call_continues(alice.start_call(bob, timeout_s=BEFORE_KEEPALIVE_S))

@@ -234,8 +234,8 @@ def test_servers_are_added_removed_and_declared_lost(pool):
 
 
 def test_rolling_restart_drops_no_call_and_calls_connect_without_quorum(lab, fleet):
-    alice, bob = (
-        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob")
+    alice, bob, carol = (
+        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob", "carol")
     )
     call = alice.start_call(bob)
     for server in fleet.servers:
@@ -249,8 +249,6 @@ def test_rolling_restart_drops_no_call_and_calls_connect_without_quorum(lab, fle
     version = alice.run_command("lookup", "bob")["version"]
     assert version >= bob.process.get_events("registered")[0]["version"]
 
-    # An idle phone would be bound again only at its next keepalive after the restarts.
-    carol = fleet.add_phone("carol", lte=lab.add_lte(Nat.SYMMETRIC))
     for server in fleet.servers:
         drop_replication_input(server, fleet.servers)
     call.wait_for_audio()

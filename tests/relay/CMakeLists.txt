@@ -1,1 +1,1 @@
-roamlink_add_test(relay roamlink_relay roamlink_directory absl::strings)
+roamlink_add_test(relay roamlink_relay_service roamlink_directory absl::strings)

@@ -38,11 +38,18 @@ class RelayClientTest : public ::testing::Test {
   RelayClientTest() {
     for (std::size_t index = 0; index < 3; ++index) start_relay(static_cast<ServerId>(index));
     client_.set_pool_keys(keys_, now_);
-    burst_timer_.set_has_sessions(true);
+    set_has_sessions(true);
+  }
+
+  void set_has_sessions(bool has_sessions) {
+    burst_timer_.set_has_sessions(has_sessions);
+    client_.set_has_sessions(has_sessions, now_);
   }
 
   void start_relay(ServerId id) {
-    relays_[id] = std::make_unique<RelayServer>(fleet_.get_server_identity(id), random_);
+    relays_[id] = std::make_unique<RelayServer>(
+        fleet_.get_server_identity(id), random_,
+        [this, id](const BoundAddress& address) { reported_addresses_[id].push_back(address); });
   }
 
   void add_link(LinkKind kind = LinkKind::kCellular) {
@@ -64,7 +71,12 @@ class RelayClientTest : public ::testing::Test {
     const auto& relay = relays_[client_.find_relay(relay_address).value()];
     if (!relay) return;
     relay->handle_datagram({source, relay_address}, datagram, now_);
-    while (const auto output = relay->poll_datagram(now_)) {
+    transmit_output(*relay);
+  }
+
+  void transmit_output(RelayServer& relay) {
+    relay.advance(now_);
+    while (const auto output = relay.poll_datagram(now_)) {
       in_flight_.emplace(now_ + one_way_delay_,
                          [this, route = output->route,
                           payload = Bytes(output->payload.begin(), output->payload.end())] {
@@ -161,6 +173,7 @@ class RelayClientTest : public ::testing::Test {
   RelayClient client_{context_};
   BurstTimer burst_timer_{random_, now_};
   std::map<ServerId, std::unique_ptr<RelayServer>> relays_;
+  std::map<ServerId, std::vector<BoundAddress>> reported_addresses_;
 
   std::multimap<TimePoint, std::function<void()>> in_flight_;
   Duration one_way_delay_ = 30ms;
@@ -228,7 +241,7 @@ TEST_F(RelayClientTest, KeepsMediaFlowingWithOneSmallProofPerBindingAndInterval)
 }
 
 TEST_F(RelayClientTest, IdleDeviceSendsOneBurstPerTwentySecondsAndProvesOnRequest) {
-  burst_timer_.set_has_sessions(false);
+  set_has_sessions(false);
   add_link();
   run_for(1s);
   send_times_.clear();
@@ -300,6 +313,60 @@ TEST_F(RelayClientTest, RebindsAndResendsItsCertificateAfterARelayRestart) {
     EXPECT_EQ(take_events<directory_event::CertificateFound>().at(0).certificate,
               identity_->certificate);
   }
+}
+
+TEST_F(RelayClientTest, IdleDeviceIsReachableThroughItsThirdHomeServerAlone) {
+  set_has_sessions(false);
+  add_link();
+  run_for(110s);
+  EXPECT_EQ(get_bound_servers(), (std::set{homes_[0], homes_[1]}));
+  run_for(burst_timer_.get_next_timeout() - now_ + 5s);
+  relays_[homes_[0]].reset();
+  relays_[homes_[1]].reset();
+
+  client_.send_to_device(kLink, identity_->device_id, 2, TrafficClass::kHandshake,
+                         make_packet(false));
+  run_for(60ms);
+  EXPECT_EQ(received_packet_count_, 1);
+  run_for(1500ms);
+  EXPECT_EQ(count_working_bindings(), 1);
+}
+
+TEST_F(RelayClientTest, IdleDeviceBindsAgainWhenRestartedRelaysAsk) {
+  set_has_sessions(false);
+  add_link();
+  run_for(1s);
+  for (const ServerId server : homes_) {
+    start_relay(server);
+    relays_[server]->request_proofs(reported_addresses_[server], now_);
+    transmit_output(*relays_[server]);
+  }
+  run_for(200ms);
+  EXPECT_EQ(count_relay_bindings(), 3);
+  EXPECT_EQ(count_working_bindings(), 2);
+}
+
+TEST_F(RelayClientTest, RelayReportsARenewedBindingInEveryMinute) {
+  set_has_sessions(false);
+  add_link();
+  for (int minute = 0; minute < 20; ++minute) {
+    reported_addresses_.clear();
+    run_for(60s);
+    EXPECT_THAT(reported_addresses_, SizeIs(3));
+  }
+}
+
+TEST_F(RelayClientTest, IdleDeviceLearnsOfAChangeOfServersAtOnce) {
+  set_has_sessions(false);
+  add_link();
+  run_for(1s);
+  PoolMapContents contents = fleet_.get_pool_map()->get_contents();
+  contents.servers.front().state = ServerState::kLeaving;
+  ASSERT_TRUE(fleet_.publish_pool_map(contents));
+  relays_[homes_[0]]->set_pool_map(fleet_.get_pool_map(), now_);
+  transmit_output(*relays_[homes_[0]]);
+  run_for(90ms);
+  EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
 TEST_F(RelayClientTest, KeepsItsIdsThroughAnOutageOfThirtySeconds) {
@@ -376,7 +443,7 @@ TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {
   PoolMapContents contents = fleet_.get_pool_map()->get_contents();
   std::erase_if(contents.servers, [&](const ServerInfo& server) { return server.id == homes_[0]; });
   ASSERT_TRUE(fleet_.publish_pool_map(contents));
-  relays_[homes_[1]]->set_pool_map(fleet_.get_pool_map());
+  relays_[homes_[1]]->set_pool_map(fleet_.get_pool_map(), now_);
   client_.handle_pool_map_change(now_);
   run_for(5s);
   EXPECT_EQ(get_bound_servers(), (std::set{homes_[1], homes_[2]}));

@@ -96,7 +96,7 @@ class RelayServerTest : public ::testing::Test {
 
   void revoke_member(const Member& member) {
     ASSERT_TRUE(fleet_.revoke_serials({{member.request.serial}}));
-    relay_.set_pool_map(fleet_.get_pool_map());
+    relay_.set_pool_map(fleet_.get_pool_map(), now_);
   }
 
   SeededRandom random_{1};

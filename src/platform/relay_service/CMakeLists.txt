@@ -1,1 +1,3 @@
-roamlink_add_module(relay_service roamlink_relay roamlink_platform_io)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+roamlink_add_module(relay_service roamlink_relay roamlink_platform_io roamlink_fleet)
+target_link_libraries(roamlink_relay_service PRIVATE PkgConfig::xxhash)

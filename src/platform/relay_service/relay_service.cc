@@ -46,6 +46,16 @@ Result<void> open_sockets(const SocketAddress& address,
                      : Result<void>();
 }
 
+/// Leaves out the addresses of a family that the relay no longer listens on.
+std::vector<BoundAddress> load_reachable_addresses(const RelayServiceConfig& config) {
+  std::vector<BoundAddress> addresses = BindingJournal::load_addresses(config.journal_path);
+  std::erase_if(addresses, [&](const BoundAddress& address) {
+    return std::ranges::count(config.bind_addresses, address.route.local.get_family(),
+                              &SocketAddress::get_family) == 0;
+  });
+  return addresses;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RelayService>> RelayService::start(const ServerIdentity& identity,
@@ -56,13 +66,21 @@ Result<std::unique_ptr<RelayService>> RelayService::start(const ServerIdentity& 
       return tl::unexpected(opened.error());
   }
   std::unique_ptr<RelayService> service(new RelayService);
+  std::vector<BoundAddress> previous_addresses;
+  RelayServer::AddressObserver observe_address;
+  if (!config.journal_path.empty()) {
+    previous_addresses = load_reachable_addresses(config);
+    observe_address = std::bind_front(&BindingJournal::add_address,
+                                      &service->journal_.emplace(config.journal_path));
+  }
   for (std::vector<UdpSocket>& thread_sockets : sockets) {
-    service->workers_.push_back(
-        std::make_unique<RelayWorker>(identity, std::move(thread_sockets), service->workers_));
+    service->workers_.push_back(std::make_unique<RelayWorker>(identity, std::move(thread_sockets),
+                                                              service->workers_, observe_address));
   }
   for (const auto& worker : service->workers_) {
     service->threads_.push_back(std::make_unique<LoopThread>(worker->get_loop(), "relay"));
   }
+  service->workers_.front()->request_proofs(std::move(previous_addresses));
   return service;
 }
 

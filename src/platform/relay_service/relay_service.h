@@ -1,10 +1,12 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <vector>
 
 #include "crypto/identity.h"
 #include "platform/io/loop_thread.h"
+#include "platform/relay_service/binding_journal.h"
 #include "platform/relay_service/relay_worker.h"
 
 namespace roamlink {
@@ -17,6 +19,8 @@ struct RelayServiceConfig {
   /// From 1 to `kMaxRelayThreadCount`. Each thread has its own sockets and its share of the
   /// devices.
   std::size_t thread_count = 1;
+  /// The file of the BindingJournal. With an empty path, nothing is kept.
+  std::filesystem::path journal_path;
 };
 
 /// Runs a relay on its own threads and sockets, until it is destroyed. Thread-safe.
@@ -33,6 +37,7 @@ class RelayService {
  private:
   RelayService() = default;
 
+  std::optional<BindingJournal> journal_;
   RelayWorker::List workers_;
   std::vector<std::unique_ptr<LoopThread>> threads_;
 };

@@ -30,9 +30,9 @@ RandomSource& get_system_random() {
 }  // namespace
 
 RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets,
-                         const List& workers)
+                         const List& workers, RelayServer::AddressObserver observe_address)
     : workers_(workers),
-      server_(identity, get_system_random()),
+      server_(identity, get_system_random(), std::move(observe_address)),
       input_(kReceiveBatchSize),
       timer_(loop_, [this] { process_datagrams(); }) {
   for (UdpSocket& socket : sockets) {
@@ -44,7 +44,14 @@ RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> 
 
 void RelayWorker::set_pool_map(std::shared_ptr<const PoolMap> pool_map) {
   loop_.post([this, map = std::move(pool_map)] {
-    server_.set_pool_map(map);
+    server_.set_pool_map(map, read_clock());
+    process_datagrams();
+  });
+}
+
+void RelayWorker::request_proofs(std::vector<BoundAddress> addresses) {
+  loop_.post([this, addresses = std::move(addresses)] {
+    server_.request_proofs(addresses, read_clock());
     process_datagrams();
   });
 }

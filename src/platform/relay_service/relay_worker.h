@@ -18,11 +18,14 @@ class RelayWorker {
 
   /// `sockets` has at most one socket per address family. `workers` includes this one, and does
   /// not change while any loop runs.
-  RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets, const List& workers);
+  RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets, const List& workers,
+              RelayServer::AddressObserver observe_address);
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   /// Thread-safe.
   void set_pool_map(std::shared_ptr<const PoolMap> pool_map);
+  /// Thread-safe. See RelayServer::request_proofs.
+  void request_proofs(std::vector<BoundAddress> addresses);
   /// Thread-safe.
   [[nodiscard]] RelayStats get_stats() const;
 
