@@ -120,7 +120,7 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
     ++context_.counters.dropped_datagrams.malformed_count;
     return;
   }
-  if (request.certificate.empty() && stored.serial != header.serial) {
+  if (request.certificate.empty() && (entry == nullptr || stored.serial != header.serial)) {
     return replies_.send_reply(requester, {.status = RegistryReplyStatus::kCertificateRequired});
   }
   // The certificate is not verified here: only its owner can write it, and readers verify it.

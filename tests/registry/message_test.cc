@@ -1,3 +1,4 @@
+#include "crypto/pool_key.h"
 #include "crypto/sealed_datagram.h"
 #include "pool_fixture.h"
 
@@ -62,6 +63,20 @@ TEST(ReplicationMessageTest, LargestMessagesFitRoundTripAndRejectTruncation) {
 }
 
 using AuthenticGarbageTest = ThreeServerTest;
+
+TEST_F(AuthenticGarbageTest, FirstUpdateWithSerialZeroAndNoCertificateIsNotStored) {
+  const SymmetricKey& pool_secret = pool.get_server(first).identity->pool_secret;
+  SealedDatagramWriter datagram;
+  encode_request_header({.server = static_cast<ServerId>(first), .device = writer.get_id()},
+                        datagram.get_writer());
+  datagram.begin_plaintext({});
+  encode_registry_request({.kind = RegistryRequestKind::kUpdate, .version = 1},
+                          datagram.get_writer());
+  const ByteView sealed =
+      datagram.seal_datagram(derive_registry_key(pool_secret, 0, writer.get_id()));
+  pool.deliver_packet({writer.node, first, {}, Bytes(sealed.begin(), sealed.end())});
+  EXPECT_EQ(pool.get_status(first).record_count, 0);
+}
 
 TEST_F(AuthenticGarbageTest, ServerKeepsServingAfterMutatedMessages) {
   const std::uint64_t version = pool.run_update(writer);
