@@ -30,7 +30,7 @@ class ControlConnection {
   FileDescriptor descriptor_;
   std::function<void(const Json&)> on_message_;
   Callback on_close_;
-  MessageReader reader_;
+  MessageReader reader_{kMaxControlRequestSize};
   Bytes output_;
   std::size_t sent_size_ = 0;  ///< The prefix of `output_` that was sent.
   DescriptorWatcher watcher_;

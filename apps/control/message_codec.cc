@@ -79,10 +79,10 @@ Result<std::optional<Json>> MessageReader::poll_message() {
   std::uint32_t size = 0;
   std::memcpy(&size, buffer_.data(), kHeaderSize);
   size = ntohl(size);
-  if (size > kMaxControlMessageSize) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      fmt::format("a control message of {} bytes exceeds the limit of {}", size,
-                                  kMaxControlMessageSize));
+  if (size > max_size_) {
+    return make_error(
+        ErrorCode::kLimitExceeded,
+        fmt::format("a control message of {} bytes exceeds the limit of {}", size, max_size_));
   }
   if (buffer_.size() - kHeaderSize < size) {
     return std::nullopt;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "common/output.h"
 #include "roamlink/error.h"
 
@@ -7,6 +9,8 @@ namespace roamlink {
 
 /// Every request carries it. The serving end refuses any other version.
 inline constexpr int kControlProtocolVersion = 1;
+/// The limit of a duration in a request.
+inline constexpr std::chrono::seconds kMaxCallDuration = std::chrono::days(365);
 
 [[nodiscard]] inline Json make_error_event(const Error& error) {
   return {{"event", "error"}, {"code", error.code}, {"message", error.message}};

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+#include <stdexcept>
+
 #include "control/protocol.h"
 #include "daemon/status_json.h"
 
@@ -11,6 +14,21 @@ namespace {
 using std::chrono::milliseconds;
 
 Json make_reply(Json value) { return {{"event", "reply"}, {"value", std::move(value)}}; }
+
+/// Throws std::out_of_range unless the member `key` is an integer from 0 to `max_value`.
+template <typename Integer>
+Integer get_integer(const Json& request, const char* key,
+                    Integer max_value = std::numeric_limits<Integer>::max()) {
+  const Json& value = request.at(key);
+  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > max_value) {
+    throw std::out_of_range(fmt::format("{} is not an integer from 0 to {}", key, max_value));
+  }
+  return value.get<Integer>();
+}
+
+milliseconds get_duration(const Json& request, const char* key) {
+  return milliseconds(get_integer<std::uint64_t>(request, key, kMaxCallDuration / milliseconds(1)));
+}
 
 Result<Transfer> find_transfer(const Endpoint& endpoint, const Json& request) {
   const std::string text = request.at("id");
@@ -42,7 +60,7 @@ void ClientHandler::handle_request(const Json& request) {
   Result<void> result;
   try {
     result = dispatch_request(request);
-  } catch (const Json::exception& error) {
+  } catch (const std::exception& error) {
     result = make_error(ErrorCode::kCorruptData, fmt::format("invalid request: {}", error.what()));
   }
   if (!result) {
@@ -74,9 +92,9 @@ Result<void> ClientHandler::dispatch_request(const Json& request) {
 Result<void> ClientHandler::start_call(const Json& request) {
   ConversationOptions options{.media = parse_media_options(request.at("media")),
                               .peers = request.at("peers"),
-                              .deadline = milliseconds(request.at("deadline_ms").get<int>())};
-  if (const std::int64_t duration_ms = request.at("duration_ms"); duration_ms > 0) {
-    options.duration = milliseconds(duration_ms);
+                              .deadline = get_duration(request, "deadline_ms")};
+  if (const milliseconds duration = get_duration(request, "duration_ms"); duration.count() > 0) {
+    options.duration = duration;
   }
   calls_.hang_up(conversation_);
   conversation_ = calls_.start_conversation(std::move(options),
@@ -97,14 +115,16 @@ Result<void> ClientHandler::start_probe(const Json& request) {
   return context_.endpoint
       .open_call(request.at("peer").get<std::string>(), {.label = std::string(kProbeCallLabel)})
       .map([this](const Call& call) {
-        probe_call_ = call;
+        if (const std::optional<Call> previous = std::exchange(probe_call_, call))
+          previous->close();
         send_reply(nullptr);
       });
 }
 
 Result<void> ClientHandler::send_mtu_probe(const Json& request) {
-  send_reply(
-      context_.endpoint.send_mtu_probe(request.at("link"), request.at("packet_size")).has_value());
+  const LinkId link{get_integer<std::uint8_t>(request, "link")};
+  const auto packet_size = get_integer<std::uint16_t>(request, "packet_size");
+  send_reply(context_.endpoint.send_mtu_probe(link, packet_size).has_value());
   return {};
 }
 

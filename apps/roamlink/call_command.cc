@@ -4,14 +4,13 @@
 #include <set>
 
 #include "command.h"
+#include "control/protocol.h"
 #include "device_session.h"
 
 namespace roamlink {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr double kMaxDurationSeconds = 365.0 * 24 * 3600;
 
 struct CallCommandOptions {
   DeviceOptions device;
@@ -123,7 +122,7 @@ void add_call_command(CLI::App& app) {
       .add_option("--duration", options->duration_seconds,
                   "Hang up this long after connecting (default: when --input ends, or never)")
       ->type_name("SECONDS")
-      ->check(make_range_validator(0.001, kMaxDurationSeconds));
+      ->check(make_range_validator(0.001, kMaxCallDuration.count()));
   set_action(command, [options] { return run_call(*options); });
 }
 

@@ -65,7 +65,8 @@ CLI::Option* allow_repetition(CLI::Option* option) {
   return option->expected(1)->allow_extra_args(false)->take_all();
 }
 
-void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
+void add_endpoint_options(CLI::App& command, DeviceOptions& device) {
+  DaemonOptions& options = device.daemon;
   NetworkOptions& network = options.endpoint.network;
   GatewaySettings& gateway = options.endpoint.gateway;
   const std::vector<CLI::Option*> endpoint_options{
@@ -106,6 +107,7 @@ void add_endpoint_options(CLI::App& command, DaemonOptions& options) {
           ->check(make_range_validator(0, UINT16_MAX))};
   for (CLI::Option* option : endpoint_options) {
     option->group("Endpoint options (ignored if an Endpoint is already running)");
+    option->each([&device](const std::string& /*value*/) { device.has_endpoint_options = true; });
   }
 }
 
@@ -126,7 +128,7 @@ void add_device_options(CLI::App& command, DeviceOptions& options) {
       ->type_name("DIR")
       ->transform(make_absolute_path_transformer());
   add_json_flag(command, options.is_json);
-  add_endpoint_options(command, options.daemon);
+  add_endpoint_options(command, options);
 }
 
 void add_media_options(CLI::App& command, MediaOptions& options) {
@@ -154,14 +156,6 @@ void select_default_audio_devices(MediaOptions& options) {
       *device = kDefaultAudioDevice;
     }
   }
-}
-
-bool has_endpoint_options(const DeviceOptions& options) {
-  const NetworkOptions& network = options.daemon.endpoint.network;
-  return !network.link_kinds.empty() || !network.metered_links.empty() ||
-         !network.excluded_links.empty() || network.port != 0 ||
-         !options.daemon.peer_addresses.empty() ||
-         options.daemon.endpoint.gateway != GatewaySettings{} || !options.daemon.trace_path.empty();
 }
 
 Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options) {

@@ -8,6 +8,7 @@ namespace roamlink {
 /// The options that every command of a device accepts.
 struct DeviceOptions {
   bool is_json = false;
+  bool has_endpoint_options = false;  ///< One was given that only a starting Endpoint can apply.
   /// Apart from the state directory, applies only if this process runs the Endpoint.
   DaemonOptions daemon;
 };
@@ -18,8 +19,6 @@ void add_media_options(CLI::App& command, MediaOptions& options);
 /// Sets each of the microphone and the speaker that is not set.
 void select_default_audio_devices(MediaOptions& options);
 
-/// Returns true if an option is set that only a starting Endpoint can apply.
-[[nodiscard]] bool has_endpoint_options(const DeviceOptions& options);
 [[nodiscard]] Result<DaemonOptions> resolve_daemon_options(const DeviceOptions& options);
 
 /// Accepts a device name.

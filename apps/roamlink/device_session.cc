@@ -90,7 +90,7 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
                                     directory.string()));
     }
     if (socket || socket.error().code != ErrorCode::kUnavailable) {
-      if (socket && has_endpoint_options(options)) {
+      if (socket && options.has_endpoint_options) {
         spdlog::warn("ignoring the Endpoint options, because an Endpoint is already running");
       }
       return socket.map([this](FileDescriptor& descriptor) { socket_ = std::move(descriptor); });

@@ -10,6 +10,7 @@
 #include "fleet_command.h"
 #include "platform/fleet/fleet_directory.h"
 #include "platform/fleet/state_directory.h"
+#include "roamlink/endpoint_options.h"
 #include "roster/roster.h"
 
 namespace roamlink {
@@ -142,17 +143,22 @@ void add_keygen_command(CLI::App& fleet) {
       {"keygen",
        "On a phone: print its public key for 'fleet enroll'. Creates a key pair if there is none.",
        "roamlink fleet keygen --state-dir ~/.local/state/roamlink"});
-  command.add_option("--state-dir", options->state_directory, "The phone's state directory")
-      ->type_name("DIR")
-      ->envname("ROAMLINK_STATE_DIR")
-      ->required();
+  command
+      .add_option("--state-dir", options->state_directory,
+                  "The phone's state directory (default: as for 'roamlink up')")
+      ->type_name("DIR");
   add_json_flag(command, options->is_json);
   set_action(command, [options] {
     SystemRandom random;
-    return load_or_create_key_pair(options->state_directory, random).map([&](const KeyPair& keys) {
-      const std::string text = format_public_key(keys.public_key);
-      print_record(options->is_json, {{"public_key", text}}, text);
-    });
+    const Result<std::filesystem::path> directory =
+        options->state_directory.empty() ? find_default_state_directory()
+                                         : std::filesystem::path(options->state_directory);
+    return directory
+        .and_then([&](const auto& path) { return load_or_create_key_pair(path, random); })
+        .map([&](const KeyPair& keys) {
+          const std::string text = format_public_key(keys.public_key);
+          print_record(options->is_json, {{"public_key", text}}, text);
+        });
   });
 }
 

@@ -4,6 +4,8 @@ import signal
 import socket
 import stat
 
+import pytest
+
 from lab.process import wait_until
 
 
@@ -66,6 +68,29 @@ def test_malformed_control_messages_leave_up_running(alice, monkeypatch):
             client.sendall(message)
             assert (b"error" in client.recv(1000)) == (message == empty_map)
     assert "not running" not in alice.run_command("status", is_json=False).read_stdout()
+
+
+@pytest.mark.parametrize(
+    "value", [b"\xf9\x7c\x00", b"\x20", b"\x19\x01\x00"], ids=["infinity", "-1", "256"]
+)
+def test_control_request_with_invalid_number_is_refused(alice, monkeypatch, value):
+    alice.start_up()
+    monkeypatch.chdir(alice.state_directory)
+    body = b"\xa4gversion\x01gcommandnsend_mtu_probekpacket_size\x01dlink" + value
+    with socket.socket(socket.AF_UNIX) as client:
+        client.settimeout(20)
+        client.connect("control.sock")
+        client.sendall(len(body).to_bytes(4, "big") + body)
+        assert b"link is not an integer from 0 to 255" in client.recv(1000)
+        client.sendall((2**20 + 1).to_bytes(4, "big"))
+        assert client.recv(1000) == b"", "a request above the size limit closes the connection"
+
+
+@pytest.mark.parametrize("option", ["--port=4000", "--no-tcp-fallback", "--no-port-mapping"])
+def test_endpoint_option_beside_a_running_endpoint_is_reported(alice, option):
+    alice.start_up()
+    assert "ignoring the Endpoint options" in alice.run_command("status", option).read_stderr()
+    assert alice.run_command("status").read_stderr() == ""
 
 
 def test_status_watch_follows_a_call(alice, bob):
