@@ -1,5 +1,6 @@
 # Only the fuzz preset builds these targets. Other presets define them for clang-tidy.
-add_library(fuzz_support OBJECT support/deployment.cc support/null_cryptography.cc)
+add_library(fuzz_support OBJECT support/application.cc support/deployment.cc
+                                support/null_cryptography.cc)
 target_include_directories(fuzz_support PUBLIC . ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_support PUBLIC roamlink_endpoint roamlink_registry roamlink_relay
                                           roamlink_virtual_storage)
@@ -14,7 +15,8 @@ function(roamlink_add_fuzzer name)
   add_dependencies(fuzzers ${name}_fuzzer)
 endfunction()
 
-roamlink_add_fuzzer(control roamlink_control)
+roamlink_add_fuzzer(control_codec roamlink_control)
+roamlink_add_fuzzer(control_request roamlink_daemon)
 roamlink_add_fuzzer(deployment)
 roamlink_add_fuzzer(fleet_file roamlink_roster)
 roamlink_add_fuzzer(server)

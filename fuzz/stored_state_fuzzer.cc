@@ -1,129 +1,118 @@
-// Edits what a crashed phone or server stored, and restarts it in a running deployment.
-
-#include <map>
+// Edits what phones and servers had stored when all of them crashed, and starts them again. Every
+// checksum and signature is valid, so the edits reach the code that uses the stored values.
 
 #include "roamlink/transfer_manager.h"
 #include "support/deployment.h"
 #include "support/fuzz_input.h"
-#include "transfer/record_file.h"
 
 namespace roamlink::fuzz {
 namespace {
 
-void edit_registry_batches(ByteReader& input, Server& server, TimePoint now) {
-  std::map<std::uint64_t, Bytes> batches;
-  server.disk.load_batches([&](std::uint64_t index, ByteView batch) {
-    batches[index].assign(batch.begin(), batch.end());
-  });
-  while (input.get_remaining_size() > 0) {
-    apply_edit(input,
-               std::next(batches.begin(), input.read<std::uint8_t>() % batches.size())->second);
+enum class ItemKind : std::uint8_t { kRegistryBatch, kCacheValue, kFile, kDirectory };
+
+struct StoredItem {
+  ItemKind kind{};
+  std::size_t owner_index = 0;  ///< Of a server for a batch, otherwise of a phone.
+  std::string key;
+  Bytes content;
+};
+using Snapshot = std::vector<StoredItem>;
+
+void append_phone_items(Phone& phone, std::size_t index, Snapshot& snapshot) {
+  for (const auto& [key, value] : phone.cache.get_values()) {
+    snapshot.push_back({ItemKind::kCacheValue, index, key, value});
   }
-  server.disk = MemoryRegistryStorage(Duration::zero());
-  for (auto& [index, batch] : batches) {
-    server.disk.start_commit({index, std::move(batch)}, now);
-    check_success(server.disk.poll_commit(now).value());
-  }
-}
-
-void edit_cache(ByteReader& input, Phone& phone) {
-  const auto& values = phone.cache.get_values();
-  const auto& [key, value] = *std::next(values.begin(), input.read<std::uint8_t>() % values.size());
-  Bytes edited_value = value;
-  apply_edits(input, edited_value);
-  phone.cache.store_value(key, edited_value);
-}
-
-/// Checksums reject almost all of these edits.
-void edit_file(ByteReader& input, VirtualFileSystem& file_system) {
-  const std::vector<std::string> paths = file_system.list_paths();
-  if (paths.empty()) return;
-  const std::string& path = paths[input.read<std::uint8_t>() % paths.size()];
-  const VirtualFileSystem::Node* node = file_system.find_node(path);
-  if (node == nullptr || node->info.type == FileType::kDirectory) return;
-  Bytes bytes(node->content.get_size());
-  node->content.read(0, bytes);
-  apply_edits(input, bytes);
-  SparseContent content;
-  content.write(0, bytes);
-  file_system.put_file(path, std::move(content));
-}
-
-/// Stores records with arbitrary fields under valid checksums.
-void edit_transfer_records(ByteReader& input, VirtualFileSystem& file_system) {
-  for (LoadedRecord& loaded : load_records(file_system, TransferSettings().record_directory)) {
-    TransferRecord& record = loaded.record;
-    const auto read_size = [&] {
-      return input.read<std::uint64_t>(input.read<std::uint8_t>() % 9);
-    };
-    const auto read_text = [&] { return std::string(as_string_view(read_chunk(input))); };
-    while (input.get_remaining_size() > 0) {
-      switch (input.read<std::uint8_t>() % 10) {
-        case 0:
-          record.direction = input.read<TransferDirection>();
-          break;
-        case 1:
-          record.kind = input.read<TransferKind>();
-          break;
-        case 2:
-          record.phase = input.read<RecordPhase>();
-          break;
-        case 3:
-          record.is_size_final = !record.is_size_final;
-          break;
-        case 4:
-          record.size = read_size();
-          break;
-        case 5:
-          record.acknowledged.size = read_size();
-          break;
-        case 6:
-          record.peer = read_text();
-          break;
-        case 7:
-          record.name = read_text();
-          break;
-        case 8:
-          record.path = read_text();
-          break;
-        default:
-          record.stored_name = read_text();
-      }
-    }
-    std::ignore = loaded.file.save(file_system, record);
+  for (const auto& [path, node] : phone.storage.get_file_system().take_snapshot()) {
+    Bytes content(node.content.get_size());
+    node.content.read(0, content);
+    const bool is_file = node.info.type == FileType::kRegular;
+    snapshot.push_back({is_file ? ItemKind::kFile : ItemKind::kDirectory, index, path, content});
   }
 }
 
-void run_restart(ByteReader input) {
+Snapshot take_snapshot(Deployment& deployment) {
+  Snapshot snapshot;
+  for (std::size_t index = 0; index < deployment.servers.size(); ++index) {
+    MemoryRegistryStorage(deployment.servers[index].disk)
+        .load_batches([&](std::uint64_t batch_index, ByteView batch) {
+          snapshot.push_back({ItemKind::kRegistryBatch, index, std::to_string(batch_index),
+                              Bytes(batch.begin(), batch.end())});
+        });
+  }
+  for (std::size_t index = 0; index < deployment.phones.size(); ++index) {
+    append_phone_items(deployment.phones[index], index, snapshot);
+  }
+  return snapshot;
+}
+
+/// Returns the stored state at each phase of the workload, until its transfers are confirmed.
+std::vector<Snapshot> record_snapshots() {
+  std::vector<Snapshot> snapshots;
   Deployment deployment;
   deployment.run_for(150ms);
   deployment.start_workload();
-  deployment.run_for(150ms);
-  const auto selector = input.read<std::uint8_t>();
-  Phone& phone = deployment.phones[selector % 2];
-  Server& server = deployment.servers[0];
-  phone.core.reset();
-  server.registry.reset();
-  switch (selector / 2 % 4) {
-    case 0:
-      edit_registry_batches(input, server, deployment.now);
-      break;
-    case 1:
-      edit_cache(input, phone);
-      break;
-    case 2:
-      edit_file(input, phone.storage.get_file_system());
-      break;
-    default:
-      edit_transfer_records(input, phone.storage.get_file_system());
+  for (int count = 0; count < 32; ++count) {
+    deployment.run_for(30ms);
+    snapshots.push_back(take_snapshot(deployment));
   }
-  deployment.start_phone(phone);
-  deployment.start_server(server);
-  for (const Duration pause : {0s, 5s}) {
-    deployment.now += pause;
-    deployment.run_for(250ms);
+  return snapshots;
+}
+
+void restore_item(const StoredItem& item, Deployment& deployment) {
+  Phone& phone = deployment.phones[item.owner_index];
+  MemoryRegistryStorage& disk = deployment.servers[item.owner_index].disk;
+  VirtualFileSystem& file_system = phone.storage.get_file_system();
+  SparseContent content;
+  switch (item.kind) {
+    case ItemKind::kRegistryBatch:
+      disk.start_commit({std::stoull(item.key), item.content}, kDistantPast);
+      return check_success(disk.poll_commit(deployment.now).value());
+    case ItemKind::kCacheValue:
+      return phone.cache.store_value(item.key, item.content);
+    case ItemKind::kFile:
+      content.write(0, item.content);
+      file_system.put_file(item.key, std::move(content));
+      return file_system.set_modification_stamp(item.key, kSourceStamp);
+    case ItemKind::kDirectory:
+      std::ignore = file_system.create_directory(item.key);
   }
-  std::ignore = phone.core->get_transfers().list_transfers(deployment.now);
+}
+
+/// Selects the kind first, because registry batches outnumber the other items.
+void edit_item(ByteReader& input, Snapshot& snapshot) {
+  const auto kind = static_cast<ItemKind>(input.read<std::uint8_t>() % 3);
+  std::vector<StoredItem*> items;
+  for (StoredItem& item : snapshot) {
+    if (item.kind == kind) items.push_back(&item);
+  }
+  StoredItem& item = *items[input.read<std::uint8_t>() % items.size()];
+  const std::size_t size = item.content.size();
+  if (!item.key.ends_with(".transfer")) return apply_edit(input, item.content);
+  // A record file has two slots of a fixed size, each of which starts with its fields.
+  constexpr std::size_t kFieldsSize = 160;
+  const auto slot = item.content.begin() + input.read<std::uint8_t>() % 2 * size / 2;
+  Bytes fields(slot, slot + kFieldsSize);
+  apply_edit(input, fields);
+  std::copy_n(fields.begin(), std::min(fields.size(), size / 2), slot);
+}
+
+void run_restart(ByteReader input) {
+  constexpr int kMaxEditCount = 24;
+  static const std::vector<Snapshot> snapshots = record_snapshots();
+  Snapshot snapshot = snapshots[input.read<std::uint8_t>() % snapshots.size()];
+  const Duration pause = input.read<std::uint8_t>() % 2 == 0 ? 5s : 200h;  // Transfers expire.
+  for (int count = 0; count < kMaxEditCount && input.get_remaining_size() > 0; ++count) {
+    edit_item(input, snapshot);
+  }
+  Deployment deployment([&](Deployment& stopped) {
+    for (const StoredItem& item : snapshot) restore_item(item, stopped);
+  });
+  deployment.run_for(250ms);
+  deployment.now += pause;
+  deployment.run_for(50ms);
+  for (Phone& phone : deployment.phones) {
+    std::ignore = phone.core->get_transfers().list_transfers(deployment.now);
+  }
 }
 
 }  // namespace

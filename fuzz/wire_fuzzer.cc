@@ -14,6 +14,7 @@
 #include "wire/relay_messages.h"
 #include "wire/replication_messages.h"
 #include "wire/stream_frame.h"
+#include "wire/stun.h"
 #include "wire/transfer_messages.h"
 #include "wire/tunnel_messages.h"
 
@@ -60,34 +61,42 @@ void decode_stream(ByteView input) {
   }
 }
 
-constexpr std::array<void (*)(ByteView), 24> kDecoders{
-    check_round_trip<decode_call_list, encode_call_list>,
-    check_round_trip<decode_candidate_set, encode_candidate_set>,
-    check_round_trip<decode_gateway_envelope, encode_gateway_envelope>,
-    check_round_trip<decode_handshake_payload, encode_handshake_payload>,
-    check_round_trip<decode_local_message, encode_local_message, kBeaconTagSize>,
-    check_round_trip<decode_peer_datagram, encode_peer_datagram>,
-    check_round_trip<decode_pool_map_contents, encode_pool_map_contents>,
-    check_round_trip<decode_realtime_payload, encode_realtime_payload>,
-    check_round_trip<decode_registry_reply, encode_registry_reply>,
-    check_round_trip<decode_registry_request, encode_registry_request>,
-    check_round_trip<decode_relay_message, encode_relay_message, kRelayTagSize>,
-    check_round_trip<decode_transfer_message, encode_transfer_message>,
-    check_round_trip<decode_tunnel_datagram, encode_tunnel_datagram, kRelayTagSize>,
-    check_round_trip<decode_unsealed_datagram, encode_unsealed_datagram>,
-    run_decoder<decode_file_segment>,
-    run_decoder<decode_packet_header>,
-    run_decoder<decode_pool_keys>,
-    run_decoder<decode_registry_status>,
-    run_decoder<decode_replication_header>,
-    run_decoder<decode_reply_header>,
-    run_decoder<decode_request_header>,
-    decode_stream,
-    [](ByteView input) { std::ignore = decode_certificate(input); },
-    [](ByteView input) {
-      std::vector<ReplicationMessage> messages;
-      std::ignore = decode_replication_messages(input, messages);
-    }};
+void answer_stun_request(ByteView input) {
+  std::array<std::uint8_t, kMaxStunResponseSize> response{};
+  ByteWriter writer(response);
+  std::ignore = write_stun_response(input, SocketAddress(Bytes(16), 1), writer);
+  check_invariant(writer.is_valid(), "a STUN response fits kMaxStunResponseSize");
+}
+
+constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
+    {check_round_trip<decode_call_list, encode_call_list>,
+     check_round_trip<decode_candidate_set, encode_candidate_set>,
+     check_round_trip<decode_gateway_envelope, encode_gateway_envelope>,
+     check_round_trip<decode_handshake_payload, encode_handshake_payload>,
+     check_round_trip<decode_local_message, encode_local_message, kBeaconTagSize>,
+     check_round_trip<decode_peer_datagram, encode_peer_datagram>,
+     check_round_trip<decode_pool_map_contents, encode_pool_map_contents>,
+     check_round_trip<decode_realtime_payload, encode_realtime_payload>,
+     check_round_trip<decode_registry_reply, encode_registry_reply>,
+     check_round_trip<decode_registry_request, encode_registry_request>,
+     check_round_trip<decode_relay_message, encode_relay_message, kRelayTagSize>,
+     check_round_trip<decode_transfer_message, encode_transfer_message>,
+     check_round_trip<decode_tunnel_datagram, encode_tunnel_datagram, kRelayTagSize>,
+     check_round_trip<decode_unsealed_datagram, encode_unsealed_datagram>,
+     run_decoder<decode_file_segment>,
+     run_decoder<decode_packet_header>,
+     run_decoder<decode_pool_keys>,
+     run_decoder<decode_registry_status>,
+     run_decoder<decode_replication_header>,
+     run_decoder<decode_reply_header>,
+     run_decoder<decode_request_header>,
+     answer_stun_request,
+     decode_stream,
+     [](ByteView input) { std::ignore = decode_certificate(input); },
+     [](ByteView input) {
+       std::vector<ReplicationMessage> messages;
+       std::ignore = decode_replication_messages(input, messages);
+     }});
 
 }  // namespace
 }  // namespace roamlink::fuzz

@@ -9,6 +9,10 @@ declare -A process_ids
 for program in bin/*_fuzzer; do
   directory=runs/$(basename "$program")
   mkdir -p "$directory/corpus"
+  # The stateful programs read an input as a list of operations, so any bytes are a useful seed.
+  for size in 16 64 256 1024 4096; do
+    head --bytes="$size" /dev/urandom >"$directory/corpus/random-$size"
+  done
   UBSAN_OPTIONS=print_stacktrace=1 "$program" -max_total_time="$1" -timeout=30 -len_control=0 \
     -artifact_prefix="$directory/" "$directory/corpus" &>"$directory/log" &
   process_ids[$directory]=$!

@@ -9,7 +9,6 @@ namespace {
 
 /// The delay of every datagram, and the interval between frames.
 constexpr Duration kStep = 10ms;
-constexpr LinkId kMeshLinkId{0};
 /// Large enough for several round trips.
 constexpr std::uint64_t kFileSize = 60'000;
 
@@ -48,8 +47,9 @@ bool is_same_subnet(const SocketAddress& left, const SocketAddress& right) {
 
 }  // namespace
 
-Deployment::Deployment() {
+Deployment::Deployment(const std::function<void(Deployment&)>& restore_state) {
   using test::parse_address;
+  restore_state(*this);
   phones[0].addresses = {parse_address("10.0.0.1:4000"), parse_address("198.51.100.1:4001")};
   phones[1].addresses = {parse_address("10.0.1.2:4000"), parse_address("203.0.113.2:4001")};
   phones[2].addresses = {parse_address("10.0.0.3:4000")};
@@ -67,20 +67,28 @@ Deployment::Deployment() {
 
 void Deployment::start_phone(Phone& phone) {
   phone.core.reset();
-  phone.calls.clear();
+  phone.application = {};
   phone.storage.discard_tasks();
-  phone.core.emplace(phone.identity,
-                     EndpointEnvironment{phone.sink, random, phone.cache, phone.storage},
-                     EndpointSettings{.transfer = {.receive_directory = "/received",
-                                                   .accepts_streams = true,
-                                                   .max_size_bytes = 16 * kFileSize}},
-                     now);
-  for (std::size_t index = 0; index < phone.addresses.size(); ++index) {
-    const auto link = static_cast<LinkId>(index);
-    const LinkKind kind = link == kMeshLinkId ? LinkKind::kMesh : LinkKind::kCellular;
-    const LinkConfig config{std::string(to_string(kind)), kind, {phone.addresses[index]}};
-    check_success(phone.core->add_link(link, config, now));
-  }
+  phone.core.emplace(
+      phone.identity, EndpointEnvironment{phone.sink, random, phone.cache, phone.storage},
+      EndpointSettings{.transfer = {.receive_directory = std::string(kReceiveDirectory),
+                                    .accepts_streams = true,
+                                    .max_size_bytes = 16 * kFileSize}},
+      now);
+  for (std::size_t index = 0; index < phone.addresses.size(); ++index) configure_link(phone, index);
+}
+
+void Deployment::configure_link(Phone& phone, std::size_t link_index) {
+  const auto link = static_cast<LinkId>(link_index);
+  const LinkKind kind = link == kMeshLinkId ? LinkKind::kMesh : LinkKind::kCellular;
+  const LinkConfig config{std::string(to_string(kind)), kind, {phone.addresses[link_index]}};
+  check_success(phone.core->add_link(link, config, now));
+}
+
+void Deployment::move_link(Phone& phone, std::size_t link_index) {
+  SocketAddress& address = phone.addresses[link_index];
+  address = address.with_port(address.get_port() + 1);
+  configure_link(phone, link_index);
 }
 
 void Deployment::start_server(Server& server) {
@@ -91,20 +99,26 @@ void Deployment::start_server(Server& server) {
 
 void Deployment::start_workload() {
   auto& [alice, bob, carol] = phones;
-  const auto open_call = [&](Phone& caller, std::string_view callee) {
-    if (const auto call = caller.core->open_call(callee, {}, now)) caller.calls.push_back(*call);
-  };
-  open_call(alice, "bob");
-  open_call(carol, "alice");
-  open_call(carol, "bob");
-  alice.storage.get_file_system().put_file("/source/file", SparseContent(1, kFileSize));
-  std::ignore = alice.core->get_transfers().send_file("bob", "/source/file", {}, now);
+  alice.application.open_call(*alice.core, "bob", now);
+  carol.application.open_call(*carol.core, "alice", now);
+  carol.application.open_call(*carol.core, "bob", now);
+  start_transfers(alice, "bob");
   servers[0].registry->adopt_pool_map(get_fleet().next_pool_map, now);
+}
+
+void Deployment::start_transfers(Phone& phone, std::string_view peer) {
+  const std::string path = "/source/file";
+  phone.storage.get_file_system().put_file(path, SparseContent(1, kFileSize));
+  phone.storage.get_file_system().set_modification_stamp(path, kSourceStamp);
+  TransferManager& transfers = phone.core->get_transfers();
+  std::ignore = transfers.send_file(peer, path, {.name = "maps/file"}, now);
+  std::ignore = transfers.send_file(peer, "/source", {}, now);
+  std::ignore = transfers.open_stream(peer, "stream", now);
 }
 
 void Deployment::run_for(Duration duration, bool is_talking) {
   for (const TimePoint end_time = now + duration; now < end_time; now += kStep) {
-    for (Datagram& datagram : std::exchange(in_flight_, {})) {
+    for (const Datagram& datagram : std::exchange(in_flight_, {})) {
       on_datagram(datagram);
       deliver_datagram(datagram);
     }
@@ -124,7 +138,9 @@ void Deployment::deliver_datagram(const Datagram& datagram) {
       const bool is_addressed = destination.get_scope() == AddressScope::kMulticast
                                     ? link == kMeshLinkId && source != address
                                     : destination == address;
-      if (!is_addressed || (link == kMeshLinkId && !is_same_subnet(source, address))) continue;
+      if (!is_addressed || phone.failed_links[index] ||
+          (link == kMeshLinkId && !is_same_subnet(source, address)))
+        continue;
       Bytes copy = payload;
       phone.core->handle_datagram({link, source}, copy, now);
     }
@@ -145,24 +161,15 @@ void Deployment::deliver_datagram(const Datagram& datagram) {
 
 void Deployment::advance_phone(Phone& phone, bool is_talking) {
   if (!phone.core) return;
-  for (const CallId call : phone.calls) {
-    if (is_talking) std::ignore = phone.core->send_frame(call, Bytes(8), {}, now);
-  }
-  phone.core->advance(now);
-  while (const std::optional<Event> event = phone.core->poll_event()) {
-    if (const auto* incoming = std::get_if<IncomingCallEvent>(&*event)) {
-      phone.calls.push_back(incoming->call);
-    } else if (const auto* ready = std::get_if<FrameReadyEvent>(&*event)) {
-      while (phone.core->receive_frame(ready->call, now)) continue;
-    }
-  }
+  phone.application.advance(*phone.core, is_talking, now);
   for (const auto& [route, traffic_class, payload] : phone.sink.take_datagrams()) {
     check_invariant(to_underlying(route.link) < phone.addresses.size(), "the link exists");
     const bool is_routable = route.link != kMeshLinkId ||
                              route.remote.get_scope() == AddressScope::kMulticast ||
                              is_same_subnet(route.remote, phone.addresses[0]);
-    if (is_routable)
+    if (is_routable && !phone.failed_links[to_underlying(route.link)]) {
       send_datagram(phone.addresses[to_underlying(route.link)], route.remote, payload);
+    }
   }
 }
 

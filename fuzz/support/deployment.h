@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,11 +14,18 @@
 #include "registry/registry_server.h"
 #include "relay/relay_server.h"
 #include "roamlink/endpoint_core.h"
+#include "support/application.h"
 #include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
 #include "virtual_storage/virtual_transfer_storage.h"
 
 namespace roamlink::fuzz {
+
+inline constexpr LinkId kMeshLinkId{0};
+inline constexpr LinkId kUplinkId{1};
+inline constexpr std::string_view kReceiveDirectory = "/received";
+/// The modification stamp of every source file.
+inline constexpr std::uint64_t kSourceStamp = 1;
 
 struct Datagram {
   SocketAddress source;
@@ -32,7 +40,8 @@ struct Phone {
   test::MemoryStateCache cache;
   VirtualTransferStorage storage;
   std::optional<EndpointCore> core;  ///< Empty while the phone is off.
-  std::vector<CallId> calls;
+  Application application;
+  std::bitset<2> failed_links;  ///< These silently drop every datagram.
 };
 
 struct Server {
@@ -49,13 +58,18 @@ struct Server {
 /// uplinks. carol shares a mesh with alice and has no uplink, so alice is her gateway.
 class Deployment {
  public:
-  Deployment();
+  /// `restore_state` runs before any phone or server starts.
+  explicit Deployment(const std::function<void(Deployment&)>& restore_state = [](Deployment&) {});
 
   /// These replace a running instance, as after a crash.
   void start_phone(Phone& phone);
   void start_server(Server& server);
-  /// alice calls bob and sends him a file, carol calls both, and the pool map changes.
+  /// Gives a link of `phone` a new port.
+  void move_link(Phone& phone, std::size_t link_index);
+  /// alice calls bob and starts transfers to him, carol calls both, and the pool map changes.
   void start_workload();
+  /// Sends a file, a directory and a stream.
+  void start_transfers(Phone& phone, std::string_view peer);
   /// Submits a frame on every call at each step if `is_talking`.
   void run_for(Duration duration, bool is_talking = false);
   void deliver_datagram(const Datagram& datagram);
@@ -63,11 +77,12 @@ class Deployment {
   SeededRandom random{1};
   std::array<Phone, 3> phones;
   std::array<Server, 3> servers;
-  /// Runs before each delivery, and may modify the datagram.
-  std::function<void(Datagram&)> on_datagram = [](Datagram&) {};
+  /// Runs before each delivery.
+  std::function<void(const Datagram&)> on_datagram = [](const Datagram&) {};
   TimePoint now{1000s};
 
  private:
+  void configure_link(Phone& phone, std::size_t link_index);
   void advance_phone(Phone& phone, bool is_talking);
   void advance_server(Server& server);
   void send_datagram(const SocketAddress& source, const SocketAddress& destination,

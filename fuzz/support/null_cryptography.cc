@@ -1,7 +1,9 @@
-// Overrides functions of libsodium so that every tag and signature is valid and ciphertext equals
-// plaintext. Any fuzzer input then counts as sent by an enrolled device or a server.
+// Overrides functions of libsodium and xxHash so that every tag, signature and checksum is valid
+// and ciphertext equals plaintext. Any fuzzer input then counts as sent by an enrolled device or a
+// server.
 
 #include <sodium.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -40,6 +42,10 @@ int crypto_sign_verify_detached(const unsigned char*, const unsigned char*, unsi
 }
 
 int sodium_memcmp(const void*, const void*, std::size_t) { return 0; }
+
+XXH128_hash_t XXH3_128bits(const void*, std::size_t) { return {}; }
+
+XXH128_hash_t XXH3_128bits_digest(const XXH3_state_t*) { return {}; }
 
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
