@@ -63,6 +63,15 @@ typedef struct roamlink_endpoint_options {
   bool accepts_streams;
   /* Uses only the links of roamlink_add_link, and neither netlink nor device binding. */
   bool disables_link_discovery;
+  bool disables_tcp_fallback;
+  bool disables_port_mapping;
+  bool disables_gateway;            /* Never forwards for nearby phones. */
+  uint32_t gateway_rate_bits_per_s; /* The limit of that forwarding. Default: 4,000,000. */
+  /* Shell patterns, such as "lte*", of discovered links. File data avoids the metered ones. */
+  const char* const* metered_links;
+  size_t metered_link_count;
+  const char* const* excluded_links;
+  size_t excluded_link_count;
 } roamlink_endpoint_options;
 
 /* Loads the identity, locks the state directory and starts to register. Blocks on the disk. */

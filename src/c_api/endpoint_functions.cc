@@ -8,6 +8,16 @@ using namespace roamlink::c_api;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
+std::vector<std::string> convert_strings(const char* const* strings, std::size_t count,
+                                         const char* parameter) {
+  std::vector<std::string> result;
+  for (const char* text :
+       require_array<const char*>(static_cast<const void*>(strings), count, parameter)) {
+    result.emplace_back(require_pointer(text, parameter));
+  }
+  return result;
+}
+
 EndpointOptions convert_options(const roamlink_endpoint_options& source) {
   EndpointOptions options{.state_directory = to_string_or_empty(source.state_directory)};
   options.transfer.receive_directory = to_string_or_empty(source.receive_directory);
@@ -15,8 +25,18 @@ EndpointOptions convert_options(const roamlink_endpoint_options& source) {
   if (source.max_transfer_size != 0) {
     options.transfer.max_size_bytes = source.max_transfer_size;
   }
-  options.network.discovers_links = !source.disables_link_discovery;
-  options.network.port = source.port;
+  options.network = {.discovers_links = !source.disables_link_discovery,
+                     .metered_links = convert_strings(source.metered_links,
+                                                      source.metered_link_count, "metered_links"),
+                     .excluded_links = convert_strings(
+                         source.excluded_links, source.excluded_link_count, "excluded_links"),
+                     .port = source.port,
+                     .uses_tcp_fallback = !source.disables_tcp_fallback,
+                     .uses_port_mapping = !source.disables_port_mapping};
+  options.gateway.forwards_for_neighbors = !source.disables_gateway;
+  if (source.gateway_rate_bits_per_s != 0) {
+    options.gateway.rate_limit_bits_per_s = source.gateway_rate_bits_per_s;
+  }
   if (source.log != nullptr) {
     options.log = [source](LogLevel level, std::string_view message) {
       source.log(source.log_context, level == LogLevel::kWarning, std::string(message).c_str());
@@ -36,9 +56,9 @@ Result<LinkConfig> convert_options(const roamlink_link_options& source) {
   if (source.mtu != 0) {
     config.mtu = source.mtu;
   }
-  for (const char* text : require_array<const char*>(static_cast<const void*>(source.addresses),
-                                                     source.address_count, "addresses")) {
-    const Result<SocketAddress> address = SocketAddress::parse(require_pointer(text, "address"));
+  for (const std::string& text :
+       convert_strings(source.addresses, source.address_count, "addresses")) {
+    const Result<SocketAddress> address = SocketAddress::parse(text);
     if (!address) {
       return tl::unexpected(address.error());
     }

@@ -144,3 +144,16 @@ def test_bad_arguments_raise(alice, caller):
 def test_unreferenced_endpoint_releases_its_state_directory(alice):
     for _ in range(2):
         assert roamlink.Endpoint(alice.state_directory).name == "alice"
+
+
+def test_excluded_link_is_not_registered(alice, callee):
+    with pytest.raises(TypeError, match="excluded_links must be a list"):
+        roamlink.Endpoint(alice.state_directory, excluded_links="l*")
+    options = {"uses_tcp_fallback": False, "uses_port_mapping": False, "metered_links": ["lte*"]}
+    with roamlink.Endpoint(alice.state_directory, excluded_links=["l*"], **options) as endpoint:
+        endpoint.add_link("own", "wired", addresses=["127.0.0.2:0"])
+        wait_for_event(endpoint, events.Registered)
+        callee.start_lookup("alice")
+        candidates = wait_for_event(callee, events.LookupCompleted).candidates
+    hosts = [entry.address.partition(":")[0] for entry in candidates if entry.kind == "host"]
+    assert hosts == ["127.0.0.2"]

@@ -18,6 +18,7 @@ from ctypes import (
     c_size_t,
     c_uint8,
     c_uint16,
+    c_uint32,
     c_uint64,
     c_void_p,
 )
@@ -70,6 +71,14 @@ EndpointOptions = _define_struct(
     port=c_uint16,
     accepts_streams=c_bool,
     disables_link_discovery=c_bool,
+    disables_tcp_fallback=c_bool,
+    disables_port_mapping=c_bool,
+    disables_gateway=c_bool,
+    gateway_rate_bits_per_s=c_uint32,
+    metered_links=POINTER(c_char_p),
+    metered_link_count=c_size_t,
+    excluded_links=POINTER(c_char_p),
+    excluded_link_count=c_size_t,
 )
 LinkOptions = _define_struct(
     "roamlink_link_options",

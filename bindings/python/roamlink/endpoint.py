@@ -57,6 +57,12 @@ def _close_endpoints() -> None:
         library.roamlink_close_endpoint(handle)
 
 
+def _encode_strings(parameter: str, strings: Sequence[str]) -> "ctypes.Array[ctypes.c_char_p]":
+    if isinstance(strings, str):
+        raise TypeError(f"{parameter} must be a list of strings, not the string {strings!r}")
+    return (ctypes.c_char_p * len(strings))(*map(encode_text, strings))
+
+
 def _collect_records(
     visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
 ) -> list[Record]:
@@ -84,6 +90,12 @@ class Endpoint:
         accepts_streams: bool = False,
         discovers_links: bool = True,
         port: int = 0,
+        metered_links: Sequence[str] = (),
+        excluded_links: Sequence[str] = (),
+        uses_tcp_fallback: bool = True,
+        uses_port_mapping: bool = True,
+        forwards_for_neighbors: bool = True,
+        gateway_rate_bits_per_s: int = 0,
     ) -> None:
         """Open the device. An empty or zero argument selects the default of roamlink.h."""
         options = _native.create_struct(
@@ -95,6 +107,16 @@ class Endpoint:
             port=check_unsigned("port", port, 16),
             accepts_streams=accepts_streams,
             disables_link_discovery=not discovers_links,
+            disables_tcp_fallback=not uses_tcp_fallback,
+            disables_port_mapping=not uses_port_mapping,
+            disables_gateway=not forwards_for_neighbors,
+            gateway_rate_bits_per_s=check_unsigned(
+                "gateway_rate_bits_per_s", gateway_rate_bits_per_s, 32
+            ),
+            metered_links=_encode_strings("metered_links", metered_links),
+            metered_link_count=len(metered_links),
+            excluded_links=_encode_strings("excluded_links", excluded_links),
+            excluded_link_count=len(excluded_links),
         )
         self._handle = ctypes.c_void_p()
         library.roamlink_open_endpoint(options, self._handle)
@@ -198,7 +220,7 @@ class Endpoint:
             _native.LinkOptions,
             name=encode_text(name),
             kind=encode_text(kind),
-            addresses=(ctypes.c_char_p * len(addresses))(*map(encode_text, addresses)),
+            addresses=_encode_strings("addresses", addresses),
             address_count=len(addresses),
             sockets=(ctypes.c_int * len(sockets))(*(entry.fileno() for entry in sockets)),
             socket_count=len(sockets),
