@@ -32,6 +32,8 @@ install(TARGETS roamlink_shared roamlink_c EXPORT roamlinkTargets
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/roamlink TYPE INCLUDE COMPONENT development)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/roamlink
         DESTINATION lib/python3/dist-packages COMPONENT development PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC COMPONENT development
+        PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(EXPORT roamlinkTargets NAMESPACE roamlink:: DESTINATION ${package_directory}
         COMPONENT development)
 install(FILES roamlinkConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/roamlinkConfigVersion.cmake
@@ -61,6 +63,7 @@ if(TARGET roamlink_cli)
   roamlink_install_program(roamlink-server roamlink-server server)
   install(FILES roamlink-server@.service DESTINATION lib/systemd/system COMPONENT server)
   install(FILES prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/roamlink COMPONENT server)
+  install(FILES roamlink.lua DESTINATION ${CMAKE_INSTALL_DATADIR}/roamlink COMPONENT client)
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT client)
   if(PROJECT_IS_TOP_LEVEL)
     include(debian.cmake)

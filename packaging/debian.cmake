@@ -8,10 +8,12 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME roamlink)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The roamlink command, for devices and for operators.")
-set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS "roamlink-server (= ${PROJECT_VERSION})") # For `pool up`.
+set(CPACK_DEBIAN_CLIENT_PACKAGE_RECOMMENDS roamlink-server) # For `pool up`.
 
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME roamlink-server)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "The rendezvous server and its systemd unit.")
+set(CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/server_scripts/postinst
+                                              ${CMAKE_CURRENT_LIST_DIR}/server_scripts/prerm)
 
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libroamlink${abi_version})
 set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The shared library.")
@@ -19,8 +21,9 @@ set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libroamlink-dev)
-set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The headers, the CMake package and the pkg-config file.")
+set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The headers, build files and Python binding.")
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SUGGESTS python3)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS
     "${CPACK_DEBIAN_LIBRARY_PACKAGE_NAME} (= ${PROJECT_VERSION}), libexpected-dev")
 

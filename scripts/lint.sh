@@ -65,7 +65,7 @@ else
   echo "Skipping ruff: install it, or install micromamba so that this script can." >&2
 fi
 run_linter mypy "$PYTHON_FILES" run_mypy
-run_linter shellcheck '\.sh$|^\.ci/run$' shellcheck
+run_linter shellcheck '\.sh$|^\.ci/run$|^packaging/server_scripts/' shellcheck
 if $runs_tidy; then
   run_linter clang-tidy '\.cc$' run_clang_tidy
 fi

@@ -1,6 +1,7 @@
 """Fixtures that every Python test can use."""
 
 import faulthandler
+import functools
 import os
 import signal
 import subprocess
@@ -33,12 +34,12 @@ def build_directory():
 
 
 @pytest.fixture(scope="session")
-def run_roamlink(build_directory):
-    """Returns a function that runs `roamlink` to completion and checks its exit status."""
+def run_program(build_directory):
+    """Returns a function that runs a program of the build and checks its exit status."""
 
-    def run(*arguments, expected_status=0, **options):
+    def run(name, *arguments, expected_status=0, **options):
         result = subprocess.run(
-            [build_directory / "bin" / "roamlink", *arguments],
+            [build_directory / "bin" / name, *arguments],
             capture_output=True,
             text=True,
             check=False,
@@ -48,3 +49,8 @@ def run_roamlink(build_directory):
         return result
 
     return run
+
+
+@pytest.fixture(scope="session")
+def run_roamlink(run_program):
+    return functools.partial(run_program, "roamlink")

@@ -3,6 +3,7 @@
 import os
 import shlex
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -56,14 +57,16 @@ def build_with_pkg_config(prefix, compile_command, program):
 
 
 def check_calls(prefix, pool):
-    """Calls bob from the installed command, and from programs built on the installed library."""
+    """Reaches bob from the installed command, and from programs that use the installed library."""
     roamlink = prefix / "bin/roamlink"
     fleet_option = f"--fleet-dir={pool.fleet_directory}"
     devices = pool.fleet_directory / "devices"
     run_command(roamlink, "fleet", "enroll", fleet_option, "alice", "bob", "carol")
     pool.start_process(roamlink, "pool", "up", fleet_option)
     near, far = pool.create_bridge(), pool.create_bridge()
-    up = pool.start_process(roamlink, "up", "--state-dir", devices / "bob", "--json", far.option)
+    inbox = pool.directory / "inbox"
+    up_options = [f"--state-dir={devices}/bob", f"--receive-dir={inbox}", "--json", far.option]
+    up = pool.start_process(roamlink, "up", *up_options)
     up.wait_for_event("registered")
 
     call = pool.start_process(
@@ -85,6 +88,22 @@ def check_calls(prefix, pool):
         wait_until(lambda: b"hello" in far.receive_frames(0.005), f"a frame from {program}")
         process.kill()
         far.receive_frames(0.5)
+
+    examples = prefix / "share/doc/roamlink/examples"
+    core_command = ["c++", "-std=c++20", examples / "core/own_event_loop.cc"]
+    program = build_with_pkg_config(prefix, core_command, pool.directory / "core-consumer")
+    pool.start_process(program, devices / "carol", "bob", program).wait_for_success()
+    assert (inbox / program.name).read_bytes() == program.read_bytes()
+
+    pool.start_process(
+        "env",
+        f"ROAMLINK_STATE_DIR={devices}/carol",
+        f"PYTHONPATH={prefix}/lib/python3/dist-packages",
+        f"LD_LIBRARY_PATH={prefix}/lib",
+        sys.executable,
+        examples / "first_call.py",
+    )
+    wait_until(lambda: b"hello" in far.receive_frames(0.005), "a frame from Python")
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
 """The command line of roamlink-sim."""
 
+import functools
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -20,18 +20,8 @@ SCALARS = ("on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_uti
 
 
 @pytest.fixture
-def run_sim(build_directory):
-    def run(*arguments, expected_status=0):
-        result = subprocess.run(
-            [build_directory / "bin" / "roamlink-sim", *arguments],
-            capture_output=True,
-            text=True,
-            check=False,
-        )
-        assert result.returncode == expected_status, result.stderr
-        return result
-
-    return run
+def run_sim(run_program):
+    return functools.partial(run_program, "roamlink-sim")
 
 
 def parse_summary(result):
