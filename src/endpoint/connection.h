@@ -37,6 +37,9 @@ class Connection final : private FileChannel::Owner {
 
   [[nodiscard]] DeviceId get_peer() const { return peer_; }
   [[nodiscard]] std::uint32_t get_serial() const { return serial_; }
+  /// The index of the connection's entry in the ConnectionTable. Unlike a serial, it is reused.
+  [[nodiscard]] std::uint32_t get_table_index() const { return table_index_; }
+  void set_table_index(std::uint32_t index) { table_index_ = index; }
   [[nodiscard]] CallTable& get_calls() { return calls_; }
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
@@ -96,6 +99,7 @@ class Connection final : private FileChannel::Owner {
 
   const ConnectionContext& context_;
   std::uint32_t serial_;
+  std::uint32_t table_index_ = 0;
   std::string peer_name_;
   DeviceId peer_;
   bool is_retained_ = false;

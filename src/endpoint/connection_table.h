@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <memory>
-#include <utility>
 #include <vector>
 
+#include "base/timer_heap.h"
 #include "endpoint/connection.h"
 
 namespace roamlink {
@@ -21,7 +20,7 @@ class ConnectionTable {
  public:
   explicit ConnectionTable(RandomSource& random) : random_(random) {}
 
-  [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_count() const { return by_serial_.size(); }
   [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
   [[nodiscard]] std::size_t count_call_peers() const { return call_connection_count_; }
   /// Returns all connections, oldest first.
@@ -33,7 +32,9 @@ class ConnectionTable {
   [[nodiscard]] Connection* find_by_reset_token(const ResetToken& token) const {
     return find_in(by_reset_token_, token);
   }
-  [[nodiscard]] Connection* find_by_call(CallId call) const;
+  [[nodiscard]] Connection* find_by_call(CallId call) const {
+    return find_in(by_serial_, CallTable::get_table_serial(call));
+  }
 
   /// Returns the connection to `peer_name`, creating it if necessary, and requests its advance.
   [[nodiscard]] Result<Connection*> ensure_connection(const ConnectionContext& context,
@@ -49,18 +50,17 @@ class ConnectionTable {
   void remove_reset_token(const ResetToken& token) { by_reset_token_.erase(token); }
 
   /// Makes the next `advance` include `connection`.
-  void request_advance(const Connection& connection);
-  [[nodiscard]] bool has_requests() const { return !requested_serials_.empty(); }
+  void request_advance(const Connection& connection) {
+    request_advance(connection.get_table_index());
+  }
+  [[nodiscard]] bool has_requests() const { return !requested_indices_.empty(); }
   /// Advances the requested and the due connections, and deletes those that have finished.
   void advance(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const {
-    return timers_.empty() ? kNever : timers_.begin()->first;
-  }
+  [[nodiscard]] TimePoint get_next_timeout() const { return timers_.get_next_timeout(); }
 
  private:
   struct Entry {
-    std::unique_ptr<Connection> connection;
-    TimePoint timeout = kNever;
+    std::unique_ptr<Connection> connection;  ///< Null if the entry is free.
     bool is_requested = false;
     bool has_sessions = false;
     bool has_calls = false;
@@ -72,15 +72,18 @@ class ConnectionTable {
     return entry == map.end() ? nullptr : entry->second;
   }
 
-  void advance_connection(std::uint32_t serial, TimePoint now);
+  void request_advance(std::uint32_t index);
+  void advance_connection(std::uint32_t index, TimePoint now);
 
   RandomSource& random_;
-  absl::flat_hash_map<std::uint32_t, Entry> entries_;  ///< By serial.
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> free_indices_;
+  absl::flat_hash_map<std::uint32_t, Connection*> by_serial_;
   absl::flat_hash_map<DeviceId, Connection*> by_peer_;
   absl::flat_hash_map<ConnectionId, Connection*> by_id_;
   absl::flat_hash_map<ResetToken, Connection*> by_reset_token_;
-  absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
-  std::vector<std::uint32_t> requested_serials_;
+  TimerHeap timers_;
+  std::vector<std::uint32_t> requested_indices_;
   std::size_t session_connection_count_ = 0;
   std::size_t call_connection_count_ = 0;
   std::uint32_t last_serial_ = 0;
