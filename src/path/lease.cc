@@ -6,22 +6,14 @@
 namespace roamlink {
 namespace {
 
-// Media may be noted up to one slot after its send time, so the limit is shortened by one slot.
-constexpr Duration kSlotDuration = 8ms;
 constexpr std::int64_t kLastSlot = 63;
 // Twice the longest one-way delay with which a frame meets the default deadline.
 constexpr Duration kMaxVoiceRtt = 220ms;
 
-std::uint64_t get_slot_bit(Duration offset) {
-  return std::uint64_t{1} << std::clamp<std::int64_t>(offset / kSlotDuration, 0, kLastSlot);
-}
-
 }  // namespace
 
-TimePoint Lease::get_end_time() const {
-  if (unanswered_slots_ == 0) return expiry_time_;
-  const Duration limit = has_unanswered_voice_ ? kUnansweredMediaLimit : unanswered_limit_;
-  return std::min(expiry_time_, first_slot_time_ + limit - kSlotDuration);
+std::uint64_t Lease::get_slot_bit(Duration offset) {
+  return std::uint64_t{1} << std::clamp<std::int64_t>(offset / kSlotDuration, 0, kLastSlot);
 }
 
 void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time_util.h"
@@ -17,7 +18,11 @@ class Lease {
  public:
   [[nodiscard]] bool is_valid(TimePoint now) const { return now < get_end_time(); }
   /// Returns when the lease ends if nothing more is answered.
-  [[nodiscard]] TimePoint get_end_time() const;
+  [[nodiscard]] TimePoint get_end_time() const {
+    if (unanswered_slots_ == 0) return expiry_time_;
+    const Duration limit = has_unanswered_voice_ ? kUnansweredMediaLimit : unanswered_limit_;
+    return std::min(expiry_time_, first_slot_time_ + limit - kSlotDuration);
+  }
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
 
   /// Records the answer to a challenge that was sent at `challenge_time`. `rtt` extends the limit
@@ -31,6 +36,10 @@ class Lease {
   void record_answer(TimePoint send_time, TimePoint now);
 
  private:
+  /// Media may be noted up to one slot after its send time, so the limit is shortened by one slot.
+  static constexpr Duration kSlotDuration = 8ms;
+
+  [[nodiscard]] static std::uint64_t get_slot_bit(Duration offset);
   void clear_media_until(TimePoint send_time);
 
   TimePoint expiry_time_ = kDistantPast;

@@ -50,8 +50,11 @@ class ByteReader {
   /// Reads an unsigned integer or an enumeration from `size` bytes.
   template <typename Value>
   Value read(std::size_t size = sizeof(Value)) {
+    const ByteView bytes = read_bytes(size);
+    if (bytes.empty()) return {};
     std::uint64_t value = 0;
-    for (const std::uint8_t byte : read_bytes(size)) value = value << 8 | byte;
+    // The bound is `size`, which is usually a constant, so that the loop is unrolled.
+    for (std::size_t index = 0; index < size; ++index) value = value << 8 | bytes[index];
     return static_cast<Value>(value);
   }
 
@@ -122,8 +125,11 @@ class ByteWriter {
   /// Writes the low `size` bytes of an unsigned integer or an enumeration.
   template <typename Value>
   void write(Value value, std::size_t size = sizeof(Value)) {
-    for (std::uint8_t& byte : reserve_bytes(size)) {
-      byte = static_cast<std::uint8_t>(static_cast<std::uint64_t>(value) >> (8 * --size));
+    const MutableByteView bytes = reserve_bytes(size);
+    if (bytes.empty()) return;
+    for (std::size_t index = 0; index < size; ++index) {
+      bytes[size - 1 - index] =
+          static_cast<std::uint8_t>(static_cast<std::uint64_t>(value) >> (8 * index));
     }
   }
 
