@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "roamlink/error.h"
+#include "roamlink/transfer_types.h"
 #include "roamlink/types.h"
 
 namespace roamlink {
@@ -22,8 +23,6 @@ struct FileInfo {
   std::uint64_t modification_stamp = 0;
   /// The status change time, which applications cannot set. Only compared for equality.
   std::uint64_t change_stamp = 0;
-  /// The time since the last modification.
-  Duration age{};
 };
 
 /// An open file. Writes are durable only after `sync`.
@@ -43,8 +42,11 @@ enum class OpenMode : std::uint8_t {
   kWrite,  ///< Also permits reads. Creates a missing file and does not follow a symbolic link.
 };
 
+enum class DirectoryAccess : std::uint8_t { kDefault, kOwnerOnly };
+
 /// Blocking file operations. A change to a directory is durable only after `sync_directory`.
-/// Errors: kNotFound, kAlreadyExists, kLimitExceeded for a full disk, and any other code.
+/// Errors: kNotFound, kAlreadyExists, kLimitExceeded for a full disk, kInvalidArgument for a name
+/// that the file system does not permit, and any other code.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -53,7 +55,7 @@ class FileSystem {
   virtual Result<FileInfo> get_info(const std::string& path) = 0;
   /// Returns the sorted names of the entries.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
-  virtual Result<void> create_directory(const std::string& path) = 0;
+  virtual Result<void> create_directory(const std::string& path, DirectoryAccess access) = 0;
   virtual Result<void> sync_directory(const std::string& path) = 0;
   /// Fails with kAlreadyExists instead of replacing `target`.
   virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
@@ -72,8 +74,9 @@ class TransferStorage {
  public:
   virtual ~TransferStorage() = default;
 
-  /// Queues `task`. Tasks run one at a time, in submission order.
-  virtual void submit_task(StorageTask task, TimePoint now) = 0;
+  /// Queues `task`. The tasks of one transfer run one at a time, in submission order. Those of
+  /// different transfers may run in parallel.
+  virtual void submit_task(TransferId transfer, StorageTask task, TimePoint now) = 0;
   /// Returns the callback of the oldest finished task.
   [[nodiscard]] virtual std::optional<StorageCallback> poll_callback(TimePoint now) = 0;
   /// Returns when the next task finishes, or `kNever` if the storage wakes the driver by itself.

@@ -39,7 +39,7 @@ struct TransferSettings {
   /// The largest file or stream that this device accepts.
   std::uint64_t max_size_bytes = std::uint64_t{16} << 30;
   /// An unfinished transfer is deleted after this time without progress. A finished one is
-  /// remembered for twice as long.
+  /// remembered for twice as long. Only time in which the Endpoint exists counts.
   Duration expiry = std::chrono::hours(7 * 24);
   /// If false, a stored outgoing transfer resumes only when it is submitted again.
   bool resumes_stored_transfers = true;

@@ -1,5 +1,7 @@
 #include "transfer/file_names.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -13,6 +15,9 @@ namespace roamlink {
 namespace {
 
 constexpr std::size_t kMaxComponentSize = 255;  // NAME_MAX on Linux.
+/// Below the 143 bytes of eCryptfs.
+constexpr std::size_t kMaxShortComponentSize = 100;
+constexpr std::string_view kUnportableCharacters = R"("*:<>?\|)";
 /// A longer suffix after the last '.' is part of the stem.
 constexpr std::size_t kMaxExtensionSize = 16;
 
@@ -56,6 +61,18 @@ std::string replace_unprintable_bytes(std::string_view text, Replace replace) {
   return result;
 }
 
+void restrict_characters(std::string& name, NameForm form) {
+  if (form == NameForm::kOriginal) return;
+  std::ranges::replace_if(
+      name,
+      [form](char byte) {
+        return kUnportableCharacters.find(byte) != std::string_view::npos ||
+               (form == NameForm::kShortAscii && !absl::ascii_isascii(byte));
+      },
+      '_');
+  if (name.ends_with('.') || name.ends_with(' ')) name.back() = '_';
+}
+
 }  // namespace
 
 std::string escape_transfer_name(std::string_view name) {
@@ -72,10 +89,12 @@ bool is_valid_transfer_name(std::string_view name) {
   });
 }
 
-std::string make_stored_name(std::string_view component, unsigned collision_count) {
+std::string make_stored_name(std::string_view component, NameForm form, unsigned collision_count) {
   std::string stem = replace_unprintable_bytes(
       component, [](std::uint8_t byte) { return byte == '\\' ? '\\' : '_'; });
-  if (stem.starts_with(kPartialFilePrefix)) stem.front() = '_';
+  restrict_characters(stem, form);
+  // Some file systems ignore case.
+  if (absl::StartsWithIgnoreCase(stem, std::string(kPartialFilePrefix))) stem.front() = '_';
   std::string suffix = collision_count > 0 ? fmt::format(" ({})", collision_count) : "";
   const std::size_t dot_index = stem.rfind('.');
   if (dot_index != std::string::npos && dot_index > 0 &&
@@ -83,9 +102,13 @@ std::string make_stored_name(std::string_view component, unsigned collision_coun
     suffix += stem.substr(dot_index);
     stem.resize(dot_index);
   }
-  std::size_t stem_size = std::min(stem.size(), kMaxComponentSize - suffix.size());
+  const std::size_t max_size =
+      form == NameForm::kShortAscii ? kMaxShortComponentSize : kMaxComponentSize;
+  std::size_t stem_size = std::min(stem.size(), max_size - suffix.size());
   while (stem_size < stem.size() && is_continuation_byte(stem[stem_size])) --stem_size;
-  return stem.substr(0, stem_size) + suffix;
+  std::string name = stem.substr(0, stem_size) + suffix;
+  restrict_characters(name, form);  // Shortening may have exposed a forbidden ending.
+  return name;
 }
 
 std::string get_parent_path(std::string_view path) {

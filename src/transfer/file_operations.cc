@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "transfer/file_names.h"
-
 namespace roamlink {
 namespace {
 
@@ -14,22 +12,11 @@ constexpr std::uint64_t kHashPartSize = 4 << 20;
 
 }  // namespace
 
-Result<void> create_directories(FileSystem& file_system, const std::string& path) {
-  const std::string parent = get_parent_path(path);
-  if (parent == path || file_system.get_info(path)) return {};
-  return create_directories(file_system, parent).and_then([&]() -> Result<void> {
-    auto result = file_system.create_directory(path);
-    if (!result && result.error().code != ErrorCode::kAlreadyExists) return result;
-    return file_system.sync_directory(parent);
+Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                           ByteView data) {
+  return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
+    return file->write(offset, data).and_then([&] { return file->sync(); });
   });
-}
-
-void sync_ancestors(FileSystem& file_system, std::string path) {
-  while (get_parent_path(path) != path) {
-    path = get_parent_path(path);
-    // An ancestor that is missing or unreadable was not created by this program.
-    std::ignore = file_system.sync_directory(path);
-  }
 }
 
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output) {

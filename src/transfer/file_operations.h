@@ -22,11 +22,9 @@ struct SharedBytes {
 }
 using SharedBuffer = decltype(allocate_shared_bytes(0));
 
-/// Durably creates `path` and its missing parents.
-Result<void> create_directories(FileSystem& file_system, const std::string& path);
-
-/// Syncs every ancestor of `path`, because a killed process may have created one without a sync.
-void sync_ancestors(FileSystem& file_system, std::string path);
+/// Creates the file at `path` if it is missing, writes `data` and syncs it, but not its directory.
+Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                           ByteView data);
 
 /// Fails with kCorruptData if `file` ends before `output` is full.
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output);

@@ -38,11 +38,10 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
 IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      file_(std::make_shared<PartialFile>(
-          record, RecordFile(context.settings.record_directory, record.id))) {}
+      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id))) {}
 
 IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
-    : StoredTransfer(context, loaded.record, now - loaded.age),
+    : StoredTransfer(context, loaded, now),
       file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))) {
   if (record_.phase == RecordPhase::kPublishing) {
     run_file_task(std::mem_fn(&PartialFile::publish), kIgnoreResult, now);
@@ -310,12 +309,15 @@ void IncomingTransfer::confirm(TimePoint now) {
   tasks_.run_task(std::bind_front(&PartialFile::confirm, file_), now);
 }
 
-void IncomingTransfer::check_expiry(TimePoint now) {
-  const Duration age = now - activity_time_;
-  if (age < context_.settings.expiry || record_.phase == RecordPhase::kCompleted) return;
+bool IncomingTransfer::is_expired(TimePoint now) const {
+  // The sender gives up after one expiry, so it no longer repeats its offer after two.
+  const int expiry_count = record_.phase == RecordPhase::kConfirmed ? 2 : 1;
+  return record_.phase != RecordPhase::kCompleted &&
+         (now - activity_time_) / expiry_count >= context_.settings.expiry;
+}
+
+void IncomingTransfer::expire(TimePoint now) {
   if (!is_finished()) return abandon(TransferFailure::kExpired, /*keeps_bytes=*/false, now);
-  // The sender gives up after one expiry, so it no longer repeats its offer.
-  if (record_.phase == RecordPhase::kConfirmed && age < 2 * context_.settings.expiry) return;
   end_attempt(now);
   context_.ended_transfers.push_back(record_.id);
   tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);

@@ -41,7 +41,8 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] std::optional<TransferState> get_state() const override;
   void cancel(TimePoint now) override;
   void confirm(TimePoint now) override;
-  void check_expiry(TimePoint now) override;
+  [[nodiscard]] bool is_expired(TimePoint now) const override;
+  void expire(TimePoint now) override;
 
  private:
   struct Attempt {

@@ -39,10 +39,10 @@ bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
 OutgoingTransfer::OutgoingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      record_file_(std::make_shared<RecordFile>(context.settings.record_directory, record.id)) {}
+      record_file_(std::make_shared<RecordFile>(context.store, record.id)) {}
 
 OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
-    : StoredTransfer(context, loaded.record, now - loaded.age),
+    : StoredTransfer(context, loaded, now),
       record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
@@ -195,7 +195,8 @@ std::optional<TransferHandle> OutgoingTransfer::get_handle() const {
 
 void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
   has_reached_peer_ = true;
-  attempt_ = std::make_unique<Attempt>(Attempt{handle, TaskScope(context_.storage), now});
+  attempt_ =
+      std::make_unique<Attempt>(Attempt{handle, TaskScope(context_.storage, record_.id), now});
 }
 
 void OutgoingTransfer::end_attempt(TimePoint now) {
@@ -401,8 +402,11 @@ void OutgoingTransfer::cancel(TimePoint now) {
 
 void OutgoingTransfer::confirm(TimePoint now) { remove(now); }
 
-void OutgoingTransfer::check_expiry(TimePoint now) {
-  if (has_ended_ || now - activity_time_ < context_.settings.expiry) return;
+bool OutgoingTransfer::is_expired(TimePoint now) const {
+  return !has_ended_ && now - activity_time_ >= context_.settings.expiry;
+}
+
+void OutgoingTransfer::expire(TimePoint now) {
   if (record_.phase == RecordPhase::kCompleted) return remove(now);
   fail({TransferFailure::kExpired}, attempt_ != nullptr, now);
 }

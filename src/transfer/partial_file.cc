@@ -1,55 +1,17 @@
 #include "transfer/partial_file.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "transfer/file_names.h"
+#include "transfer/final_path.h"
 #include "transfer/partial_path.h"
 
 namespace roamlink {
 namespace {
 
-/// The most alternatives that are tried for one name.
-constexpr unsigned kMaxCollisionCount = 100'000;
-
 TransferError to_receiver_error(const Error& error) {
   const bool is_full = error.code == ErrorCode::kLimitExceeded;
   return {is_full ? TransferFailure::kDiskFull : TransferFailure::kReceiverIoError, error.message};
-}
-
-/// Returns the first stored form of `component` that is unused in `directory` or, if
-/// `is_directory`, is a directory. A symbolic link is neither, so none is ever followed.
-Result<std::string> choose_stored_name(FileSystem& file_system, const std::string& directory,
-                                       std::string_view component, bool is_directory) {
-  for (unsigned collision_count = 0; collision_count < kMaxCollisionCount; ++collision_count) {
-    std::string name = make_stored_name(component, collision_count);
-    const Result<FileInfo> info = file_system.get_info(fmt::format("{}/{}", directory, name));
-    if (!info && info.error().code != ErrorCode::kNotFound) return tl::unexpected(info.error());
-    if (!info || (is_directory && info->type == FileType::kDirectory)) return name;
-  }
-  return make_error(ErrorCode::kIo, fmt::format("{} already has {} entries named like {}",
-                                                directory, kMaxCollisionCount, component));
-}
-
-/// Durably creates the directories of `record.name` and returns the relative final path.
-Result<std::string> prepare_final_path(FileSystem& file_system, const TransferRecord& record) {
-  const std::vector<std::string> components = absl::StrSplit(record.name, '/');
-  std::string path = record.path;
-  for (const std::string& component : components) {
-    const bool is_directory =
-        record.kind == TransferKind::kDirectory || &component != &components.back();
-    auto name = choose_stored_name(file_system, path, component, is_directory);
-    if (!name) return name;
-    const std::string parent = std::exchange(path, fmt::format("{}/{}", path, *name));
-    if (!is_directory) break;
-    // An existing directory is synced too, because a killed process may have created it.
-    auto created = file_system.create_directory(path);
-    if (created || created.error().code == ErrorCode::kAlreadyExists) {
-      created = file_system.sync_directory(parent);
-    }
-    if (!created) return tl::unexpected(created.error());
-  }
-  return path.substr(record.path.size() + 1);
 }
 
 }  // namespace
@@ -70,22 +32,31 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
 }
 
 Result<void> PartialFile::open_file(FileSystem& file_system, const std::string& directory) {
-  TransferRecord record = record_;
-  if (record.path != directory) {
-    std::ignore = file_system.remove_file(get_path());
-    record.path = directory;
-    record.acknowledged = {};
-    std::ignore = record_file_.remove(file_system);  // Its slots are sized for the old path.
-  }
   // The record precedes the partial file, so that no partial file is left without one.
-  return save_record(file_system, std::move(record))
-      .and_then([&] { return create_directories(file_system, directory); })
+  return record_file_.get_store()
+      .prepare_directory(file_system, directory)
+      .and_then([&] {
+        if (record_.path != directory) move_to_directory(file_system, directory);
+        return save_record(file_system, record_);
+      })
       .and_then([&] { return file_system.open_file(get_path(), OpenMode::kWrite); })
       .and_then([&](std::unique_ptr<File> file) {
         file_ = std::move(file);
         hasher_.emplace();
         return file_system.sync_directory(directory);
       });
+}
+
+/// Follows a change of the receive directory. Bytes on another file system are reported as lost.
+void PartialFile::move_to_directory(FileSystem& file_system, const std::string& directory) {
+  const Result<void> moved =
+      file_system.rename_file(get_path(), get_partial_path(directory, record_.id));
+  // The target exists if both paths name the same directory.
+  if (!moved && moved.error().code != ErrorCode::kAlreadyExists) {
+    std::ignore = file_system.remove_file(get_path());
+  }
+  record_.path = directory;
+  std::ignore = record_file_.remove(file_system);  // Its slots are sized for the old path.
 }
 
 Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
@@ -132,33 +103,33 @@ TransferResult<void> PartialFile::append(FileSystem& file_system,
     record.phase =
         record.kind == TransferKind::kStream ? RecordPhase::kCompleted : RecordPhase::kPublishing;
   }
-  result = result.and_then([&] { return file_->sync(); }).and_then([&] {
-    return save_record(file_system, std::move(record));
+  result = result.and_then([&] { return file_->sync(); });
+  if (final_digest) close();
+  result = result.and_then([&] {
+    return record.phase == RecordPhase::kPublishing ? publish_record(file_system, std::move(record))
+                                                    : save_record(file_system, std::move(record));
   });
-  if (!result || final_digest) close();
-  return result.map_error(to_receiver_error).and_then([&] { return publish(file_system); });
+  if (!result) close();
+  return result.map_error(to_receiver_error);
 }
 
 TransferResult<void> PartialFile::publish(FileSystem& file_system) {
   if (record_.phase != RecordPhase::kPublishing) return {};
-  Result<void> result = recover_final_path(file_system);
-  while (result && record_.phase == RecordPhase::kPublishing) {
-    result = move_to_final_path(file_system);
-  }
-  return result.map_error(to_receiver_error);
+  return publish_record(file_system, record_).map_error(to_receiver_error);
 }
 
-/// Leaves RecordPhase::kPublishing if an interrupted rename took effect or the bytes are lost.
-Result<void> PartialFile::recover_final_path(FileSystem& file_system) {
-  if (record_.kind == TransferKind::kDirectory) return {};
-  const std::string final_path = fmt::format("{}/{}", record_.path, record_.stored_name);
+/// Delivers the verified transfer `record`, unless an interrupted rename already did.
+Result<void> PartialFile::publish_record(FileSystem& file_system, TransferRecord record) {
+  if (record.kind == TransferKind::kDirectory)
+    return publish_directory(file_system, std::move(record));
+  const std::string final_path = fmt::format("{}/{}", record.path, record.stored_name);
   const Result<FileInfo> partial = file_system.get_info(get_path());
   const Result<FileInfo> target = file_system.get_info(final_path);
   if (!partial && partial.error().code != ErrorCode::kNotFound) {
     return tl::unexpected(partial.error());
   }
   const auto is_whole = [&](const Result<FileInfo>& info) {
-    return info && info->type == FileType::kRegular && info->size == record_.size;
+    return info && info->type == FileType::kRegular && info->size == record.size;
   };
   // Without a journal, a power loss can leave both names.
   if (is_whole(target) && (!partial || partial->inode == target->inode)) {
@@ -167,29 +138,39 @@ Result<void> PartialFile::recover_final_path(FileSystem& file_system) {
         .and_then([&] { return file_system.sync_directory(record_.path); })
         .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
   }
+  if (is_whole(partial)) return move_to_final_path(file_system, std::move(record));
   // The next `open` finds that the bytes are lost.
-  return is_whole(partial) ? Result<void>() : save_phase(file_system, RecordPhase::kTransferring);
+  record.phase = RecordPhase::kTransferring;
+  record.stored_name.clear();
+  return save_record(file_system, std::move(record));
 }
 
-/// Stays in RecordPhase::kPublishing if another process takes the chosen name first.
-Result<void> PartialFile::move_to_final_path(FileSystem& file_system) {
-  TransferRecord record = record_;
-  Result<void> result = prepare_final_path(file_system, record).and_then([&](std::string name) {
-    record.stored_name = std::move(name);
-    return save_record(file_system, std::move(record));
-  });
-  if (!result) return result;
-  const std::string final_path = fmt::format("{}/{}", record_.path, record_.stored_name);
-  const std::string parent = get_parent_path(final_path);
-  if (record_.kind == TransferKind::kDirectory) {
-    std::ignore = file_system.remove_file(get_path());
-  } else {
-    result = file_system.rename_file(get_path(), final_path);
-    if (!result && result.error().code == ErrorCode::kAlreadyExists) return {};
-  }
-  return result.and_then([&] { return file_system.sync_directory(parent); })
+Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRecord record) {
+  std::ignore = file_system.remove_file(get_path());
+  // This also syncs the removal.
+  return create_stored_directories(file_system, record.path, record.name)
+      .and_then([&](const std::string& path) {
+        record.stored_name = path.substr(record.path.size() + 1);
+        record.phase = RecordPhase::kCompleted;
+        return save_record(file_system, std::move(record));
+      });
+}
+
+Result<void> PartialFile::move_to_final_path(FileSystem& file_system, TransferRecord record) {
+  const std::string_view base_name = get_base_name(record.name);
+  const Result<std::string> parent = create_stored_directories(
+      file_system, record.path, record.name.substr(0, record.name.size() - base_name.size()));
+  if (!parent) return tl::unexpected(parent.error());
+  const auto rename_partial_file = [&](const std::string& path) {
+    record.stored_name = path.substr(record.path.size() + 1);
+    return save_record(file_system, record).and_then([&] {
+      return file_system.rename_file(get_path(), path);
+    });
+  };
+  return create_stored_file(file_system, *parent, base_name, rename_partial_file)
+      .and_then([&] { return file_system.sync_directory(*parent); })
       .and_then([&] {
-        return parent == record_.path ? Result<void>() : file_system.sync_directory(record_.path);
+        return *parent == record_.path ? Result<void>() : file_system.sync_directory(record_.path);
       })
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }

@@ -47,8 +47,10 @@ class PartialFile {
   Result<void> open_file(FileSystem& file_system, const std::string& directory);
   Result<bool> verify_stored_bytes(FileSystem& file_system);
   Result<void> check_free_space(FileSystem& file_system) const;
-  Result<void> move_to_final_path(FileSystem& file_system);
-  Result<void> recover_final_path(FileSystem& file_system);
+  Result<void> publish_record(FileSystem& file_system, TransferRecord record);
+  Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
+  Result<void> move_to_final_path(FileSystem& file_system, TransferRecord record);
+  void move_to_directory(FileSystem& file_system, const std::string& directory);
   [[nodiscard]] std::string get_path() const;
 
   TransferRecord record_;

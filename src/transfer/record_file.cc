@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "transfer/file_names.h"
 #include "transfer/file_operations.h"
 
 namespace roamlink {
@@ -13,6 +12,8 @@ namespace {
 constexpr std::string_view kRecordExtension = ".transfer";
 constexpr std::uint32_t kRecordMagic = 0x524c5452;  // "RLTR"
 constexpr std::uint8_t kRecordVersion = 1;
+/// 35 years; keeps time points far from overflow.
+constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 40;
 constexpr std::size_t kSectorSize = 512;
 constexpr std::size_t kMaxSlotSize = 16384;
 /// Room for the collision suffixes in `stored_name` and for its length.
@@ -20,15 +21,17 @@ constexpr std::size_t kStoredNameSpareSize = 128;
 
 struct Slot {
   std::uint64_t sequence = 0;
+  std::chrono::milliseconds save_uptime{};
   TransferRecord record;
 };
 
-Bytes encode_slot(std::uint64_t sequence, const TransferRecord& record) {
+Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord& record) {
   Bytes slot(kMaxSlotSize);
   ByteWriter writer(slot);
   writer.write(kRecordMagic);
   writer.write(kRecordVersion);
   writer.write(sequence);
+  writer.write(static_cast<std::uint64_t>(uptime / std::chrono::milliseconds(1)));
   writer.write(record.id);
   writer.write(record.direction);
   writer.write(record.kind);
@@ -57,6 +60,7 @@ Result<Slot> decode_slot(ByteView bytes) {
     return std::string(as_string_view(reader.read_sized_bytes(kMaxSlotSize)));
   };
   Slot slot{reader.read<std::uint64_t>(),
+            std::chrono::milliseconds(std::min(reader.read<std::uint64_t>(), kMaxUptimeMs)),
             {reader.read<TransferId>(),
              read_enumerator(reader, TransferDirection::kIncoming),
              read_enumerator(reader, TransferKind::kStream),
@@ -86,7 +90,8 @@ Result<Slot> decode_newest_slot(ByteView content) {
   return is_second_torn ? first : second;
 }
 
-Result<LoadedRecord> load_record(FileSystem& file_system, const std::string& directory,
+Result<LoadedRecord> load_record(FileSystem& file_system,
+                                 const std::shared_ptr<TransferStore>& store,
                                  const std::string& path) {
   auto file = file_system.open_file(path, OpenMode::kWrite);
   const Result<FileInfo> info = file.and_then([](auto& opened) { return opened->get_info(); });
@@ -103,31 +108,27 @@ Result<LoadedRecord> load_record(FileSystem& file_system, const std::string& dir
   if (slot->record.phase != RecordPhase::kConfirmed) {
     if (auto synced = (*file)->sync(); !synced) return tl::unexpected(synced.error());
   }
-  RecordFile record_file(directory, slot->record.id, slot->sequence, content.size() / 2);
-  return LoadedRecord{std::move(slot->record), std::move(record_file), info->age};
-}
-
-Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
-                           ByteView data) {
-  return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
-    return file->write(offset, data).and_then([&] { return file->sync(); });
-  });
+  RecordFile record_file(store, slot->record.id, slot->sequence, content.size() / 2);
+  return LoadedRecord{std::move(slot->record), std::move(record_file), slot->save_uptime};
 }
 
 }  // namespace
 
-RecordFile::RecordFile(const std::string& directory, TransferId id, std::uint64_t sequence,
+RecordFile::RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std::uint64_t sequence,
                        std::size_t slot_size)
-    : path_(fmt::format("{}/{}{}", directory, to_string(id), kRecordExtension)),
+    : store_(std::move(store)),
+      path_(
+          fmt::format("{}/{}{}", store_->get_record_directory(), to_string(id), kRecordExtension)),
       sequence_(sequence),
       slot_size_(slot_size) {}
 
 Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& record) {
   if (slot_size_ == 0) {
-    return create(file_system, encode_slot(0, record), record.name.size() + kStoredNameSpareSize);
+    return create(file_system, encode_slot(0, store_->get_uptime(), record),
+                  record.name.size() + kStoredNameSpareSize);
   }
   const std::uint64_t sequence = sequence_ + 1;
-  const Bytes slot = encode_slot(sequence, record);
+  const Bytes slot = encode_slot(sequence, store_->get_uptime(), record);
   if (slot.size() > slot_size_) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("a record of {} bytes exceeds the slot size of {} bytes in {}",
@@ -142,8 +143,8 @@ Result<void> RecordFile::create(FileSystem& file_system, Bytes slot, std::size_t
   const std::size_t slot_size = ((slot.size() + spare_size) / kSectorSize + 1) * kSectorSize;
   // Both slots are allocated now, so that a later save succeeds on a full disk.
   slot.resize(2 * slot_size);
-  const std::string directory = get_parent_path(path_);
-  return create_directories(file_system, directory)
+  const std::string& directory = store_->get_record_directory();
+  return store_->prepare_directory(file_system, directory)
       .and_then([&] { return write_durably(file_system, path_, 0, slot); })
       .and_then([&] { return file_system.sync_directory(directory); })
       .map([&] { slot_size_ = slot_size; });
@@ -153,17 +154,19 @@ Result<void> RecordFile::remove(FileSystem& file_system) {
   sequence_ = 0;
   slot_size_ = 0;
   return file_system.remove_file(path_).and_then(
-      [&] { return file_system.sync_directory(get_parent_path(path_)); });
+      [&] { return file_system.sync_directory(store_->get_record_directory()); });
 }
 
-std::vector<LoadedRecord> load_records(FileSystem& file_system, const std::string& directory) {
+std::vector<LoadedRecord> load_records(FileSystem& file_system,
+                                       const std::shared_ptr<TransferStore>& store) {
+  const std::string& directory = store->get_record_directory();
   std::vector<LoadedRecord> records;
   const auto names = file_system.list_directory(directory);
   if (!names) return records;
   for (const std::string& name : *names) {
     if (!name.ends_with(kRecordExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
-    auto loaded = load_record(file_system, directory, path);
+    auto loaded = load_record(file_system, store, path);
     if (loaded) {
       records.push_back(std::move(*loaded));
     } else if (loaded.error().code == ErrorCode::kCorruptData) {
@@ -171,8 +174,9 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system, const std::strin
     }
   }
   std::ignore = file_system.sync_directory(directory);
-
-  std::ranges::stable_sort(records, std::greater(), &LoadedRecord::age);
+  std::ranges::stable_sort(records, {}, &LoadedRecord::save_uptime);
+  store->set_uptime(std::max(store->read_uptime(file_system),
+                             records.empty() ? Duration{} : records.back().save_uptime));
   return records;
 }
 

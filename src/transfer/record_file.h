@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "roamlink/transfer_storage.h"
+#include "transfer/transfer_store.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
@@ -45,8 +46,10 @@ struct TransferRecord {
 class RecordFile {
  public:
   /// A `slot_size` of 0 means that the file does not exist yet.
-  RecordFile(const std::string& directory, TransferId id, std::uint64_t sequence = 0,
+  RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std::uint64_t sequence = 0,
              std::size_t slot_size = 0);
+
+  [[nodiscard]] TransferStore& get_store() const { return *store_; }
 
   /// Returns when `record` is durable.
   Result<void> save(FileSystem& file_system, const TransferRecord& record);
@@ -55,6 +58,7 @@ class RecordFile {
  private:
   Result<void> create(FileSystem& file_system, Bytes slot, std::size_t spare_size);
 
+  std::shared_ptr<TransferStore> store_;
   std::string path_;
   std::uint64_t sequence_;
   std::size_t slot_size_;
@@ -63,12 +67,13 @@ class RecordFile {
 struct LoadedRecord {
   TransferRecord record;
   RecordFile file;
-  Duration age{};  ///< The time since the record was last saved.
+  Duration save_uptime{};  ///< TransferStore::get_uptime when the record was last saved.
 };
 
-/// Returns the records in `directory`, oldest first, and makes them durable. Deletes record files
-/// whose creation was interrupted, and skips those that it cannot read or whose version is unknown.
+/// Returns the stored records, oldest first, makes them durable, and restores the uptime of
+/// `store`. Deletes record files whose creation was interrupted, and skips those that it cannot
+/// read or whose version is unknown.
 [[nodiscard]] std::vector<LoadedRecord> load_records(FileSystem& file_system,
-                                                     const std::string& directory);
+                                                     const std::shared_ptr<TransferStore>& store);
 
 }  // namespace roamlink

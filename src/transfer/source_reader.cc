@@ -34,10 +34,7 @@ TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferR
 
 TransferResult<void> append_to_spool(FileSystem& file_system, const std::string& path,
                                      std::uint64_t offset, ByteView data) {
-  return file_system.open_file(path, OpenMode::kWrite)
-      .and_then([&](const auto& file) {
-        return file->write(offset, data).and_then([&] { return file->sync(); });
-      })
+  return write_durably(file_system, path, offset, data)
       .and_then([&] {
         return offset == 0 ? file_system.sync_directory(get_parent_path(path)) : Result<void>();
       })

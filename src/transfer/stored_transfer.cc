@@ -8,9 +8,13 @@ StoredTransfer::StoredTransfer(TransferContext& context, TransferRecord record,
                                TimePoint activity_time)
     : context_(context),
       record_(std::move(record)),
-      tasks_(context.storage),
+      tasks_(context.storage, record_.id),
       activity_time_(activity_time),
       peer_id_(compute_device_id(record_.peer)) {}
+
+StoredTransfer::StoredTransfer(TransferContext& context, const LoadedRecord& loaded, TimePoint now)
+    : StoredTransfer(context, loaded.record,
+                     now - (context.store->get_uptime() - loaded.save_uptime)) {}
 
 std::optional<TransferStatus> StoredTransfer::get_status(TimePoint now) const {
   const std::optional<TransferState> state = get_state();

@@ -40,6 +40,7 @@ class RateMeter {
 class StoredTransfer {
  public:
   StoredTransfer(TransferContext& context, TransferRecord record, TimePoint activity_time);
+  StoredTransfer(TransferContext& context, const LoadedRecord& loaded, TimePoint now);
   StoredTransfer(const StoredTransfer&) = delete;
   StoredTransfer& operator=(const StoredTransfer&) = delete;
   virtual ~StoredTransfer() = default;
@@ -56,8 +57,10 @@ class StoredTransfer {
   virtual void cancel(TimePoint now) = 0;
   /// Precondition: the state is TransferState::kCompleted.
   virtual void confirm(TimePoint now) = 0;
-  /// Fails or forgets the transfer if it has been inactive for too long.
-  virtual void check_expiry(TimePoint now) = 0;
+  /// Returns whether the transfer has been inactive for too long.
+  [[nodiscard]] virtual bool is_expired(TimePoint now) const = 0;
+  /// Fails an unfinished transfer, or deletes the record of a finished one.
+  virtual void expire(TimePoint now) = 0;
 
  protected:
   void request_advance() { context_.ready_peers.insert(peer_id_); }

@@ -8,16 +8,18 @@
 
 namespace roamlink {
 
-/// Submits storage tasks whose callbacks are skipped once this object is destroyed. The tasks
-/// themselves always run.
+/// Submits the storage tasks of one transfer. Their callbacks are skipped once this object is
+/// destroyed; the tasks themselves always run.
 class TaskScope {
  public:
-  explicit TaskScope(TransferStorage& storage) : storage_(&storage) {}
+  TaskScope(TransferStorage& storage, TransferId transfer)
+      : storage_(&storage), transfer_(transfer) {}
 
   /// Runs `work(file_system)` as a task, then `callback(result, now)` on the protocol thread.
   template <typename Work, typename Callback>
   void run_task(Work work, Callback callback, TimePoint now) {
     storage_->submit_task(
+        transfer_,
         [work = std::move(work), callback = std::move(callback),
          token = std::weak_ptr(token_)](FileSystem& file_system) -> StorageCallback {
           return [result = work(file_system), callback, token](TimePoint finish_time) mutable {
@@ -31,6 +33,7 @@ class TaskScope {
   template <typename Work>
   void run_task(Work work, TimePoint now) {
     storage_->submit_task(
+        transfer_,
         [work = std::move(work)](FileSystem& file_system) mutable -> StorageCallback {
           work(file_system);
           return [](TimePoint /*finish_time*/) {};
@@ -40,6 +43,7 @@ class TaskScope {
 
  private:
   TransferStorage* storage_;
+  TransferId transfer_;
   std::shared_ptr<std::monostate> token_ = std::make_shared<std::monostate>();
 };
 

@@ -11,6 +11,7 @@
 #include "roamlink/transfer_storage.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
+#include "transfer/transfer_store.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
@@ -27,6 +28,7 @@ struct TransferContext {
   Tuning tuning;
   TransferStorage& storage;
   RandomSource& random;
+  std::shared_ptr<TransferStore> store = std::make_shared<TransferStore>(settings.record_directory);
   /// The number of paths, to all peers, that are sending on each local link.
   std::array<unsigned, kMaxLinkCount> busy_path_counts{};
 

@@ -7,16 +7,13 @@
 
 #include "base/random.h"
 #include "crypto/certificate.h"
+#include "transfer/expiry_timer.h"
 #include "transfer/file_names.h"
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
 
 namespace roamlink {
 namespace {
-
-/// A transfer expires at most this fraction of the expiry late.
-constexpr int kExpiryChecksPerExpiry = 16;
-constexpr Duration kMinExpiryCheckInterval = 100ms;
 
 Result<void> validate_submission(const TransferRecord& record) {
   if (auto valid = validate_device_name(record.peer); !valid) return valid;
@@ -44,11 +41,10 @@ class TransferManager::Implementation {
       : context_{settings, tuning, storage, random}, connector_(connector), latest_time_(now) {
     std::string& directory = context_.settings.receive_directory;
     while (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
-    for (LoadedRecord& loaded :
-         load_records(storage.get_file_system(), settings.record_directory)) {
+    for (LoadedRecord& loaded : load_records(storage.get_file_system(), context_.store)) {
       restore_transfer(std::move(loaded), now);
     }
-    if (!table_.get_transfers().empty()) expiry_check_time_ = now;
+    expiry_timer_.emplace(context_, table_, now);
   }
 
   TransferContext& get_context() { return context_; }
@@ -132,8 +128,8 @@ class TransferManager::Implementation {
   void advance(TimePoint now) {
     latest_time_ = now;
     context_.is_in_group = connector_.is_in_group();
+    expiry_timer_->advance(now);
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
-    check_expiry(now);
     for (PendingAbort& abort : std::exchange(context_.aborts, {})) {
       obtain_session(abort.peer, now).get_sender().enqueue_abort(std::move(abort.event), now);
     }
@@ -151,8 +147,9 @@ class TransferManager::Implementation {
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     if (!context_.ready_peers.empty()) return latest_time_;
-    const TimePoint timeout = std::min({timers_.empty() ? kNever : timers_.begin()->first,
-                                        context_.storage.get_next_timeout(), expiry_check_time_});
+    const TimePoint timeout =
+        std::min({timers_.empty() ? kNever : timers_.begin()->first,
+                  context_.storage.get_next_timeout(), expiry_timer_->get_next_timeout()});
     return std::max(timeout, latest_time_);
   }
 
@@ -185,23 +182,11 @@ class TransferManager::Implementation {
     context_.ready_peers.insert(peer);
     std::unique_ptr<PeerSession>& session = sessions_[peer].session;
     if (!session) {
-      if (!std::exchange(has_synced_directories_, true)) sync_directories(now);
       session = std::make_unique<PeerSession>(context_, table_, connector_, name);
       const auto channel = channels_.find(peer);
       if (channel != channels_.end()) session->handle_connected(*channel->second, now);
     }
     return *session;
-  }
-
-  void sync_directories(TimePoint now) {
-    TaskScope(context_.storage)
-        .run_task(
-            [settings = context_.settings](FileSystem& file_system) {
-              sync_ancestors(file_system, settings.record_directory);
-              if (!settings.receive_directory.empty())
-                sync_ancestors(file_system, settings.receive_directory);
-            },
-            now);
   }
 
   void advance_session(DeviceId peer, TimePoint now) {
@@ -218,17 +203,6 @@ class TransferManager::Implementation {
     }
   }
 
-  void check_expiry(TimePoint now) {
-    if (table_.get_transfers().empty()) {
-      expiry_check_time_ = kNever;
-      return;
-    }
-    if (now < expiry_check_time_ && expiry_check_time_ != kNever) return;
-    for (const auto& [id, transfer] : table_.get_transfers()) transfer->check_expiry(now);
-    expiry_check_time_ =
-        now + std::max(context_.settings.expiry / kExpiryChecksPerExpiry, kMinExpiryCheckInterval);
-  }
-
   TransferContext context_;
   PeerConnector& connector_;
   TransferTable table_;
@@ -236,8 +210,7 @@ class TransferManager::Implementation {
   absl::flat_hash_map<DeviceId, SessionEntry> sessions_;
   absl::btree_set<std::pair<TimePoint, DeviceId>> timers_;
   TimePoint latest_time_;
-  TimePoint expiry_check_time_ = kNever;
-  bool has_synced_directories_ = false;
+  std::optional<ExpiryTimer> expiry_timer_;  ///< Has a value once the records are loaded.
 };
 
 TransferManager::TransferManager(const TransferSettings& settings, const Tuning& tuning,

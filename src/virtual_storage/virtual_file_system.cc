@@ -75,7 +75,7 @@ class VirtualFileSystem::OpenFile final : public File {
     });
   }
 
-  Result<FileInfo> get_info() override { return file_system_.describe_node(*node_); }
+  Result<FileInfo> get_info() override { return describe_node(*node_); }
 
  private:
   VirtualFileSystem& file_system_;
@@ -109,7 +109,8 @@ Result<std::vector<std::string>> VirtualFileSystem::list_directory(const std::st
   });
 }
 
-Result<void> VirtualFileSystem::create_directory(const std::string& path) {
+Result<void> VirtualFileSystem::create_directory(const std::string& path,
+                                                 DirectoryAccess /*access*/) {
   return check_new_entry(path).and_then([&] { return begin_operation(); }).map([&] {
     change_entries({.added_path = path, .node = create_node(FileType::kDirectory)});
   });
@@ -240,6 +241,10 @@ Result<void> VirtualFileSystem::check_new_entry(const std::string& path) const {
   if (entries_.contains(path)) {
     return make_error(ErrorCode::kAlreadyExists, fmt::format("{} exists", path));
   }
+  if (get_base_name(path).find_first_of(forbidden_characters_) != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("{} has a forbidden character", path));
+  }
   const std::string parent = get_parent_path(path);
   const Node* node = find_node(parent);
   if (is_root(parent) || (node != nullptr && node->info.type == FileType::kDirectory)) return {};
@@ -254,14 +259,12 @@ std::shared_ptr<VirtualFileSystem::Node> VirtualFileSystem::create_node(FileType
 
 void VirtualFileSystem::mark_modified(Node& node) {
   node.info.modification_stamp = node.info.change_stamp = next_stamp_++;
-  node.modification_time = now_;
   node.is_synced = false;
 }
 
-FileInfo VirtualFileSystem::describe_node(const Node& node) const {
+FileInfo VirtualFileSystem::describe_node(const Node& node) {
   FileInfo info = node.info;
   info.size = node.content.get_size();
-  info.age = std::max(now_ - node.modification_time, Duration::zero());
   return info;
 }
 

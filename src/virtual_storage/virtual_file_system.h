@@ -17,8 +17,7 @@ namespace roamlink {
 class VirtualFileSystem final : public FileSystem {
  public:
   struct Node {
-    FileInfo info;  ///< Without the size and the age.
-    TimePoint modification_time;
+    FileInfo info;  ///< Without the size.
     SparseContent content;
     SparseContent durable_content;
     bool is_synced = true;
@@ -29,7 +28,7 @@ class VirtualFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Result<FileInfo> get_info(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
-  Result<void> create_directory(const std::string& path) override;
+  Result<void> create_directory(const std::string& path, DirectoryAccess access) override;
   Result<void> sync_directory(const std::string& path) override;
   Result<void> rename_file(const std::string& source, const std::string& target) override;
   Result<void> remove_file(const std::string& path) override;
@@ -52,7 +51,10 @@ class VirtualFileSystem final : public FileSystem {
   [[nodiscard]] Snapshot take_snapshot() const;
   void restore_snapshot(const Snapshot& snapshot);
 
-  void set_time(TimePoint now) { now_ = now; }
+  /// Makes the creation of an entry fail if its name has one of `characters`, as on FAT.
+  void set_forbidden_characters(std::string characters) {
+    forbidden_characters_ = std::move(characters);
+  }
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Makes every modification and sync fail once `get_operation_count()` equals `limit`.
   void set_operation_limit(std::optional<std::uint64_t> limit) { operation_limit_ = limit; }
@@ -81,12 +83,12 @@ class VirtualFileSystem final : public FileSystem {
   Result<void> check_new_entry(const std::string& path) const;
   std::shared_ptr<Node> create_node(FileType type);
   void mark_modified(Node& node);
-  [[nodiscard]] FileInfo describe_node(const Node& node) const;
+  [[nodiscard]] static FileInfo describe_node(const Node& node);
 
   Entries entries_;
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_changes_;
-  TimePoint now_;
+  std::string forbidden_characters_;
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;
   std::uint64_t operation_count_ = 0;

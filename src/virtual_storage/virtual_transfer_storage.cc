@@ -4,7 +4,7 @@
 
 namespace roamlink {
 
-void VirtualTransferStorage::submit_task(StorageTask task, TimePoint now) {
+void VirtualTransferStorage::submit_task(TransferId /*transfer*/, StorageTask task, TimePoint now) {
   tasks_.push_back(std::move(task));
   if (!running_callback_) start_next_task(now);
 }
@@ -28,7 +28,6 @@ void VirtualTransferStorage::discard_tasks() {
 /// The task's effects are immediate; its callback is delayed by the syncs that it made.
 void VirtualTransferStorage::start_next_task(TimePoint now) {
   if (tasks_.empty()) return;
-  file_system_.set_time(now);
   const std::uint64_t sync_count = file_system_.get_sync_count();
   running_callback_ = tasks_.front()(file_system_);
   tasks_.pop_front();

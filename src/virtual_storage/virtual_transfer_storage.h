@@ -15,7 +15,7 @@ class VirtualTransferStorage final : public TransferStorage {
   explicit VirtualTransferStorage(Duration sync_latency = std::chrono::milliseconds(2))
       : sync_latency_(sync_latency) {}
 
-  void submit_task(StorageTask task, TimePoint now) override;
+  void submit_task(TransferId transfer, StorageTask task, TimePoint now) override;
   [[nodiscard]] std::optional<StorageCallback> poll_callback(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override;
   [[nodiscard]] VirtualFileSystem& get_file_system() override { return file_system_; }

@@ -175,3 +175,17 @@ def test_directory_of_many_files_arrives_once_despite_a_kill(fleet, tmp_path):
 
     assert [path.name for path in bob.receive_directory.iterdir()] == ["survey"]
     assert read_tree(bob.receive_directory / "survey") == read_tree(directory)
+
+
+def test_concurrent_sends_get_equal_shares(fleet, source):
+    alice, bob = add_pair(fleet)
+    second_source = source.with_name("photo.bin")
+    second_source.write_bytes(source.read_bytes())
+    source.write_bytes(source.read_bytes() * 4)
+    first_send = alice.start_transfer(bob, source)
+    wait_for_progress(first_send)
+    second_send = alice.start_transfer(bob, second_source)
+    second_send.wait_for_event("progress", timeout_s=TIMEOUT_S)
+    initial_bytes = get_acknowledged_bytes(first_send)
+    second_send.wait_for_success(TIMEOUT_S)
+    assert 0.5 < (get_acknowledged_bytes(first_send) - initial_bytes) / SIZE_BYTES < 1.5

@@ -51,10 +51,7 @@ class Scenario:
         shutil.rmtree(self.fleet.directory)
         with tarfile.open(path) as archive:
             archive.extractall(self.state)
-        # Transfers expire by the age of their files.
-        self.lab.sandbox.run_script(f"""
-            find '{self.fleet.directory}' -exec touch {{}} +
-            cp -r '{self.state}/inbox' {RECEIVE_DIRECTORY}""")
+        self.lab.sandbox.run_script(f"cp -r '{self.state}/inbox' {RECEIVE_DIRECTORY}")
         return json.loads((self.state / "expected.json").read_text())
 
     def enroll_devices(self):

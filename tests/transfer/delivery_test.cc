@@ -42,13 +42,24 @@ TEST_F(DeliveryTest, DeliversFileAndReleasesPeer) {
 
 TEST_F(DeliveryTest, DeliversEmptyFileAndDirectories) {
   create_and_send("survey/day 1/empty", 0);
-  ASSERT_THAT(alice.get_disk().create_directory("/outbox/survey/day 2"), IsOk());
+  ASSERT_THAT(alice.get_disk().create_directory("/outbox/survey/day 2", DirectoryAccess::kDefault),
+              IsOk());
   send_file("survey/day 2");
   ASSERT_TRUE(wait_for_completion(2));
   EXPECT_TRUE(has_received("survey/day 1/empty", 0));
   EXPECT_THAT(list_inbox(), ElementsAre("survey"));
   EXPECT_THAT(bob.get_disk().list_directory("/inbox/survey").value(),
               ElementsAre("day 1", "day 2"));
+}
+
+TEST_F(DeliveryTest, StoresNamesThatTheFileSystemRejects) {
+  checks_progress = false;
+  bob.get_disk().set_forbidden_characters(":?\xc3");
+  create_and_send("día 1/12:30?.jpg", 1000);
+  create_and_send("día 1/12?30:.jpg", 2000);
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_THAT(bob.get_disk().list_directory("/inbox/d__a 1").value(),
+              ElementsAre("12_30_ (1).jpg", "12_30_.jpg"));
 }
 
 TEST_F(DeliveryTest, DeliversManyFilesUnderLoss) {

@@ -37,7 +37,7 @@ class PosixStorageTest : public testing::Test {
   std::string receive_file(const std::string& name) {
     const auto id = static_cast<TransferId>(++transfer_count_);
     PartialFile file({.id = id, .size = name.size(), .name = name, .path = inbox_},
-                     RecordFile(directory_.get_path() / "records", id));
+                     RecordFile(store_, id));
     EXPECT_EQ(file.open(file_system_, inbox_), true);
     const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
     EXPECT_TRUE(file.append(file_system_, parts,
@@ -49,6 +49,8 @@ class PosixStorageTest : public testing::Test {
   TemporaryDirectory directory_;
   fs::path inbox_ = directory_.get_path() / "inbox";
   fs::path outside_ = directory_.get_path() / "outside";
+  std::shared_ptr<TransferStore> store_ =
+      std::make_shared<TransferStore>(directory_.get_path() / "records");
   PosixFileSystem file_system_;
   std::uint64_t transfer_count_ = 0;
 };
@@ -84,13 +86,18 @@ TEST_F(PosixStorageTest, StoresUnusualNames) {
 }
 
 TEST_F(PosixStorageTest, DiscardsFileWithWrongHash) {
-  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordFile(outside_, TransferId{}));
+  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordFile(store_, TransferId{}));
   ASSERT_EQ(file.open(file_system_, inbox_), true);
   const std::array parts{SharedBytes{nullptr, as_byte_view("a")}};
   EXPECT_TRUE(file.append(file_system_, parts, PrefixDigest{1, compute_content_hash(Bytes{'b'})}));
   EXPECT_EQ(file.get_record().phase, RecordPhase::kFailed);
   EXPECT_EQ(file.get_record().failure, TransferFailure::kHashMismatch);
   EXPECT_THAT(file_system_.list_directory(inbox_).value(), IsEmpty());
+}
+
+TEST_F(PosixStorageTest, KeepsRecordsPrivate) {
+  receive_file("map.png");
+  EXPECT_EQ(fs::status(store_->get_record_directory()).permissions(), fs::perms::owner_all);
 }
 
 TEST_F(PosixStorageTest, RenameDoesNotReplace) {
@@ -113,12 +120,12 @@ TEST(ThreadedTransferStorageTest, RunsTasksInOrderWithoutBlockingTheCaller) {
   const auto storage = create_threaded_transfer_storage([&] { wakeups.release(); });
   std::vector<int> order;
   for (const int index : {0, 1, 2}) {
-    storage->submit_task(
-        [&, index](FileSystem& /*file_system*/) -> StorageCallback {
-          if (index == 0) disk_ready.acquire();
-          return [&, index](TimePoint /*now*/) { order.push_back(index); };
-        },
-        {});
+    storage->submit_task(TransferId{1},
+                         [&, index](FileSystem& /*file_system*/) -> StorageCallback {
+                           if (index == 0) disk_ready.acquire();
+                           return [&, index](TimePoint /*now*/) { order.push_back(index); };
+                         },
+                         {});
   }
   EXPECT_FALSE(storage->poll_callback({}));
   disk_ready.release();
@@ -127,6 +134,34 @@ TEST(ThreadedTransferStorageTest, RunsTasksInOrderWithoutBlockingTheCaller) {
     while (auto callback = storage->poll_callback({})) (*callback)({});
   }
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
+}
+
+TEST(ThreadedTransferStorageTest, BlockedTransferDoesNotDelayAnother) {
+  std::binary_semaphore disk_ready(0);
+  std::counting_semaphore<> wakeups(0);
+  const auto storage = create_threaded_transfer_storage([&] { wakeups.release(); });
+  std::optional<TransferId> finished_transfer;
+  for (const TransferId id : {TransferId{1}, TransferId{2}}) {
+    storage->submit_task(id,
+                         [&, id](FileSystem& /*file_system*/) -> StorageCallback {
+                           if (id == TransferId{1}) disk_ready.acquire();
+                           return [&, id](TimePoint /*now*/) { finished_transfer = id; };
+                         },
+                         {});
+  }
+  wakeups.acquire();
+  storage->poll_callback({}).value()({});
+  disk_ready.release();
+  EXPECT_EQ(finished_transfer, TransferId{2});
+}
+
+TEST(FileNamesTest, RestrictsNamesForOtherFileSystems) {
+  EXPECT_EQ(make_stored_name(R"(Фото 12:30 "*<>?\|.jpg)", NameForm::kPortable, 1),
+            "Фото 12_30 _______ (1).jpg");
+  EXPECT_EQ(make_stored_name("notes. ", NameForm::kPortable, 0), "notes._");
+  EXPECT_EQ(make_stored_name("é" + std::string(200, 'x') + ".jpg", NameForm::kShortAscii, 0),
+            "__" + std::string(94, 'x') + ".jpg");
+  EXPECT_EQ(make_stored_name(".ROAMLINK-1.part", NameForm::kOriginal, 0), "_ROAMLINK-1.part");
 }
 
 TEST(FileNamesTest, RejectsNamesThatLeaveTheDirectory) {

@@ -10,7 +10,8 @@ namespace {
 
 TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   VirtualFileSystem disk;
-  RecordFile file("/records", TransferId{1});
+  const auto store = std::make_shared<TransferStore>("/records");
+  RecordFile file(store, TransferId{1});
   TransferRecord record{.id = TransferId{1}, .peer = "bob", .name = "map"};
   ASSERT_THAT(file.save(disk, record), IsOk());
   record.acknowledged.size = 1000;
@@ -18,9 +19,9 @@ TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   ASSERT_FALSE(file.save(disk, record));
   disk.set_operation_limit(std::nullopt);
 
-  ASSERT_EQ(load_records(disk, "/records").at(0).record, record);
+  ASSERT_EQ(load_records(disk, store).at(0).record, record);
   disk.lose_power(0);
-  EXPECT_EQ(load_records(disk, "/records").at(0).record, record);
+  EXPECT_EQ(load_records(disk, store).at(0).record, record);
 }
 
 }  // namespace

@@ -247,11 +247,13 @@ TEST_F(ResumptionTest, ReceiverCancelsWhileSenderIsOffline) {
 
 TEST_F(ResumptionTest, AbandonedPartialFileExpiresAndTheSenderIsTold) {
   alice.kill();
-  bob.kill();
   bob.get_settings().expiry = 1h;
-  network.run_for(50min);
-  bob.start();
-  network.run_for(9min);
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    bob.kill();
+    bob.start();
+    network.run_for(11min + 16s);
+  }
+  network.run_for(3min);
   EXPECT_EQ(list_inbox().size(), 1);
   network.run_for(6min);
   EXPECT_THAT(list_inbox(), IsEmpty());
@@ -259,6 +261,39 @@ TEST_F(ResumptionTest, AbandonedPartialFileExpiresAndTheSenderIsTold) {
   expect_failures(TransferFailure::kExpired, TransferFailure::kExpired);
   network.run_for(3h);
   EXPECT_THAT(bob.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+}
+
+TEST_F(ResumptionTest, ClockJumpPastTheExpiryLosesNothing) {
+  alice.kill();
+  bob.kill();
+  network.run_for(365 * 24h);
+  bob.start();
+  network.run_for(1h);
+  alice.start();
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, SenderThatWasStoppedForWeeksDeliversNoSecondCopy) {
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  alice.kill();
+  ASSERT_TRUE(bob.get_manager().confirm_transfer(bob.get_events<FileReceivedEvent>()[0].transfer,
+                                                 get_time()));
+  network.run_for(30 * 24h);
+  alice.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+  EXPECT_EQ(list_inbox().size(), 1);
+}
+
+TEST_F(ResumptionTest, PartialFileFollowsTheReceiveDirectory) {
+  checks_progress = false;
+  bob.kill();
+  bob.get_settings().receive_directory = "/downloads";
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  EXPECT_EQ(bob.get_disk().list_directory("/downloads").value().size(), 1);
 }
 
 TEST_F(ResumptionTest, OutgoingTransferExpiresWhileThePeerIsOffline) {

@@ -16,15 +16,29 @@ namespace {
 /// The process's umask restricts these.
 constexpr mode_t kFileMode = 0666;
 constexpr mode_t kDirectoryMode = 0777;
+constexpr mode_t kPrivateDirectoryMode = 0700;
 
-/// Reserves kLimitExceeded for a full disk, as FileSystem requires.
+/// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
-  const bool is_full = errno == ENOSPC || errno == EDQUOT || errno == EFBIG;
+  const int error_number = errno;
   Error error = make_file_error(operation, path).value();
-  if (is_full || error.code == ErrorCode::kLimitExceeded) {
-    error.code = is_full ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) {
+    error.code = ErrorCode::kLimitExceeded;
+  } else if (error_number == EINVAL || error_number == EILSEQ || error_number == ENAMETOOLONG) {
+    error.code = ErrorCode::kInvalidArgument;
+  } else if (error.code == ErrorCode::kLimitExceeded) {
+    error.code = ErrorCode::kIo;
   }
   return tl::unexpected(std::move(error));
+}
+
+/// For a name that they do not permit, exfat-fuse gives ENOENT and Android's storage EPERM.
+Result<void> check_creation_status(int status, const std::string& path) {
+  if (status == 0) return {};
+  const bool may_be_invalid_name = errno == ENOENT || errno == EPERM;
+  tl::unexpected<Error> error = make_storage_error("create", path);
+  if (may_be_invalid_name) error.value().code = ErrorCode::kInvalidArgument;
+  return error;
 }
 
 Result<void> check_status(int status, std::string_view operation, const std::string& path) {
@@ -40,14 +54,11 @@ FileInfo to_file_info(const struct stat& status) {
   FileType type = FileType::kOther;
   if (S_ISREG(status.st_mode)) type = FileType::kRegular;
   if (S_ISDIR(status.st_mode)) type = FileType::kDirectory;
-  const Duration age =
-      std::chrono::system_clock::now().time_since_epoch() - to_duration(status.st_mtim);
   return {.type = type,
           .size = static_cast<std::uint64_t>(status.st_size),
           .inode = status.st_ino,
           .modification_stamp = static_cast<std::uint64_t>(to_duration(status.st_mtim).count()),
-          .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count()),
-          .age = std::max(age, Duration::zero())};
+          .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count())};
 }
 
 class PosixFile final : public File {
@@ -128,8 +139,10 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
   return names;
 }
 
-Result<void> PosixFileSystem::create_directory(const std::string& path) {
-  return check_status(mkdir(path.c_str(), kDirectoryMode), "create", path);
+Result<void> PosixFileSystem::create_directory(const std::string& path, DirectoryAccess access) {
+  const mode_t mode =
+      access == DirectoryAccess::kOwnerOnly ? kPrivateDirectoryMode : kDirectoryMode;
+  return check_creation_status(mkdir(path.c_str(), mode), path);
 }
 
 Result<void> PosixFileSystem::sync_directory(const std::string& path) {
@@ -137,9 +150,15 @@ Result<void> PosixFileSystem::sync_directory(const std::string& path) {
 }
 
 Result<void> PosixFileSystem::rename_file(const std::string& source, const std::string& target) {
-  return check_status(
-      renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE), "create",
-      target);
+  const auto rename_entry = [&](unsigned flags) {
+    return renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags);
+  };
+  const std::scoped_lock lock(rename_mutex_);
+  int status = rename_entry(RENAME_NOREPLACE);
+  // NFS and many FUSE file systems reject the flag, but only after the kernel has found that
+  // `target` does not exist. The lock keeps other workers from renaming to it in the meantime.
+  if (status != 0 && errno == EINVAL) status = rename_entry(0);
+  return check_creation_status(status, target);
 }
 
 Result<void> PosixFileSystem::remove_file(const std::string& path) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "roamlink/transfer_storage.h"
 
 namespace roamlink {
@@ -9,11 +11,14 @@ class PosixFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Result<FileInfo> get_info(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
-  Result<void> create_directory(const std::string& path) override;
+  Result<void> create_directory(const std::string& path, DirectoryAccess access) override;
   Result<void> sync_directory(const std::string& path) override;
   Result<void> rename_file(const std::string& source, const std::string& target) override;
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
+
+ private:
+  std::mutex rename_mutex_;
 };
 
 }  // namespace roamlink

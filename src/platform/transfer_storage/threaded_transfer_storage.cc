@@ -2,28 +2,39 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <queue>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "platform/transfer_storage/posix_file_system.h"
 
 namespace roamlink {
 namespace {
 
+/// Small files spend their time in fsync, and concurrent calls share one journal commit.
+constexpr std::size_t kMaxWorkerCount = 16;
+
 class ThreadedTransferStorage final : public TransferStorage {
  public:
   explicit ThreadedTransferStorage(std::function<void()> wake_driver)
-      : wake_driver_(std::move(wake_driver)),
-        worker_(std::bind_front(&ThreadedTransferStorage::run_worker, this)) {}
+      : wake_driver_(std::move(wake_driver)) {}
 
-  void submit_task(StorageTask task, TimePoint /*now*/) override {
+  void submit_task(TransferId transfer, StorageTask task, TimePoint /*now*/) override {
     {
       const std::scoped_lock lock(mutex_);
-      tasks_.push(std::move(task));
+      const auto [entry, is_new] = tasks_.try_emplace(transfer);
+      entry->second.push(std::move(task));
+      if (!is_new) return;
+      ready_transfers_.push(transfer);
+      if (workers_.size() < std::min(tasks_.size(), kMaxWorkerCount)) {
+        workers_.emplace_back(std::bind_front(&ThreadedTransferStorage::run_worker, this));
+      }
     }
     task_condition_.notify_one();
   }
@@ -45,32 +56,39 @@ class ThreadedTransferStorage final : public TransferStorage {
     sigset_t signals;
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    while (StorageTask task = wait_for_task(stop_token)) {
-      StorageCallback callback = std::exchange(task, nullptr)(file_system_);
-      {
-        const std::scoped_lock lock(mutex_);
-        callbacks_.push(std::move(callback));
-      }
-      if (!stop_token.stop_requested()) wake_driver_();
-    }
-  }
-
-  /// Returns null when a stop is requested and no task is left.
-  StorageTask wait_for_task(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    if (!task_condition_.wait(lock, stop_token, [this] { return !tasks_.empty(); })) return nullptr;
-    StorageTask task = std::move(tasks_.front());
-    tasks_.pop();
-    return task;
+    // After a stop request, the wait fails only when no task is ready.
+    while (task_condition_.wait(lock, stop_token, [this] { return !ready_transfers_.empty(); })) {
+      const auto entry = tasks_.find(ready_transfers_.front());
+      ready_transfers_.pop();
+      StorageTask task = std::move(entry->second.front());
+      entry->second.pop();
+      lock.unlock();
+      StorageCallback callback = std::exchange(task, nullptr)(file_system_);
+      lock.lock();
+      const bool should_wake_driver = callbacks_.empty() && !stop_token.stop_requested();
+      callbacks_.push(std::move(callback));
+      if (entry->second.empty()) {
+        tasks_.erase(entry);
+      } else {
+        ready_transfers_.push(entry->first);
+      }
+      lock.unlock();
+      if (should_wake_driver) wake_driver_();
+      lock.lock();
+    }
   }
 
   std::function<void()> wake_driver_;
   PosixFileSystem file_system_;
   std::mutex mutex_;
   std::condition_variable_any task_condition_;
-  std::queue<StorageTask> tasks_;
+  /// Has an entry for each transfer with a queued or running task.
+  std::map<TransferId, std::queue<StorageTask>> tasks_;
+  std::queue<TransferId> ready_transfers_;  ///< Have a queued task and no running one.
   std::queue<StorageCallback> callbacks_;
-  std::jthread worker_;  ///< Last, so that it is joined before the other members are destroyed.
+  /// Last, so that they are joined before the other members are destroyed.
+  std::vector<std::jthread> workers_;
 };
 
 }  // namespace

@@ -112,7 +112,6 @@ void TestDevice::add_path(TestDevice& peer, const TestPath& path) {
 }
 
 void TestDevice::start() {
-  get_disk().set_time(network_.get_time());
   manager_ = std::make_unique<TransferManager>(settings_, tuning_, *this, storage_,
                                                network_.get_random(), network_.get_time());
   schedule_advance(network_.get_time());

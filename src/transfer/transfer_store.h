@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "roamlink/transfer_storage.h"
+
+namespace roamlink {
+
+/// What the storage tasks of all transfers share. Thread-safe.
+///
+/// The uptime is the total time for which this device's Endpoints have run. Expiry counts uptime,
+/// because a wall clock that jumps forward would delete acknowledged bytes.
+class TransferStore {
+ public:
+  explicit TransferStore(std::string record_directory)
+      : record_directory_(std::move(record_directory)) {}
+
+  [[nodiscard]] const std::string& get_record_directory() const { return record_directory_; }
+  [[nodiscard]] Duration get_uptime() const { return uptime_.load(std::memory_order_relaxed); }
+  void set_uptime(Duration uptime) { uptime_.store(uptime, std::memory_order_relaxed); }
+
+  // The remaining methods block.
+
+  /// Returns the saved uptime, or zero if it is missing or damaged, which only delays expiry.
+  [[nodiscard]] Duration read_uptime(FileSystem& file_system) const;
+  void save_uptime(FileSystem& file_system) const;
+  void remove_uptime(FileSystem& file_system) const;
+
+  /// Creates `path` and its missing parents, and makes all of them durable.
+  Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
+
+ private:
+  Result<void> create_directories(FileSystem& file_system, const std::string& path);
+  [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
+
+  std::string record_directory_;
+  std::atomic<Duration> uptime_{};
+  std::mutex directory_mutex_;
+  std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
+};
+
+}  // namespace roamlink

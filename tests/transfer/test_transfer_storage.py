@@ -1,0 +1,192 @@
+"""Files and streams between real programs, on real disks that lose power or restrict names."""
+
+import os
+import random
+import shutil
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from loop_disk import LoopDisk, requires_loop_devices
+
+from lab import wait_until
+
+STREAM_APPLICATION = Path(__file__).with_name("stream_application.py")
+TIMEOUT_S = 120
+MAX_UNREAD_STREAM_SIZE = 16 << 20
+
+
+@pytest.fixture
+def create_disk(tmp_path, loopback_pool):
+    disks = []
+
+    def create(file_system):
+        disks.append(LoopDisk(tmp_path / f"disk{len(disks)}.img", file_system))
+        return disks[-1]
+
+    yield create
+    for disk in disks:
+        disk.close()
+
+
+@pytest.fixture
+def disks(create_disk, alice, bob):
+    """Moves each device's state and receive directories to an ext4 disk of its own."""
+    disks = {device: create_disk("ext4") for device in (alice, bob)}
+    for device, disk in disks.items():
+        device.state_directory = shutil.copytree(device.state_directory, disk.path / "state")
+        device.receive_directory = disk.path / "new" / "inbox"
+        disk.sync_all()
+    return disks
+
+
+@pytest.fixture
+def outbox(tmp_path):
+    (tmp_path / "outbox").mkdir()
+    yield tmp_path / "outbox"
+    shutil.rmtree(tmp_path / "outbox")
+
+
+def write_source(path, size):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    block = random.Random(size).randbytes(min(size, 1_000_003))
+    path.write_bytes((block * (size // max(len(block), 1) + 1))[:size])
+    return path
+
+
+def read_tree(root):
+    return {str(p.relative_to(root)): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+
+
+def get_offsets(process):
+    """Returns the acknowledged offset of each file that `send` has reported."""
+    offsets = {
+        event["name"]: event["acknowledged_bytes"] for event in process.get_events("progress")
+    }
+    completions = process.get_events("transfer_completed")
+    return offsets | {event["name"]: event["size_bytes"] for event in completions}
+
+
+def get_stream_offset(writer):
+    events = writer.get_events("TransferProgress")
+    return max((event["acknowledged_bytes"] for event in events), default=0)
+
+
+def wait_for_offset(get_offset, offset):
+    wait_until(lambda: get_offset() >= offset, f"offset {offset}", TIMEOUT_S)
+
+
+def start_stream_reader(device, *arguments):
+    reader = device.start_application(sys.executable, STREAM_APPLICATION, "read", *arguments)
+    reader.wait_for_event("Registered")
+    return reader
+
+
+def start_stream_writer(device, source):
+    return device.start_application(sys.executable, STREAM_APPLICATION, "write", source)
+
+
+def assert_stream_arrives(writer, reader, source, output):
+    writer.wait_for_success(TIMEOUT_S)
+    wait_until(lambda: any(event.get("is_end") for event in reader.events), "the end", TIMEOUT_S)
+    assert output.read_bytes() == source.read_bytes()
+
+
+@requires_loop_devices
+def test_files_arrive_once_although_both_ends_lose_power(alice, bob, disks, outbox):
+    sizes = [60_000_000, 40_000_000, *range(0, 600_000, 5_000)]
+    for index, size in enumerate(sizes):
+        write_source(outbox / f"day{index % 3}" / f"{index}.bin", size)
+    sources = {f"outbox/{name}": content for name, content in read_tree(outbox).items()}
+    acknowledged = {}
+    for target_size in (*range(5_000_000, 100_000_000, 20_000_000), sum(sizes)):
+        receiver, sender = bob.start_receiver(), alice.start_up()
+        send = alice.start_command("send", "bob", outbox)
+        wait_for_offset(lambda send=send: sum(get_offsets(send).values()), target_size)
+        if target_size == sum(sizes):
+            send.wait_for_success(TIMEOUT_S)
+        for process in (receiver, sender, send):
+            process.kill()
+        for disk in disks.values():
+            disk.lose_power()
+
+        assert not send.get_events("receiver_data_lost")
+        for event in send.get_events("transfer_started"):
+            assert event["offset_bytes"] >= acknowledged.get(event["name"], 0)
+        acknowledged |= get_offsets(send)
+        completed_names = {event["name"] for event in send.get_events("transfer_completed")}
+        for name in completed_names & sources.keys():
+            assert (bob.receive_directory / name).read_bytes() == sources[name]
+        if completed_names >= sources.keys():
+            break
+
+    assert read_tree(bob.receive_directory) == sources
+
+
+@requires_loop_devices
+def test_stream_arrives_once_although_each_end_loses_power(alice, bob, disks, outbox):
+    source, output = write_source(outbox / "source", 100_000_000), outbox / "output"
+    # The reader's limit keeps the stream unfinished until after both faults.
+    reader = start_stream_reader(bob, output, 50_000_000)
+    first_writer = start_stream_writer(alice, source)
+    wait_for_offset(lambda: get_stream_offset(first_writer), 5_000_000)
+    first_writer.kill()
+    disks[alice].lose_power()
+
+    writer = start_stream_writer(alice, source)
+    wait_for_offset(lambda: get_stream_offset(writer), 25_000_000)
+    reader.kill()
+    disks[bob].lose_power()
+    offsets = [get_stream_offset(first_writer), get_stream_offset(writer)]
+    reader = start_stream_reader(bob, output)
+
+    assert_stream_arrives(writer, reader, source, output)
+    starts = writer.get_events("TransferStarted")
+    assert starts[0]["offset_bytes"] >= offsets[0]
+    assert starts[-1]["offset_bytes"] >= offsets[1]
+    assert not writer.get_events("TransferDataLost")
+
+
+def test_stalled_reader_stops_the_sender_until_it_reads_again(alice, bob, outbox):
+    source, output = write_source(outbox / "source", 40_000_000), outbox / "output"
+    reader = start_stream_reader(bob, output, 1)
+    writer = start_stream_writer(alice, source)
+    wait_for_offset(lambda: get_stream_offset(writer), MAX_UNREAD_STREAM_SIZE)
+    time.sleep(1)
+    assert get_stream_offset(writer) == MAX_UNREAD_STREAM_SIZE
+
+    reader.kill()
+    assert_stream_arrives(writer, start_stream_reader(bob, output), source, output)
+
+
+@requires_loop_devices
+def test_exfat_stores_every_name(alice, bob, create_disk, outbox):
+    names = ["12:30.jpg", "12?30.jpg", "a|b/c*.txt", "a|b/d\\e", "Map", "map", "Фото 📷", "x" * 255]
+    for index, name in enumerate(names):
+        write_source(outbox / name, 1000 + index)
+    bob.receive_directory = create_disk("exfat").path
+    receiver = bob.start_receiver()
+    alice.run_command("send", "bob", outbox)
+    receiver.terminate()
+
+    received = read_tree(bob.receive_directory / "outbox")
+    assert sorted(received.values()) == sorted(read_tree(outbox).values())
+    assert {"12_30.jpg", "12_30 (1).jpg", "a_b/c_.txt", "a_b/d_e", "Фото 📷"} <= set(received)
+
+
+def test_clock_jump_past_the_expiry_keeps_the_partial_file(alice, bob, outbox):
+    source = write_source(outbox / "map.bin", 200_000_000)
+    bob.receive_directory = outbox / "inbox"
+    receiver = bob.start_receiver()
+    send = alice.start_command("send", "bob", source)
+    wait_for_offset(lambda: sum(get_offsets(send).values()), 1)
+    for process in (receiver, send):
+        process.kill()
+    for device in (alice, bob):
+        for path in (device.state_directory / "transfers").iterdir():
+            os.utime(path, (0, 0))
+
+    bob.start_receiver()
+    start = alice.run_command("send", "bob", source).get_events("transfer_started")[0]
+    assert start["offset_bytes"] >= get_offsets(send)["map.bin"]
