@@ -1,6 +1,7 @@
 #include "directory/link_bindings.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "crypto/relay_authentication.h"
@@ -73,10 +74,9 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
       (find_local_address(other_family) != other_address && !has_answering_relay())) {
     restart_bindings(select_initial_family(config_), now);
   } else if (find_local_address(other_family) != other_address) {
-    probed_address_.reset();
-    probe_count_ = 0;
-    send_probe(now);
-    update_reachability();
+    std::erase_if(slots_, [&](const Slot& slot) { return slot.family == other_family; });
+    restart_probes();
+    handle_pool_change(now);
   } else if (!has_answering_relay()) {
     handle_pool_change(now);  // The driver repeats a configuration when a route appears.
   }
@@ -118,6 +118,21 @@ bool LinkBindings::has_answering_relay() const {
   return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.state.is_answering(); });
 }
 
+bool LinkBindings::has_slot(AddressFamily family) const {
+  return std::ranges::count(slots_, family, &Slot::family) > 0;
+}
+
+AddressFamily LinkBindings::select_working_family() const {
+  const auto is_answering = [this](AddressFamily family) {
+    return std::ranges::any_of(slots_, [family](const Slot& slot) {
+      return slot.family == family && slot.state.is_answering();
+    });
+  };
+  const AddressFamily other_family = get_other_family(preferred_family_);
+  if (is_answering(preferred_family_)) return preferred_family_;
+  return is_answering(other_family) ? other_family : family_;
+}
+
 bool LinkBindings::is_isolated() const {
   return config_.kind == LinkKind::kMesh && !reachability_.server_rtt;
 }
@@ -132,23 +147,23 @@ Duration LinkBindings::get_request_timeout(unsigned failure_count) const {
 }
 
 void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
-  family_ = find_local_address(family) ? family : get_other_family(family);
+  family_ = preferred_family_ = find_local_address(family) ? family : get_other_family(family);
   slots_.clear();
   spare_.reset();
-  probe_.reset();
-  probed_address_.reset();
-  probe_count_ = 0;
+  restart_probes();
   lone_probe_answer_count_ = 0;
   reachability_.server_rtt.reset();
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
-  // A new link is often a crowded one, so the probe waits for the next burst or a timeout.
   fill_slots(now);
   update_reachability();
 }
 
 void LinkBindings::fill_slots(TimePoint now) {
-  while (slots_.size() < kBindingsPerLink && add_slot(!is_isolated(), now)) {
+  while (slots_.size() < kBindingsPerLink) {
+    const bool needs_other_family = has_slot(family_) && !config_.is_relay_only;
+    if (!add_slot(needs_other_family ? get_other_family(family_) : family_, !is_isolated(), now))
+      break;
   }
   renew_spare(now);
 }
@@ -173,12 +188,12 @@ std::optional<ServerId> LinkBindings::find_unbound_server() const {
   return chosen;
 }
 
-bool LinkBindings::add_slot(bool is_speculative, TimePoint now) {
+bool LinkBindings::add_slot(AddressFamily family, bool is_speculative, TimePoint now) {
   const std::optional<ServerId> chosen = find_unbound_server();
   if (!chosen) return false;
   spare_.reset();  // A relay keeps one binding per link.
   slots_.push_back({BindingState(*chosen, context_.get_identity().device_id, context_.get_random()),
-                    is_speculative});
+                    find_relay_address(*chosen, family)->get_family(), is_speculative});
   start_request(slots_.back(), now);
   return true;
 }
@@ -196,6 +211,7 @@ void LinkBindings::remove_surplus_slot() {
     pool_.failed_server = surplus->state.get_binding().server;
   }
   slots_.erase(surplus);
+  restart_probes();
 }
 
 void LinkBindings::start_request(Slot& slot, TimePoint now) {
@@ -205,8 +221,12 @@ void LinkBindings::start_request(Slot& slot, TimePoint now) {
                          state.get_failure_count() == 0;
   state.set_timers(now + get_request_timeout(state.get_failure_count()),
                    is_hedged ? now + kHedgeDelay : kNever);
-  if (const auto relay = find_relay_address(state.get_binding().server)) {
-    send_request(state, *relay, now);
+  send_request(slot, now);
+}
+
+void LinkBindings::send_request(Slot& slot, TimePoint now) {
+  if (const auto relay = find_relay_address(slot.state.get_binding().server, slot.family)) {
+    send_request(slot.state, *relay, now);
   }
 }
 
@@ -228,11 +248,27 @@ void LinkBindings::send_request(BindingState& state, const SocketAddress& relay,
 
 void LinkBindings::send_probe(TimePoint now) {
   if (!pool_.keys || pool_.home_servers.empty() || is_isolated() || config_.is_relay_only) return;
-  const ServerId server = pool_.home_servers[probe_count_++ % pool_.home_servers.size()];
-  const std::optional<SocketAddress> relay = find_relay_address(server, get_other_family(family_));
-  if (!relay || relay == find_relay_address(server)) return;
+  const AddressFamily other_family = get_other_family(family_);
+  probe_family_ = has_slot(other_family) ? AddressFamily::kIpv4 : other_family;
+  // Only another server's observation shows a symmetric NAT.
+  const auto is_bound = [this](ServerId server) {
+    return std::ranges::any_of(slots_, [&](const Slot& slot) {
+      return slot.family == probe_family_ && slot.state.get_binding().server == server;
+    });
+  };
+  const HomeServers& servers = pool_.home_servers;
+  ServerId server = servers[probe_count_++ % servers.size()];
+  if (is_bound(server)) server = servers[probe_count_++ % servers.size()];
+  const std::optional<SocketAddress> relay = find_relay_address(server, probe_family_);
+  if (!relay || relay->get_family() != probe_family_) return;
   probe_.emplace(server, context_.get_identity().device_id, context_.get_random());
   send_request(*probe_, *relay, now);
+}
+
+void LinkBindings::restart_probes() {
+  probe_.reset();
+  probed_address_.reset();
+  probe_count_ = 0;
 }
 
 void LinkBindings::send_burst(TimePoint now) {
@@ -243,9 +279,10 @@ void LinkBindings::send_burst(TimePoint now) {
   }
   renew_spare(now);
   // Only a translated address can change without a link event.
-  const bool needs_probe = probed_address_
-                               ? probed_address_ != find_local_address(get_other_family(family_))
-                               : probe_count_ < kMaxInitialProbeCount;
+  const bool needs_probe =
+      probed_address_
+          ? !has_slot(probe_family_) && probed_address_ != find_local_address(probe_family_)
+          : probe_count_ < kMaxInitialProbeCount;
   if (needs_probe || !has_answering_relay()) send_probe(now);
 }
 
@@ -293,13 +330,16 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   reachability_.queueing_delay = answer->queueing_delay;
   lone_probe_answer_count_ = 0;
   const bool is_replaced = answer->outcome == BindingState::Outcome::kReplaced;
-  if (is_replaced) slot->is_speculative = true;
+  if (is_replaced) {
+    slot->is_speculative = true;
+    if (slot->family == probe_family_) restart_probes();
+  }
   if (needs_next_request(slot->state)) start_request(*slot, now);
 
   for (Slot& other : slots_) {
     if (&other == slot) continue;
     // A NAT that changed one mapping, or a link that has just returned, affects every binding.
-    const bool is_affected = is_replaced && other.state.is_proven();
+    const bool is_affected = is_replaced && other.family == slot->family && other.state.is_proven();
     if (is_affected) other.state.invalidate_observation();
     if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
         now - other.state.get_send_time() > answer->rtt + kHedgeDelay) {
@@ -308,16 +348,28 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   }
   remove_surplus_slot();
   update_reachability();
+  // A link that appears during a call is often a crowded one, so its probe waits for a burst.
+  if (probe_count_ == 0 && !pool_.has_sessions) send_probe(now);
   return true;
 }
 
 void LinkBindings::handle_probe_response(const BindResponse& response, TimePoint now) {
   probe_.reset();
   probed_address_ = response.observed_address;
-  // One answer may only have overtaken those of the bindings.
-  if (!has_answering_relay() && ++lone_probe_answer_count_ > 1) {
-    restart_bindings(get_other_family(family_), now);
+  if (has_slot(probe_family_)) {
+    update_reachability();
     return;
+  }
+  if (has_answering_relay() && slots_.size() == kBindingsPerLink) {
+    // The relay observes the new address, and the slot then takes a new id.
+    Slot& slot = *std::ranges::max_element(slots_ | std::views::reverse, {}, [](const Slot& each) {
+      return each.state.get_failure_count();
+    });
+    slot.family = probe_family_;
+    start_request(slot, now);
+  } else if (!has_answering_relay() && ++lone_probe_answer_count_ > 1) {
+    // One answer may only have overtaken those of the bindings.
+    restart_bindings(probe_family_, now);
   }
   update_reachability();
 }
@@ -342,9 +394,7 @@ void LinkBindings::advance(TimePoint now) {
     } else if (slot.state.poll_hedge(now)) {
       // One burst of loss can take both the response to a request and the first duplicate.
       if (slot.state.get_unanswered_count() == 1) slot.state.set_hedge_time(now + kHedgeDelay);
-      if (const auto relay = find_relay_address(slot.state.get_binding().server)) {
-        send_request(slot.state, *relay, now);
-      }
+      send_request(slot, now);
     }
   }
   if (has_failure) handle_failures(now);
@@ -359,7 +409,13 @@ void LinkBindings::handle_failures(TimePoint now) {
   const bool is_link_working = has_answering_relay();
   if (pool_.keys &&
       failure_count >= (is_link_working ? kUnresponsiveFailureCount : kWithdrawalFailureCount)) {
-    add_slot(/*is_speculative=*/false, now);
+    // Either the server or the family may have failed, so the replacement avoids both.
+    family_ = select_working_family();
+    if (!add_slot(family_, /*is_speculative=*/false, now) && is_link_working) {
+      for (Slot& slot : slots_) {
+        if (!is_advertised(slot)) slot.family = family_;
+      }
+    }
   }
   if (!is_link_working && failure_count <= kUnresponsiveFailureCount) send_probe(now);
   update_reachability();
@@ -373,23 +429,27 @@ bool LinkBindings::is_advertised(const Slot& slot) const {
 }
 
 void LinkBindings::update_reachability() {
+  family_ = select_working_family();
   LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
                            .server_rtt = reachability_.server_rtt,
                            .queueing_delay = reachability_.queueing_delay};
-  std::optional<SocketAddress> observed;
+  const auto add_observation = [&](const std::optional<SocketAddress>& address) {
+    if (!address) return;
+    auto& addresses = updated.reflexive_addresses;
+    const auto* known =
+        std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
+    if (known != addresses.end()) {
+      updated.has_symmetric_nat = *known != *address;
+    } else {
+      addresses.push_back(*address);
+    }
+  };
   for (const Slot& slot : slots_) {
     if (is_advertised(slot)) updated.bindings.push_back(slot.state.get_binding());
-    const std::optional<SocketAddress> address = slot.state.get_observed_address();
-    if (!address) continue;
-    if (observed && observed->get_family() == address->get_family()) {
-      updated.has_symmetric_nat = observed != address;
-    }
-    if (!observed) observed = address;
+    add_observation(slot.state.get_observed_address());
   }
-  if (observed) updated.reflexive_addresses.push_back(*observed);
-  if (probed_address_ && (!observed || observed->get_family() != probed_address_->get_family())) {
-    updated.reflexive_addresses.push_back(*probed_address_);
-  }
+  add_observation(probed_address_);
+  std::ranges::sort(updated.reflexive_addresses, {}, &SocketAddress::get_family);
   if (config_.is_relay_only) {
     // Servers observe the far end of a tunnel, which peers cannot use.
     updated.reflexive_addresses.clear();

@@ -21,8 +21,9 @@ struct PoolAccess {
 
 /// Keeps one link bound to two home servers, and learns its reflexive addresses.
 ///
-/// All bindings use one address family. A probe, which is a binding that is never proven, learns
-/// the reflexive address of the other family, and takes over if only it is answered.
+/// A dual-stack link has one binding in each address family, so that it stays reachable when a NAT
+/// silently changes its IPv4 mappings. A probe, which is a binding that is never proven, finds out
+/// whether a family without a binding works, or else whether the NAT is symmetric.
 ///
 /// An idle device notices a dead relay only at its next burst, so it keeps a spare binding on the
 /// third home server. The spare is never advertised: it receives only what is addressed to the
@@ -60,6 +61,7 @@ class LinkBindings {
  private:
   struct Slot {
     BindingState state;
+    AddressFamily family{};
     /// Announced before its proof, since it will probably succeed and peers are waiting.
     bool is_speculative = false;
   };
@@ -73,17 +75,22 @@ class LinkBindings {
   /// Returns whether the link probably has no route to the pool.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool is_advertised(const Slot& slot) const;
+  [[nodiscard]] bool has_slot(AddressFamily family) const;
+  /// Returns the preferred family, unless only the other has a binding that answers.
+  [[nodiscard]] AddressFamily select_working_family() const;
 
   void restart_bindings(AddressFamily family, TimePoint now);
   void fill_slots(TimePoint now);
   /// Returns the best home server that the link can reach and has no slot on.
   [[nodiscard]] std::optional<ServerId> find_unbound_server() const;
   /// Binds to one more home server. Returns false if the link can reach no other.
-  bool add_slot(bool is_speculative, TimePoint now);
+  bool add_slot(AddressFamily family, bool is_speculative, TimePoint now);
   void remove_surplus_slot();
   void start_request(Slot& slot, TimePoint now);
+  void send_request(Slot& slot, TimePoint now);
   void send_request(BindingState& state, const SocketAddress& relay, TimePoint now);
   void send_probe(TimePoint now);
+  void restart_probes();
   void handle_probe_response(const BindResponse& response, TimePoint now);
   void handle_failures(TimePoint now);
   void record_rtt(Duration rtt);
@@ -93,11 +100,13 @@ class LinkBindings {
   LinkConfig config_;
   DirectoryContext& context_;
   PoolAccess& pool_;
-  AddressFamily family_ = AddressFamily::kIpv4;
-  std::vector<Slot> slots_;  ///< Two, and a third while one of them fails.
+  AddressFamily preferred_family_ = AddressFamily::kIpv4;
+  AddressFamily family_ = AddressFamily::kIpv4;  ///< For all but the requests of slots.
+  std::vector<Slot> slots_;                      ///< Two, and a third while one of them fails.
   std::optional<BindingState> spare_;
 
   std::optional<BindingState> probe_;
+  AddressFamily probe_family_{};
   std::optional<SocketAddress> probed_address_;
   unsigned probe_count_ = 0;
   /// The probe's answers since the last answer to a binding.

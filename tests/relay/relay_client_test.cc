@@ -406,7 +406,7 @@ TEST_F(RelayClientTest, MeshLinkWithNoRouteAdvertisesNothingAndSendsAlmostNothin
   EXPECT_EQ(count_working_bindings(), 2);
 }
 
-TEST_F(RelayClientTest, BindsOverIpv4AndLearnsBothReflexiveAddresses) {
+TEST_F(RelayClientTest, BindsOverEachFamilyAndLearnsBothReflexiveAddresses) {
   local_addresses_.push_back(parse_address("[2001:db8:1::2]:4000"));
   add_link();
   run_for(5s);
@@ -416,6 +416,28 @@ TEST_F(RelayClientTest, BindsOverIpv4AndLearnsBothReflexiveAddresses) {
   client_.send_burst(now_);
   ASSERT_THAT(sink_.get_datagrams(), SizeIs(2));
   EXPECT_EQ(sink_.get_datagrams()[0].route.remote.get_family(), AddressFamily::kIpv4);
+  EXPECT_EQ(sink_.get_datagrams()[1].route.remote.get_family(), AddressFamily::kIpv6);
+}
+
+TEST_F(RelayClientTest, DualStackLinkDetectsASymmetricNatAndSurvivesItsRebind) {
+  local_addresses_.push_back(parse_address("[2001:db8:1::2]:4000"));
+  has_symmetric_nat_ = true;
+  add_link();
+  run_for(5s);
+  EXPECT_TRUE(get_reachability().has_symmetric_nat);
+  public_address_ = parse_address("198.51.100.1:6000");
+  EXPECT_EQ(count_working_bindings(), 1);
+}
+
+TEST_F(RelayClientTest, RestoresABindingInEachFamilyAfterARelayDies) {
+  local_addresses_.push_back(parse_address("[2001:db8:1::2]:4000"));
+  add_link();
+  run_for(1s);
+  relays_[homes_[1]].reset();
+  run_for(20s);
+  EXPECT_EQ(count_working_bindings(), 2);
+  public_address_ = parse_address("198.51.100.1:6000");
+  EXPECT_EQ(count_working_bindings(), 1);
 }
 
 TEST_F(RelayClientTest, MovesToIpv6WhenIpv4StopsWorking) {
