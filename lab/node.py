@@ -107,11 +107,18 @@ class Host(Node):
     def wired(self) -> Link:
         return self.links["eth0"]
 
-    def add_link(self, name: str, network: Network, profile: LinkProfile | None = None) -> Link:
+    def add_link(
+        self,
+        name: str,
+        network: Network,
+        profile: LinkProfile | None = None,
+        *,
+        host_number: int | None = None,
+    ) -> Link:
         """Add the interface `name` on `network`, also while programs run."""
         link = Link(self, name, route_metric=FIRST_ROUTE_METRIC + len(self.links))
         self.links[name] = link
-        link.attach(network, profile)
+        link.attach(network, profile, host_number=host_number)
         return link
 
     def add_links(

@@ -49,6 +49,8 @@ class Process:
         self.stdout_path = Path(f"{log_stem}.out")
         self.stderr_path = Path(f"{log_stem}.err")
         self.events: list[Event] = []
+        self._event_lock = threading.Lock()
+        self._handle_event: Callable[[Event], None] = self.events.append
         with self.stderr_path.open("wb") as stderr:
             self._wrapper = subprocess.Popen(
                 [*wrapper, *arguments],
@@ -68,6 +70,13 @@ class Process:
 
     def get_events(self, name: str) -> list[Event]:
         return [event for event in self.events if event.get("event") == name]
+
+    def forward_events(self, handler: Callable[[Event], None]) -> None:
+        """Pass the earlier events to `handler`, and each later one instead of keeping it."""
+        with self._event_lock:
+            for event in self.events:
+                handler(event)
+            self._handle_event = handler
 
     def wait_for_event(
         self, name: str, *, since: float = 0, timeout_s: float = DEFAULT_TIMEOUT_S
@@ -152,8 +161,8 @@ class Process:
             for line in stdout:
                 log.write(line)
                 if line.startswith(b"{"):
-                    with contextlib.suppress(ValueError):
-                        self.events.append({**json.loads(line), "lab_time": time.monotonic()})
+                    with contextlib.suppress(ValueError), self._event_lock:
+                        self._handle_event({**json.loads(line), "lab_time": time.monotonic()})
 
     def _describe(self) -> str:
         stderr = self.stderr_path.read_text(errors="replace")[-MAX_ERROR_OUTPUT_LENGTH:]

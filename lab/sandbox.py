@@ -129,7 +129,9 @@ class Sandbox:
             start_new_session=True,
         )
         self.configure_ports()
-        target = f"--target={psutil.Process(self._emulator.pid).children()[0].pid}"
+        self.process_id: int = psutil.Process(self._emulator.pid).children()[0].pid
+        """Of the emulator, as seen from outside the lab."""
+        target = f"--target={self.process_id}"
         self._enter_user = [] if is_root else ["nsenter", target, "-U", "--preserve-credentials"]
         self._enter_others = ["nsenter", target, "--mount", "--pid", "--net", "--wd=."]
         # Only root has ip, nft and ethtool on its default PATH.

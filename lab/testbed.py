@@ -1,7 +1,8 @@
 """A lab: hosts and networks with no route to the outside."""
 
 import itertools
-from ipaddress import IPv4Network, IPv6Network
+from collections.abc import Iterable
+from ipaddress import IPv4Address, IPv4Network, IPv6Network
 from pathlib import Path
 from typing import Self
 
@@ -14,17 +15,26 @@ from lab.sandbox import Direction, Prefix, Sandbox, Statistics
 class Lab:
     """Creates networks and hosts. Closing it ends all their processes.
 
-    Logs and captures go to `output_directory`. `seed` determines jitter and loss.
+    Logs and captures go to `output_directory`. `seed` determines jitter and loss. Labs that are
+    joined need disjoint `public_addresses` for their NATs, and disjoint network numbers, which
+    select the IPv6 subnets.
     """
 
-    def __init__(self, output_directory: Path, *, seed: int = 1) -> None:
+    def __init__(
+        self,
+        output_directory: Path,
+        *,
+        seed: int = 1,
+        public_addresses: Iterable[IPv4Address] | None = None,
+        first_network_number: int = 1,
+    ) -> None:
         self.output_directory = output_directory.resolve()
         self.sandbox = Sandbox(self.output_directory, seed)
         # Public addresses are from the ranges for documentation and benchmarks.
-        self._public_addresses = iter(IPv4Network("198.18.0.0/16").hosts())
+        self._public_addresses = iter(public_addresses or IPv4Network("198.18.0.0/16").hosts())
         self._public_subnets = IPv4Network("198.19.0.0/16").subnets(new_prefix=24)
         self._private_subnets = IPv4Network("10.0.0.0/8").subnets(new_prefix=24)
-        self._network_numbers = itertools.count(1)
+        self._network_numbers = itertools.count(first_network_number)
         subnets: list[Prefix] = [IPv4Network("203.0.113.0/24"), IPv6Network("2001:db8::/64")]
         self.internet = Network(self.sandbox, INTERNET_SEGMENT, subnets, WIRED)
 

@@ -23,7 +23,8 @@ class VoiceProbe:
     """Sends an 80-byte RTP packet every 20 ms while talking, and records all that it receives.
 
     `payload_path` holds the payloads to send in a loop; see `lab.speech`. `padding_size` makes
-    frames larger, so that a packet capture can tell media from control packets.
+    frames larger, so that a packet capture can tell media from control packets. The default
+    `stream_id`, the RTP SSRC, is unique within this Python process.
     """
 
     def __init__(
@@ -35,6 +36,7 @@ class VoiceProbe:
         target_address: str = "127.0.0.1",
         payload_path: Path | None = None,
         padding_size: int = 0,
+        stream_id: int | None = None,
     ) -> None:
         self.host = host
         self.process = host.start_process(
@@ -42,7 +44,7 @@ class VoiceProbe:
             f"--listen-port={listen_port}",
             f"--target-address={target_address}",
             f"--target-port={target_port}",
-            f"--stream-id={next(_stream_ids)}",
+            f"--stream-id={stream_id or next(_stream_ids)}",
             f"--padding={padding_size}",
             *([f"--payloads={payload_path}"] if payload_path else []),
         )

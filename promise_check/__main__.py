@@ -1,20 +1,30 @@
-"""Records one seeded run in the lab and checks it. Exits with 1 if a promise was violated."""
+"""Records a seeded run under faults and checks it. Exits with 1 if a promise was violated."""
 
 import argparse
 import json
-import pickle
 import sys
 from dataclasses import asdict
 from pathlib import Path
 
+from promise_check.backbone import MAX_MACHINE_COUNT
 from promise_check.checker import check_history
-from promise_check.faults import FaultGroup
-from promise_check.recorder import record_history
+from promise_check.deployment import Machine
+from promise_check.merge import merge_recordings
+from promise_check.plan import FaultGroup, Plan
+from promise_check.recorder import record_machine
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m promise_check", description=__doc__)
-    parser.add_argument("output_directory", type=Path, help="a new directory for logs and results")
+def parse_new_path(text: str) -> Path:
+    if Path(text).exists():
+        raise argparse.ArgumentTypeError(f"{text} exists; name a new directory")
+    return parse_path(text)
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def add_plan_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="selects topology, load and faults")
     parser.add_argument("--duration", type=float, default=300, help="seconds of faults")
     parser.add_argument(
@@ -23,37 +33,47 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--faults", nargs="+", type=FaultGroup, choices=list(FaultGroup), default=list(FaultGroup)
     )
-    parser.add_argument(
-        "--recheck",
-        action="store_true",
-        help="check the history that an earlier run of yours saved",
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m promise_check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record and check a run on this machine")
+    run.add_argument("output_directory", type=parse_new_path)
+    add_plan_options(run)
+    prepare = commands.add_parser("prepare", help="create a fleet and a plan for several machines")
+    prepare.add_argument("fleet_directory", type=parse_new_path)
+    prepare.add_argument(
+        "machines", nargs="+", metavar="HOST:PORT", help="each uses UDP ports PORT and PORT+1"
     )
-    arguments = parser.parse_args()
-    if arguments.output_directory.exists() != arguments.recheck:
-        parser.error("output_directory must exist with --recheck, and must not exist without it")
-    return arguments
+    add_plan_options(prepare)
+    record = commands.add_parser("record", help="run one machine's part; repeat after a power loss")
+    record.add_argument("fleet_directory", type=parse_path, help="a copy of what `prepare` created")
+    record.add_argument("--machine-index", type=int, required=True, help="from 0")
+    record.add_argument("--start-at", type=float, required=True, help="Unix time, the same for all")
+    record.add_argument("--disk-directory", type=parse_path, required=True, help="for the devices")
+    record.add_argument(
+        "--output-directory", type=parse_path, required=True, help="on another disk"
+    )
+    check = commands.add_parser("check", help="check the recordings of all machines")
+    check.add_argument("output_directory", type=parse_path)
+    return parser
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    history_path = arguments.output_directory / "history.pickle"
-    if arguments.recheck:
-        history = pickle.loads(history_path.read_bytes())
-    else:
-        history = record_history(
-            arguments.output_directory,
-            arguments.seed,
-            arguments.duration,
-            arguments.fault_interval,
-            arguments.faults,
-        )
-        history_path.write_bytes(pickle.dumps(history))
+def create_plan(arguments: argparse.Namespace, machines: list[str]) -> Plan:
+    return Plan(
+        arguments.seed, arguments.duration, arguments.fault_interval, arguments.faults, machines
+    )
+
+
+def check_recordings(output_directory: Path) -> int:
+    history = merge_recordings(output_directory)
     verdict = check_history(history)
     result = vars(verdict) | {
         "violations": [asdict(finding) for finding in verdict.violations],
         "stalled": [asdict(finding) for finding in verdict.stalled],
     }
-    (arguments.output_directory / "verdict.json").write_text(json.dumps(result, indent=1))
+    (output_directory / "verdict.json").write_text(json.dumps(result, indent=1))
     for name, count in sorted(verdict.counts.items()):
         print(f"checked {name}: {count}")
     for name, maximum in sorted(verdict.maxima.items()):
@@ -65,5 +85,33 @@ def main() -> int:
     return 1 if verdict.violations else 0
 
 
+def run_command(arguments: argparse.Namespace) -> int:
+    match arguments.command:
+        case "prepare":
+            if len(arguments.machines) > MAX_MACHINE_COUNT:
+                raise ValueError(f"a run has at most {MAX_MACHINE_COUNT} machines")
+            create_plan(arguments, arguments.machines).create_fleet(arguments.fleet_directory)
+            return 0
+        case "record":
+            plan = Plan.load(arguments.fleet_directory)
+            if arguments.machine_index not in range(plan.machine_count):
+                raise ValueError(f"--machine-index must be from 0 to {plan.machine_count - 1}")
+            machine = Machine(
+                arguments.machine_index, arguments.fleet_directory, arguments.disk_directory
+            )
+            record_machine(plan, machine, arguments.output_directory, arguments.start_at)
+            return 0
+        case "run":
+            directory, plan = arguments.output_directory, create_plan(arguments, [])
+            machine = Machine(0, directory / "fleet", directory / "disks")
+            directory.mkdir(parents=True)
+            plan.create_fleet(machine.fleet_directory)
+            record_machine(plan, machine, directory, start_unix_time=None)
+    return check_recordings(arguments.output_directory)
+
+
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(run_command(create_parser().parse_args()))
+    except ValueError as error:
+        sys.exit(f"error: {error}")

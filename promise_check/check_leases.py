@@ -3,7 +3,6 @@
 from collections import defaultdict
 
 from promise_check.history import History, StrayPacket
-from promise_check.stall_monitor import EMULATOR
 from promise_check.verdict import Verdict
 
 UNANSWERED_LIMIT_MS = 300
@@ -38,12 +37,12 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
         verdict.counts[check] += 1
         verdict.update_maximum(f"{check}_ms", duration_ms)
         if (excess_ms := duration_ms - limit_ms - PATH_DELAY_SPREAD_MS) > 0:
-            targets = [EMULATOR, *history.link_names, *history.server_names]
+            devices = [*history.link_names, *history.server_names]
             verdict.add_missed_bound(
                 check,
                 first.time,
                 f"{len(packets)} media packets of connection {first.connection_id.hex()} from "
                 f"{first.source} to {first.destination} for {duration_ms:.0f} ms",
                 excess_ms=excess_ms,
-                stall_ms=max(history.get_stall_ms([t], last.time, last.time) for t in targets),
+                stall_ms=history.get_path_stall_ms(devices, last.time, last.time),
             )

@@ -1,10 +1,10 @@
 """P4: lookups against the acknowledged updates."""
 
+import bisect
 import itertools
 from collections import defaultdict
 
 from promise_check.history import CommandRun, History
-from promise_check.stall_monitor import EMULATOR
 from promise_check.verdict import Verdict
 
 VISIBILITY_LIMIT_MS = 1000
@@ -30,6 +30,8 @@ def check_registry(history: History, verdict: Verdict) -> None:
         if lookup.events and not lookup.events[-1]["stale"]:
             answer = lookup.events[-1]
             reads[lookup.peer].append((answer["lab_time"], answer["version"]))
+    for observations in (*acknowledgements.values(), *reads.values()):
+        _keep_highest_versions(observations)
     for lookup in history.lookups:
         _check_availability(history, lookup, verdict)
         if not lookup.events:
@@ -52,8 +54,17 @@ def check_registry(history: History, verdict: Verdict) -> None:
         verdict.expect(is_own, "p4.right_record", lookup.start_time, str(answer))
 
 
+def _keep_highest_versions(observations: list[Observation]) -> None:
+    """Sort by time, and replace each version by the highest up to then."""
+    highest_version = 0
+    for index, (time, version) in enumerate(sorted(observations)):
+        highest_version = max(highest_version, version)
+        observations[index] = time, highest_version
+
+
 def _get_version_before(observations: list[Observation], time: float) -> int:
-    return max((version for each_time, version in observations if each_time < time), default=0)
+    index = bisect.bisect(observations, (time, 0))
+    return observations[index - 1][1] if index else 0
 
 
 def _check_version(
@@ -95,11 +106,11 @@ def _check_availability(history: History, lookup: CommandRun, verdict: Verdict) 
     duration_ms = (end_time - start_time) * 1000
     verdict.update_maximum("p4.lookup_ms", duration_ms)
     if is_current and duration_ms > VISIBILITY_LIMIT_MS:
-        targets = [EMULATOR, lookup.phone, *history.server_names]
+        devices = [lookup.phone, *history.server_names]
         verdict.add_missed_bound(
             "p4.lookup_time",
             start_time,
             f"{lookup.phone} looked up {lookup.peer} in {duration_ms:.0f} ms",
             excess_ms=duration_ms - VISIBILITY_LIMIT_MS,
-            stall_ms=max(history.get_stall_ms([each], start_time, end_time) for each in targets),
+            stall_ms=history.get_path_stall_ms(devices, start_time, end_time),
         )

@@ -11,6 +11,9 @@ from promise_check.verdict import Verdict
 def check_history(history: History) -> Verdict:
     verdict = Verdict()
     verdict.counts.update(f"faults.{fault.kind}" for fault in history.faults)
+    verdict.update_maximum("clock_error_ms", history.clock_error_ms)
+    for time, message in history.recorder_errors:
+        verdict.expect(False, "recorder", time, message)
     for run in history.daemon_runs:
         message = f"{run.phone} exited with status {run.exit_status}: {run.error_output[-500:]}"
         verdict.expect(run.exit_status is None, "no_crash", run.end_time, message)

@@ -1,91 +1,95 @@
-"""The fleet under test, and the process control that the workload and the faults share."""
+"""One machine's part of the fleet, and the process control that workload and faults share."""
 
-import random
-import shutil
 import threading
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
-from lab import (
-    LOSSY_LTE,
-    LOSSY_WIFI,
-    LTE,
-    WIFI,
-    Fleet,
-    Lab,
-    LabError,
-    Nat,
-    Phone,
-    Process,
-    Server,
-    wait_until,
-)
+from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Lab, Nat, Network, Phone, Process, Server
 from lab.fleet import Device
+from lab.process import Event
 from lab.sandbox import find_program
-from promise_check.history import CommandRun, History
+from promise_check.disks import Disk
+from promise_check.journal import Journal
+from promise_check.plan import FIRST_BYSTANDER_HOST_NUMBER, PHONES, ROAMER, Plan
 from promise_check.stall_monitor import StallMonitor
 
-CALLING_PHONE_COUNT = 6
-CALL_PAIRS = ((0, 1), (0, 2), (0, 3), (3, 4), (4, 5), (5, 0))
-"""Indices of caller and callee. Phone 0 is the busiest; a phone has one bridge to answer with."""
+BYSTANDER = "bystander"
 UNLEASED_PORT = 9000
-RECOVERY_TIMEOUT_S = 60
+COMMAND_TIMEOUT_S = 60
 IPV6_SHARE = 0.3
-MESH_SHARE = 0.3
-SERVER_COUNTS = (3, 3, 5)
+ACCESS_POINT_COUNT = 3
+TOWER_COUNT = 2
 NAT_KINDS = (Nat.PORT_PRESERVING, Nat.PORT_PRESERVING, Nat.SYMMETRIC)
 
 
-class Deployment:
-    """Six phones that call, one that only changes its address, the servers and a bystander."""
+@dataclass(frozen=True)
+class Machine:
+    index: int
+    fleet_directory: Path
+    disk_directory: Path
+    """Holds what a power loss acts on: state directories, and files that are sent or received."""
 
-    def __init__(self, lab: Lab, history: History) -> None:
-        generator = random.Random(f"{history.seed}/topology")
+
+class Command:
+    """A running program whose events and exit go to the journal."""
+
+    def __init__(self, journal: Journal, process: Process, **fields: object) -> None:
+        self.process = process
+        self.event_names: set[str] = set()
+        self._journal = journal
+        self._id = journal.write_start_record("command", **fields)
+        process.forward_events(self._record_event)
+
+    def record_exit(self) -> None:
+        """Wait for the exit."""
+        status = self.process.wait_for_exit(COMMAND_TIMEOUT_S)
+        self.process.close_stdin()
+        error_output = self.process.stderr_path.read_text(errors="replace")
+        self._journal.write_record("exit", id=self._id, status=status, error_output=error_output)
+        # A long run would otherwise leave 100,000 files that repeat the journal.
+        self.process.stdout_path.unlink()
+        self.process.stderr_path.unlink()
+
+    def _record_event(self, event: Event) -> None:
+        fields = {key: value for key, value in event.items() if key != "lab_time"}
+        self._journal.write_record("event", id=self._id, time=event["lab_time"], event=fields)
+        self.event_names.add(event.get("event", ""))
+
+
+class Deployment:
+    """The machine's phones and servers, their networks, and a bystander outside the fleet."""
+
+    def __init__(self, lab: Lab, plan: Plan, machine: Machine, journal: Journal) -> None:
         self.lab = lab
-        self.history = history
-        self.stall_monitor = StallMonitor(lab, history.stalls)
-        self.fleet = Fleet(lab, generator.choice(SERVER_COUNTS))
-        self.bystander = lab.add_host("bystander", wired=lab.internet)
-        self.bystander.wired.start_capture()
-        self.access_points = [
-            lab.add_wifi(
-                generator.choice(NAT_KINDS),
-                generator.choice([WIFI, LOSSY_WIFI]),
-                ipv6=generator.random() < IPV6_SHARE,
-            )
-            for _ in range(3)
-        ]
-        self.towers = [
-            lab.add_lte(
-                generator.choice(NAT_KINDS),
-                generator.choice([LTE, LOSSY_LTE]),
-                ipv6=generator.random() < IPV6_SHARE,
-            )
-            for _ in range(2)
-        ]
-        self._mesh = lab.add_mesh()
-        self.phones = [
-            self._add_phone(f"phone{index}", generator) for index in range(CALLING_PHONE_COUNT)
-        ]
-        self.roamer = self.fleet.add_phone("roamer", wifi=lab.add_wifi(), start=False)
+        self.plan = plan
+        self.machine = machine
+        self.journal = journal
+        self.stall_monitor = StallMonitor(lab, journal)
+        self.bystander = lab.add_host(BYSTANDER)
+        host_number = FIRST_BYSTANDER_HOST_NUMBER + machine.index
+        self.bystander.add_link("eth0", lab.internet, host_number=host_number).start_capture()
+        self.disks: dict[str, Disk] = {}
+        self.daemons: dict[str, Command] = {}
+        """Of the devices that are not killed."""
         self._lock = threading.Lock()
-        self._running_names: set[str] = set()
-        self._commands: list[tuple[Process, CommandRun]] = []
-        self._daemons: dict[str, CommandRun] = {}
-        history.server_names = [server.name for server in self.fleet.servers]
-        for device in [*self.fleet.servers, *self.phones, self.roamer]:
-            self.copy_disk(device.state_directory, self.get_disk_copy(device, "empty"))
-            self.start_device(device)
-        for phone in [*self.phones, self.roamer]:
-            phone.process.wait_for_event("registered")
-            history.link_names[phone.name] = [
-                f"{phone.name}/{name}" for name in phone.links if name != "mesh0"
-            ]
-            self.record_addresses(phone)
+        self._commands: list[tuple[str, Command]] = []
+        self._generator = plan.create_generator(f"networks/{machine.index}")
+        self._network_numbers = iter(plan.get_network_numbers(machine.index))
+        self.access_points: list[Network] = []
+        self.towers: list[Network] = []
+        names = plan.get_devices(machine.index)
+        if set(names) & set(PHONES):
+            self.access_points = [self._add_network(True) for _ in range(ACCESS_POINT_COUNT)]
+            self.towers = [self._add_network(False) for _ in range(TOWER_COUNT)]
+        self._mesh = lab.add_mesh()
+        self.servers = {name: self._add_server(name) for name in names if name in plan.servers}
+        self.phones = {name: self._add_phone(name) for name in names if name not in plan.servers}
+        self.devices: dict[str, Device] = {**self.servers, **self.phones}
 
     def record_addresses(self, phone: Phone) -> None:
-        addresses = self.history.host_addresses.setdefault(phone.name, set())
-        addresses.update(str(each.ip) for link in phone.links.values() for each in link.addresses)
+        addresses = [str(each.ip) for link in phone.links.values() for each in link.addresses]
+        self.journal.write_record("addresses", phone=phone.name, addresses=addresses)
 
     def start_device(self, device: Device) -> None:
         start_time = time.monotonic()
@@ -94,72 +98,84 @@ class Deployment:
         elif isinstance(device, Phone):
             # A wrong hint for every peer: the bystander may get challenges, but never media.
             address = f"{self.bystander.wired.ipv4}:{UNLEASED_PORT}"
-            peers = [peer.name for peer in self.phones if peer is not device]
+            peers = [peer for peer in PHONES if peer != device.name]
             device.start(*(f"--peer-address={peer}={address}" for peer in peers), wait_for="ready")
-        run = CommandRun(device.name, "", start_time, events=device.process.events)
-        self.history.daemon_runs.append(run)
         self.stall_monitor.process_ids[device.name] = device.process.get_system_process().pid
+        daemon = Command(
+            self.journal, device.process, name="daemon", device=device.name, time=start_time
+        )
         with self._lock:
-            self._daemons[device.name] = run
-            self._running_names.add(device.name)
+            self.daemons[device.name] = daemon
 
     def kill_device(self, device: Device) -> None:
         """Kill the device's commands too: with no `up`, each would start its own Endpoint."""
+        self.record_crashes()
         with self._lock:
-            self._running_names.discard(device.name)
-            commands = [process for process, run in self._commands if run.phone == device.name]
-        self.record_exit(device)
+            self.daemons.pop(device.name, None)
+            commands = [command for name, command in self._commands if name == device.name]
         device.process.kill()
-        for process in commands:
-            process.kill()
+        for command in commands:
+            command.process.kill()
 
-    def record_exit(self, device: Device) -> None:
-        """Record the exit status of a device's program that has ended by itself."""
-        if not device.process.is_running:
-            self.finish_run(device.process, self._daemons[device.name])
+    def record_crashes(self) -> None:
+        """Record the exit of each device's program that has ended by itself."""
+        with self._lock:
+            names = [name for name, daemon in self.daemons.items() if not daemon.process.is_running]
+            for name in names:
+                self.daemons.pop(name).record_exit()
 
     def start_command(
-        self, phone: Phone, command: str, peer: str, *arguments: object
-    ) -> tuple[Process, CommandRun] | None:
-        """Return None while `phone` is killed."""
+        self, phone: str, name: str, peer: str, *arguments: object, **fields: object
+    ) -> Command | None:
+        """Start `roamlink NAME [PEER] ARGUMENTS...`. Return None while `phone` is killed."""
         with self._lock:
-            if phone.name not in self._running_names:
+            if phone not in self.daemons:
                 return None
-            run = CommandRun(phone.name, peer, time.monotonic())
-            process = phone.start_command(command, *([peer] if peer else []), *arguments)
-            run.events = process.events
-            self._commands = [each for each in self._commands if each[0].is_running]
-            self._commands.append((process, run))
-        return process, run
+            fields |= {"name": name, "device": phone, "peer": peer, "time": time.monotonic()}
+            process = self.phones[phone].start_command(name, *([peer] if peer else []), *arguments)
+            command = Command(self.journal, process, **fields)
+            self._commands = [each for each in self._commands if each[1].process.is_running]
+            self._commands.append((phone, command))
+        return command
 
-    @staticmethod
-    def finish_run(process: Process, run: CommandRun, timeout_s: float = 60) -> None:
-        run.exit_status = process.wait_for_exit(timeout_s)
-        run.end_time = time.monotonic()
-        run.error_output = process.stderr_path.read_text(errors="replace")
+    def is_pool_recovered(self) -> bool:
+        arguments = ("pool", "status", "--fleet-dir", self.machine.fleet_directory, "--json")
+        process = self.bystander.start_process(find_program("roamlink"), *arguments)
         process.close_stdin()
+        return process.wait_for_exit() == 0 and all(
+            server["state"] == "up" for server in process.events[-1]["servers"]
+        )
 
-    def wait_for_recovery(self) -> None:
-        def is_recovered() -> bool:
-            arguments = ("pool", "status", "--fleet-dir", self.fleet.directory, "--json")
-            try:
-                process = self.fleet.servers[0].run_process(find_program("roamlink"), *arguments)
-            except LabError:
-                return False
-            return all(server["state"] == "up" for server in process.events[-1]["servers"])
+    def _add_network(self, is_wifi: bool) -> Network:
+        return self.lab.add_wifi(
+            self._generator.choice(NAT_KINDS),
+            self._generator.choice([WIFI, LOSSY_WIFI] if is_wifi else [LTE, LOSSY_LTE]),
+            ipv6=self._generator.random() < IPV6_SHARE,
+            subnet=f"10.1.{next(self._network_numbers)}.0/24",
+            has_client_isolation=not is_wifi,
+            name="wifi" if is_wifi else "lte",
+        )
 
-        wait_until(is_recovered, "every server to recover", RECOVERY_TIMEOUT_S)
+    def _create_disk(self, name: str, fleet_subdirectory: str) -> Path:
+        empty_directory = self.machine.fleet_directory / fleet_subdirectory / name
+        self.disks[name] = Disk(self.machine.disk_directory / name, empty_directory)
+        return self.disks[name].state_directory
 
-    def get_disk_copy(self, device: Device, label: str) -> Path:
-        return self.lab.output_directory / "disks" / f"{device.name}-{label}"
+    def _add_server(self, name: str) -> Server:
+        server = Server(self.lab.sandbox, name, self._create_disk(name, "servers"))
+        server.add_link("eth0", self.lab.internet, host_number=self.plan.get_host_number(name))
+        return server
 
-    @staticmethod
-    def copy_disk(source: Path, destination: Path) -> None:
-        if destination.exists():
-            shutil.rmtree(destination)
-        shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.sock"))
-
-    def _add_phone(self, name: str, generator: random.Random) -> Phone:
-        wifi, lte = generator.choice(self.access_points), generator.choice(self.towers)
-        mesh = self._mesh if generator.random() < MESH_SHARE else None
-        return self.fleet.add_phone(name, wifi=wifi, lte=lte, mesh=mesh, start=False)
+    def _add_phone(self, name: str) -> Phone:
+        phone = Phone(self.lab.sandbox, name, self._create_disk(name, "devices"))
+        phone.receive_directory = self.machine.disk_directory / f"{name}-received"
+        phone.receive_directory.mkdir(exist_ok=True)
+        if name == ROAMER:
+            phone.add_link("wlan0", self.lab.add_wifi())
+        else:
+            phone.add_link("wlan0", self._generator.choice(self.access_points))
+            phone.add_link("lte0", self._generator.choice(self.towers))
+        if name in self.plan.mesh_phones:
+            phone.add_link("mesh0", self._mesh)
+        self.record_addresses(phone)
+        return phone

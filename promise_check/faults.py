@@ -1,7 +1,6 @@
-"""Seeded faults of links, NATs, phones and servers, which run concurrently."""
+"""Applies the scheduled faults of one machine's links, NATs, phones and servers."""
 
 import contextlib
-import enum
 import random
 import threading
 import time
@@ -10,216 +9,161 @@ from collections.abc import Iterator, Sequence
 from lab import Direction, Link, Network, Server
 from lab.fleet import Device
 from promise_check.deployment import Deployment
-from promise_check.history import KILL_KINDS, Fault, FaultKind
-from promise_check.workload import Task, choose_skewed
+from promise_check.history import FaultKind
+from promise_check.plan import INTERNET_SUBNET
+from promise_check.schedule import DISK_LOSS_ACTIONS, NAT_ACTIONS, Action, ScheduledFault
 
-OUTAGE_DURATIONS_S = (0.5, 2, 5, 12, 25, 29.9)
-"""Of all paths of a phone. The last is the 30 s of P5, less the recorder's own latency."""
-
-
-class FaultGroup(enum.StrEnum):
-    LINKS = "links"
-    OUTAGES = "outages"
-    PHONES = "phones"
-    SERVERS = "servers"
-
-
-class FaultInjector:
-    """`mean_interval_s` is the mean time between link faults; the other kinds are rarer."""
-
-    def __init__(
-        self, deployment: Deployment, stop_event: threading.Event, mean_interval_s: float
-    ) -> None:
-        self._deployment = deployment
-        self._stop_event = stop_event
-        self._mean_interval_s = mean_interval_s
-        self._lock = threading.Lock()
-        self._server_lock = threading.Lock()
-        self._faulty_targets: set[str] = set()
-        self.tasks: dict[FaultGroup, Task] = {
-            FaultGroup.LINKS: self._inject_link_faults,
-            FaultGroup.OUTAGES: self._inject_total_outages,
-            FaultGroup.PHONES: self._inject_phone_faults,
-            FaultGroup.SERVERS: self._inject_server_faults,
-        }
-
-    def _wait_for_next_fault(self, generator: random.Random, interval_factor: float) -> bool:
-        interval_s = generator.uniform(0.2, 1.8) * self._mean_interval_s * interval_factor
-        return not self._stop_event.wait(interval_s)
-
-    @contextlib.contextmanager
-    def _record_faults(
-        self, kind: FaultKind, targets: Sequence[str], description: str = ""
-    ) -> Iterator[None]:
-        faults = [Fault(kind, name, time.monotonic(), description=description) for name in targets]
-        self._deployment.history.faults += faults
-        yield
-        for fault in faults:
-            fault.end_time = time.monotonic()
-
-    @contextlib.contextmanager
-    def _claim_links(self, links: Sequence[Link], description: str) -> Iterator[list[Link]]:
-        """Record an outage of those `links` that no other task is changing, and yield them."""
-        with self._lock:
-            claimed = [link for link in links if _get_name(link) not in self._faulty_targets]
-            names = [_get_name(link) for link in claimed]
-            self._faulty_targets.update(names)
-        with self._record_faults(FaultKind.LINK_OUTAGE, names, description):
-            yield claimed
-        with self._lock:
-            self._faulty_targets.difference_update(names)
-
-    def _fail_links(
-        self,
-        links: Sequence[Link],
-        duration_s: float,
-        description: str,
-        directions: Direction = Direction.BOTH,
-    ) -> None:
-        with self._claim_links(links, description) as claimed:
-            self._deployment.lab.fail_links(*claimed, directions=directions)
-            self._stop_event.wait(duration_s)
-            self._deployment.lab.restore_links(*claimed)
-
-    def _inject_link_faults(self, generator: random.Random) -> None:
-        deployment = self._deployment
-        while self._wait_for_next_fault(generator, 1):
-            phone = choose_skewed(generator, deployment.phones)
-            link = generator.choice([phone.wifi, phone.wifi, phone.lte])
-            assert link.network is not None
-            duration_s = generator.uniform(0.5, 5)
-            match generator.randrange(12):
-                case 0:
-                    self._fail_links([link], duration_s, "silent failure")
-                case 1:
-                    direction = generator.choice([Direction.UPLINK, Direction.DOWNLINK])
-                    self._fail_links([link], duration_s, f"{direction.name} failure", direction)
-                case 2:
-                    self._fail_links(link.network.links, duration_s, "network failure")
-                case 3 | 4 as choice:
-                    down_s, up_s = generator.uniform(0.05, 0.8), generator.uniform(0.05, 0.8)
-                    is_signalled = choice == 4
-                    with self._claim_links([link], f"flap, {is_signalled=}") as claimed:
-                        for each in claimed:
-                            each.flap(down_s=down_s, up_s=up_s, count=3, is_signalled=is_signalled)
-                case 5:
-                    networks = deployment.access_points if link is phone.wifi else deployment.towers
-                    network = generator.choice(networks)
-                    with self._claim_links([link], f"move to {network.name}") as claimed:
-                        for each in claimed:
-                            each.attach(network)
-                            deployment.record_addresses(phone)
-                case 8:
-                    with self._claim_links([link], "UDP block") as claimed:
-                        for each in claimed:
-                            each.block_udp()
-                            self._stop_event.wait(duration_s)
-                            each.unblock_udp()
-                case 9:
-                    self._fail_network_and_server(link.network, generator, duration_s)
-                case 10 | 11:
-                    assert phone.lte.network is not None
-                    self._rebind_nat(phone.lte.network, is_takeover=generator.random() < 0.5)
-                    self._stop_event.wait(generator.uniform(1.2, 4))
-                    self._fail_links([phone.wifi], duration_s, "failure after a standby's rebind")
-                case choice:
-                    self._rebind_nat(link.network, is_takeover=choice == 7)
-
-    def _fail_network_and_server(
-        self, network: Network, generator: random.Random, duration_s: float
-    ) -> None:
-        server = generator.choice(self._deployment.fleet.servers)
-        with self._server_lock, self._record_faults(FaultKind.CUT_OFF, [server.name]):
-            server.wired.fail()
-            self._fail_links(network.links, duration_s, "network failure with a server")
-            server.wired.restore()
-
-    def _rebind_nat(self, network: Network, *, is_takeover: bool) -> None:
-        names = [_get_name(link) for link in network.links]
-        description = "address takeover" if is_takeover else "NAT rebind"
-        with self._record_faults(FaultKind.LINK_OUTAGE, names, description):
-            if is_takeover:
-                address = network.public_address
-                change_time = self._deployment.bystander.wired.take_over_address(network)
-                self._deployment.history.takeover_times[address] = change_time
-            else:
-                network.rebind_nat()
-
-    def _inject_total_outages(self, generator: random.Random) -> None:
-        while self._wait_for_next_fault(generator, 6):
-            links = list(generator.choice(self._deployment.phones).links.values())
-            # One link returns after the others.
-            generator.shuffle(links)
-            duration_s = generator.choice(OUTAGE_DURATIONS_S)
-            late_link = threading.Thread(
-                target=self._fail_links, args=(links[:1], duration_s + 3, "total outage")
-            )
-            late_link.start()
-            self._fail_links(links[1:], duration_s, "total outage")
-            late_link.join()
-
-    def _inject_phone_faults(self, generator: random.Random) -> None:
-        while self._wait_for_next_fault(generator, 4):
-            phone = generator.choice([*self._deployment.phones, self._deployment.roamer])
-            kind = generator.choice([FaultKind.PAUSE, FaultKind.KILL, *KILL_KINDS])
-            durations_s = OUTAGE_DURATIONS_S if kind is FaultKind.PAUSE else (0, 0.5, 3)
-            self._fail_devices([phone], kind, generator.choice(durations_s))
-
-    def _inject_server_faults(self, generator: random.Random) -> None:
-        """At most one disk is lost before the pool has recovered, which is what P4 tolerates."""
-        servers = self._deployment.fleet.servers
-        while self._wait_for_next_fault(generator, 2):
-            kind = generator.choice([FaultKind.PAUSE, FaultKind.CUT_OFF, *KILL_KINDS])
-            failed_count = 1
-            if kind in (FaultKind.PAUSE, FaultKind.CUT_OFF, FaultKind.KILL):
-                failed_count = generator.choice([1, 1, len(servers) - 1, len(servers)])
-            failed_servers = generator.sample(servers, failed_count)
-            with self._server_lock:
-                self._fail_devices(failed_servers, kind, generator.uniform(0, 6))
-                self._deployment.wait_for_recovery()
-
-    def _fail_devices(self, devices: Sequence[Device], kind: FaultKind, duration_s: float) -> None:
-        with self._record_faults(kind, [device.name for device in devices]):
-            for device in devices:
-                self._start_device_fault(device, kind)
-            self._stop_event.wait(duration_s)
-            for device in devices:
-                self._end_device_fault(device, kind)
-
-    def _start_device_fault(self, device: Device, kind: FaultKind) -> None:
-        if kind is FaultKind.PAUSE:
-            device.process.pause()
-        elif kind is FaultKind.CUT_OFF:
-            assert isinstance(device, Server)
-            device.wired.fail()
-        else:
-            self._deployment.kill_device(device)
-
-    def _end_device_fault(self, device: Device, kind: FaultKind) -> None:
-        deployment = self._deployment
-        if kind is FaultKind.PAUSE:
-            device.process.resume()
-        elif kind is FaultKind.CUT_OFF:
-            device.wired.restore()
-        else:
-            old_disk = deployment.get_disk_copy(device, "old")
-            if kind is FaultKind.KILL_EMPTY_DISK:
-                empty_disk = deployment.get_disk_copy(device, "empty")
-                deployment.copy_disk(empty_disk, device.state_directory)
-            elif kind is FaultKind.KILL_OLD_DISK:
-                deployment.copy_disk(old_disk, device.state_directory)
-            else:
-                deployment.copy_disk(device.state_directory, old_disk)
-            deployment.start_device(device)
-
-    def back_up_disks(self) -> None:
-        """Take the first old disk of each device. Each plain kill takes a later one."""
-        deployment = self._deployment
-        for device in [*deployment.fleet.servers, *deployment.phones, deployment.roamer]:
-            device.process.pause()
-            deployment.copy_disk(device.state_directory, deployment.get_disk_copy(device, "old"))
-            device.process.resume()
+FLAP_COUNT = 3
+MAX_DISK_LOSS_DELAY_S = 1.5
+"""Less than DISK_LOSS_SPACING_S, so that two machines never both find the pool recovered."""
+FAILED_DIRECTIONS = {
+    Action.UPLINK_FAILURE: Direction.UPLINK,
+    Action.DOWNLINK_FAILURE: Direction.DOWNLINK,
+}
+DEVICE_FAULT_KINDS = {
+    Action.PAUSE: FaultKind.PAUSE,
+    Action.CUT_OFF: FaultKind.CUT_OFF,
+    Action.PARTITION: FaultKind.PARTITION,
+    Action.ONE_WAY_PARTITION: FaultKind.PARTITION,
+    Action.KILL: FaultKind.KILL,
+    Action.KILL_OLD_DISK: FaultKind.KILL_OLD_DISK,
+    Action.KILL_EMPTY_DISK: FaultKind.KILL_EMPTY_DISK,
+}
 
 
 def _get_name(link: Link) -> str:
     return f"{link.host.name}/{link.name}"
+
+
+class FaultInjector:
+    """Thread-safe. A fault is skipped for a link or a device that another fault is changing."""
+
+    def __init__(self, deployment: Deployment, start_time: float) -> None:
+        self._deployment = deployment
+        self._journal = deployment.journal
+        self._start_time = start_time
+        self._lock = threading.Lock()
+        self._nat_lock = threading.Lock()
+        self._claimed_targets: set[str] = set()
+
+    def apply_fault(self, fault: ScheduledFault) -> None:
+        """Return when the fault has ended."""
+        device = self._deployment.devices[fault.device]
+        if not fault.link:
+            with self._claim_targets([device.name]) as claimed:
+                if claimed and self._is_tolerated(fault):
+                    self._fail_device(device, fault)
+            return
+        link = device.links[fault.link]
+        assert link.network is not None
+        if fault.action in NAT_ACTIONS:
+            self._rebind_nat(link.network, fault.action)
+            return
+        links = list(link.network.links) if fault.action is Action.NETWORK_FAILURE else [link]
+        with self._claim_targets([_get_name(each) for each in links]) as claimed:
+            if links := [each for each in links if _get_name(each) in claimed]:
+                self._fail_links(links, fault)
+
+    @contextlib.contextmanager
+    def _claim_targets(self, targets: Sequence[str]) -> Iterator[set[str]]:
+        with self._lock:
+            claimed = set(targets) - self._claimed_targets
+            self._claimed_targets |= claimed
+        yield claimed
+        with self._lock:
+            self._claimed_targets -= claimed
+
+    def _is_tolerated(self, fault: ScheduledFault) -> bool:
+        """P4 tolerates the loss of a server's disk only if all other servers have recovered."""
+        if fault.device not in self._deployment.servers or fault.action not in DISK_LOSS_ACTIONS:
+            return True
+        latest_time = self._start_time + fault.start_s + MAX_DISK_LOSS_DELAY_S
+        return self._deployment.is_pool_recovered() and time.monotonic() < latest_time
+
+    def _record_outage(
+        self, links: Sequence[Link], action: Action
+    ) -> contextlib.AbstractContextManager[None]:
+        names = [_get_name(link) for link in links]
+        return self._journal.record_faults(FaultKind.LINK_OUTAGE, names, action)
+
+    def _fail_links(self, links: list[Link], fault: ScheduledFault) -> None:
+        deployment, link = self._deployment, links[0]
+        generator = random.Random(fault.start_s)
+        if fault.action in (Action.SILENT_FLAP, Action.SIGNALLED_FLAP):
+            period_s = fault.duration_s / FLAP_COUNT
+            down_s = period_s * generator.uniform(0.1, 0.9)
+            is_signalled = fault.action is Action.SIGNALLED_FLAP
+            for _ in range(FLAP_COUNT):
+                with self._record_outage(links, fault.action):
+                    link.flap(down_s=down_s, up_s=0, count=1, is_signalled=is_signalled)
+                time.sleep(period_s - down_s)
+            return
+        with self._record_outage(links, fault.action):
+            if fault.action is Action.MOVE:
+                networks = deployment.access_points if link.name == "wlan0" else deployment.towers
+                link.attach(generator.choice(networks))
+                deployment.record_addresses(deployment.phones[fault.device])
+            elif fault.action is Action.UDP_BLOCK:
+                link.block_udp()
+                time.sleep(fault.duration_s)
+                link.unblock_udp()
+            else:
+                directions = FAILED_DIRECTIONS.get(fault.action, Direction.BOTH)
+                deployment.lab.fail_links(*links, directions=directions)
+                time.sleep(fault.duration_s)
+                deployment.lab.restore_links(*links)
+
+    def _rebind_nat(self, network: Network, action: Action) -> None:
+        with self._nat_lock, self._record_outage(network.links, action):
+            if action is Action.ADDRESS_TAKEOVER:
+                address = network.public_address
+                # The first record stands if the power is lost before the second.
+                self._journal.write_record("takeover", address=address)
+                change_time = self._deployment.bystander.wired.take_over_address(network)
+                self._journal.write_record("takeover", address=address, time=change_time)
+            else:
+                network.rebind_nat()
+
+    def _fail_device(self, device: Device, fault: ScheduledFault) -> None:
+        kind = DEVICE_FAULT_KINDS[fault.action]
+        with self._journal.record_faults(kind, [device.name], fault.action):
+            if kind is FaultKind.PAUSE:
+                device.process.pause()
+                time.sleep(fault.duration_s)
+                device.process.resume()
+            elif kind is FaultKind.CUT_OFF:
+                device.wired.fail()
+                time.sleep(fault.duration_s)
+                device.wired.restore()
+            elif kind is FaultKind.PARTITION:
+                assert isinstance(device, Server)
+                self._partition_server(device, fault)
+            else:
+                self._restart_device(device, fault)
+
+    def _partition_server(self, server: Server, fault: ScheduledFault) -> None:
+        """Phones still reach the server. In a one-way partition, the other servers hear it."""
+        plan = self._deployment.plan
+        peers = ", ".join(str(INTERNET_SUBNET[plan.get_host_number(name)]) for name in plan.servers)
+        output_verdict = "drop" if fault.action is Action.PARTITION else "accept"
+        server.run_script(f"""nft -f - <<END
+            table ip partition {{
+                chain input {{ type filter hook input priority 0; ip saddr {{ {peers} }} drop; }}
+                chain output {{
+                    type filter hook output priority 0; ip daddr {{ {peers} }} {output_verdict};
+                }}
+            }}\nEND""")
+        time.sleep(fault.duration_s)
+        server.run_script("nft delete table ip partition")
+
+    def _restart_device(self, device: Device, fault: ScheduledFault) -> None:
+        self._deployment.kill_device(device)
+        time.sleep(fault.duration_s)
+        disk = self._deployment.disks[device.name]
+        if fault.action is Action.KILL_EMPTY_DISK:
+            disk.erase_state()
+        elif fault.action is Action.KILL_OLD_DISK:
+            disk.restore_backup()
+        else:
+            disk.take_backup()
+        self._deployment.start_device(device)

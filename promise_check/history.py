@@ -1,4 +1,4 @@
-"""The record of one run. Every time is the lab's true clock, in seconds.
+"""The record of one run. Every time is on the true clock, machine 0's, in seconds.
 
 An event's time is when the recorder read it, so it is never earlier than the event. A command's
 start time is taken before the process starts, so it is never later.
@@ -6,6 +6,7 @@ start time is taken before the process starts, so it is never later.
 
 import enum
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from lab.process import Event
@@ -17,13 +18,16 @@ class FaultKind(enum.StrEnum):
     """The target is PHONE/LINK. A NAT rebind or a new address is a very short outage."""
     PAUSE = "pause"
     CUT_OFF = "cut_off"
+    PARTITION = "partition"
+    """From the other servers only."""
+    POWER_LOSS = "power_loss"
     KILL = "kill"
     KILL_OLD_DISK = "kill_old_disk"
     KILL_EMPTY_DISK = "kill_empty_disk"
 
 
 DISK_LOSS_KINDS = (FaultKind.KILL_OLD_DISK, FaultKind.KILL_EMPTY_DISK)
-KILL_KINDS = (FaultKind.KILL, *DISK_LOSS_KINDS)
+KILL_KINDS = (FaultKind.KILL, FaultKind.POWER_LOSS, *DISK_LOSS_KINDS)
 
 
 @dataclass
@@ -40,7 +44,10 @@ class Fault:
 
 @dataclass(frozen=True)
 class Stall:
-    """Between the two times, `target` waited `duration_ms` for a CPU."""
+    """Between the two times, `target` was held up for `duration_ms`.
+
+    The target is a device that waited for a CPU, a link emulator, or the network between machines.
+    """
 
     target: str
     start_time: float
@@ -129,15 +136,19 @@ class StrayPacket:
 
 @dataclass
 class History:
-    seed: int
     start_time: float = 0
     end_time: float = math.inf
+    clock_error_ms: float = 0
+    """The largest error of a difference between the times of two machines."""
+    recorder_errors: list[tuple[float, str]] = field(default_factory=list)
     server_names: list[str] = field(default_factory=list)
     link_names: dict[str, list[str]] = field(default_factory=dict)
     """The links of each phone that reach the Internet, each as PHONE/LINK."""
+    mesh_pairs: list[tuple[str, ...]] = field(default_factory=list)
+    """Phones that share a mesh through their links PHONE/mesh0, in both orders."""
     host_addresses: dict[str, set[str]] = field(default_factory=dict)
     """Every IP address that each phone has had."""
-    faults: list[Fault] = field(default_factory=list)
+    faults_by_target: dict[str, list[Fault]] = field(default_factory=lambda: defaultdict(list))
     stalls: list[Stall] = field(default_factory=list)
     daemon_runs: list[CommandRun] = field(default_factory=list)
     """Of `roamlink up` and `roamlink-server`."""
@@ -151,24 +162,34 @@ class History:
     unleased_control_packet_count: int = 0
     """Packets without media at the address that phones were wrongly given for their peers."""
 
+    @property
+    def faults(self) -> list[Fault]:
+        return [fault for faults in self.faults_by_target.values() for fault in faults]
+
+    def add_fault(self, fault: Fault) -> None:
+        self.faults_by_target[fault.target].append(fault)
+
     def find_faults(
         self, targets: list[str], start_time: float, end_time: float, *kinds: FaultKind
     ) -> list[Fault]:
         """Return the faults of `targets` in the interval; with `kinds`, only those."""
         return [
             fault
-            for fault in self.faults
-            if fault.target in targets
-            and fault.overlaps(start_time, end_time)
-            and (not kinds or fault.kind in kinds)
+            for target in targets
+            for fault in self.faults_by_target.get(target, ())
+            if fault.overlaps(start_time, end_time) and (not kinds or fault.kind in kinds)
         ]
 
-    def get_stall_ms(self, targets: list[str], start_time: float, end_time: float) -> float:
-        """Return an upper bound of the time that `targets` waited for a CPU in the interval."""
-        return sum(
-            stall.duration_ms
-            for stall in self.stalls
-            if stall.target in targets
-            and stall.start_time <= end_time
-            and start_time <= stall.end_time
-        )
+    def get_stalls_ms(self, start_time: float, end_time: float) -> dict[str, float]:
+        """Return an upper bound of the time that each target was held up in the interval."""
+        stalls_ms: dict[str, float] = defaultdict(float)
+        for stall in self.stalls:
+            if stall.start_time <= end_time and start_time <= stall.end_time:
+                stalls_ms[stall.target] += stall.duration_ms
+        return stalls_ms
+
+    def get_path_stall_ms(self, devices: list[str], start_time: float, end_time: float) -> float:
+        """Return the longest stall of one of `devices`, or of what carries their packets."""
+        other_devices = {*self.link_names, *self.server_names} - set(devices)
+        stalls_ms = self.get_stalls_ms(start_time, end_time)
+        return max((stalls_ms[name] for name in stalls_ms.keys() - other_devices), default=0)

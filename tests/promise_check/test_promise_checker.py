@@ -56,7 +56,7 @@ def drop_frames(history, start_time, end_time):
 
 def fail_all_links(history, start_time, end_time):
     for link in history.link_names["bob"]:
-        history.faults.append(Fault(FaultKind.LINK_OUTAGE, link, start_time, end_time))
+        history.add_fault(Fault(FaultKind.LINK_OUTAGE, link, start_time, end_time))
     drop_frames(history, start_time, end_time + 0.2)
 
 
@@ -98,12 +98,10 @@ def history():
         make_event("file_received", 15, path="inbox/map"),
     ]
     history = History(
-        seed=0,
         end_time=END_TIME,
         server_names=["server1", "server2", "server3"],
         link_names={name: [f"{name}/wlan0", f"{name}/lte0"] for name in ("alice", "bob")},
         host_addresses={"alice": {"10.0.0.1"}, "bob": {"10.0.0.2", "10.0.1.2"}},
-        faults=[Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", 20, 25)],
         daemon_runs=[CommandRun("bob", "", 0, events=up_events)],
         calls=[
             CallRecord("alice", "bob", [call_run], [StreamRecord("alice", "bob", sent, received)])
@@ -118,6 +116,7 @@ def history():
         takeover_times={OLD_ADDRESS: 20},
         stray_packets=[make_stray_packet(20.01), make_stray_packet(20.3)],
     )
+    history.add_fault(Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", 20, 25))
     drop_frames(history, 20, 20.3)
     return history
 
@@ -126,13 +125,24 @@ def get_violated_checks(history):
     return {finding.check for finding in check_history(history).violations}
 
 
+def kill_two_servers(history, start_time, end_time):
+    for name in history.server_names[:2]:
+        history.add_fault(Fault(FaultKind.KILL, name, start_time, end_time))
+
+
+def fail_wifi(history, time):
+    """The gap is 400 ms."""
+    history.add_fault(Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", time, time + 2))
+    drop_frames(history, time, time + 0.4)
+
+
 def add_failed_lookup(history, error_output):
-    history.faults += [Fault(FaultKind.KILL, name, 39, 41) for name in history.server_names[:2]]
+    kill_two_servers(history, 39, 41)
     history.lookups.append(CommandRun("alice", "bob", 40, 41, [], 1, error_output))
 
 
 def add_stale_lookup(history, age_ms):
-    history.faults += [Fault(FaultKind.KILL, name, 39, 41) for name in history.server_names[:2]]
+    kill_two_servers(history, 39, 41)
     history.lookups.append(make_lookup(40, 1, stale=True, age_ms=age_ms))
 
 
@@ -142,6 +152,7 @@ def add_send_event(history, event):
 
 PLANTED_BUGS = {
     "no_crash": lambda h: setattr(h.daemon_runs[0], "exit_status", -11),
+    "recorder": lambda h: h.recorder_errors.append((5, "a traceback")),
     "p1.ciphertext": lambda h: h.stray_packets.append(make_stray_packet(20.3, has_plaintext=True)),
     "p1.lease": lambda h: h.stray_packets.append(make_stray_packet(5, "203.0.113.9")),
     "p1.stop_after_unanswered": lambda h: h.stray_packets.append(make_stray_packet(20.4)),
@@ -181,14 +192,37 @@ PLANTED_BUGS = {
     "p5.connects": lambda h: h.calls[0].runs.clear(),
 }
 
+GAPS_WITH_A_REMAINING_PATH = {
+    "just after the standby's NAT rebind": lambda h: (
+        h.add_fault(Fault(FaultKind.LINK_OUTAGE, "bob/lte0", 49.7, 49.8)),
+        fail_wifi(h, 50),
+    ),
+    "just after audio resumed": lambda h: (fail_all_links(h, 45, 49.5), fail_wifi(h, 50)),
+    "just after the call connected": lambda h: fail_wifi(h, 1),
+    "while two servers are down": lambda h: (kill_two_servers(h, 48, 55), fail_wifi(h, 50)),
+    "on a shared mesh": lambda h: (
+        h.mesh_pairs.extend([("alice", "bob"), ("bob", "alice")]),
+        fail_all_links(h, 50, 51),
+    ),
+    "with no fault": lambda h: drop_frames(h, 50, 50.4),
+}
+
 PERMITTED_BEHAVIORS = {
+    "gap when only two servers fail": lambda h: (
+        kill_two_servers(h, 50, 55),
+        drop_frames(h, 50, 51),
+    ),
+    "delay within the clock error": lambda h: (
+        setattr(h, "clock_error_ms", 2.1),
+        delay_last_frame(h, 0.082),
+    ),
     "unchanged": lambda h: None,
     "gap without a path": lambda h: fail_all_links(h, 50, 80),
     "close after the hold": lambda h: (fail_all_links(h, 50, 90), close_call(h, 86)),
     "refusal without a quorum": lambda h: add_failed_lookup(h, "no server answered"),
     "stale answer with its age": lambda h: add_stale_lookup(h, age_ms=10_001),
     "restart after the sender lost its disk": lambda h: (
-        h.faults.append(Fault(FaultKind.KILL_EMPTY_DISK, "alice", 12, 12.5)),
+        h.add_fault(Fault(FaultKind.KILL_EMPTY_DISK, "alice", 12, 12.5)),
         restart_transfer(h),
         h.calls.clear(),
     ),
@@ -199,6 +233,12 @@ PERMITTED_BEHAVIORS = {
 def test_planted_bug_violates_only_its_check(history, check):
     PLANTED_BUGS[check](history)
     assert get_violated_checks(history) == {check}
+
+
+@pytest.mark.parametrize("situation", GAPS_WITH_A_REMAINING_PATH)
+def test_gap_limit_applies_whenever_a_path_remains(history, situation):
+    GAPS_WITH_A_REMAINING_PATH[situation](history)
+    assert get_violated_checks(history) == {"p2.gap"}
 
 
 @pytest.mark.parametrize("behavior", PERMITTED_BEHAVIORS)
