@@ -16,7 +16,7 @@ constexpr Duration kLookupTimeout = 4s;
 }  // namespace
 
 void LookupQueue::start_lookup(DeviceId peer, TimePoint now) {
-  waiting_lookups_.push_back({.peer = peer, .start_time = now});
+  waiting_lookups_.push_back({.peer = peer, .start_time = now, .retry = {.is_lookup = true}});
   activate_lookups();
 }
 

@@ -57,7 +57,7 @@ std::optional<PoolHandshake::Completion> PoolHandshake::handle_reply(
   const auto completion =
       initiator ? initiator->read_response(datagram.noise_message) : std::nullopt;
   if (!completion) return std::nullopt;
-  channel_.scheduler.record_success(*attempt, now);
+  channel_.scheduler.record_success(retry_, *attempt, now);
   return Completion{decode_pool_keys(completion->payload)};
 }
 

@@ -228,7 +228,7 @@ class RegistryClient::Implementation {
     const auto match_attempt = [&](const RetryState* retry) {
       const RequestAttempt* attempt = retry != nullptr ? retry->find_attempt(request_id) : nullptr;
       if (attempt != nullptr && is_progress(reply.status)) {
-        channel_.scheduler.record_success(*attempt, now);
+        channel_.scheduler.record_success(*retry, *attempt, now);
       }
       return attempt;
     };

@@ -22,6 +22,12 @@ constexpr Duration kNaiveRetryInterval = 100ms;
 /// Three retries of two datagrams each try every pair of three servers and two links.
 constexpr double kFastRetryCount = 6;
 constexpr double kFastRetriesPerSecond = 0.2;
+/// Enough for the lookups of a crew at once, and full again within seconds of an outage.
+constexpr double kFastLookupRetryCount = 24;
+constexpr double kFastLookupRetriesPerSecond = 4;
+/// An RTT estimate that exceeds the minimum by more than this comes from a server that was paused
+/// or waited for a quorum, or from a queue that a retry on another link avoids.
+constexpr Duration kMaxQueueingDelay = 200ms;
 constexpr Duration kAvoidanceDuration = 10s;
 /// How many attempts before the latest ones may still be answered.
 constexpr std::ptrdiff_t kMaxEarlierAttemptCount = kMaxLinkCount;
@@ -44,7 +50,8 @@ void RetryState::restart_rotation() {
 RetryScheduler::RetryScheduler(RandomSource& random, bool is_naive)
     : random_(random),
       is_naive_(is_naive),
-      fast_retry_budget_(kFastRetriesPerSecond, kFastRetryCount) {}
+      update_budget_(kFastRetriesPerSecond, kFastRetryCount),
+      lookup_budget_(kFastLookupRetriesPerSecond, kFastLookupRetryCount) {}
 
 bool RetryScheduler::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
   const Link* known = find_link(link);
@@ -55,7 +62,7 @@ bool RetryScheduler::add_link(LinkId link, const LinkConfig& config, TimePoint n
                     .addresses = {config.addresses.begin(), config.addresses.end()},
                     .evidence_time = now});
   // Timeouts on the old links say nothing about the servers' load.
-  fast_retry_budget_ = TokenBucket(kFastRetriesPerSecond, kFastRetryCount);
+  update_budget_ = TokenBucket(kFastRetriesPerSecond, kFastRetryCount);
   return true;
 }
 
@@ -68,7 +75,7 @@ bool RetryScheduler::set_link_health(LinkId link, std::optional<Duration> server
   Link* known = find_link(link);
   if (known == nullptr) return false;
   const bool was_usable = known->is_usable();
-  if (server_rtt) known->rtt = server_rtt;
+  if (server_rtt) known->set_rtt(*server_rtt);
   known->is_responsive = is_responsive;
   if (was_usable || !known->is_usable()) return false;
   known->evidence_time = now;
@@ -86,12 +93,12 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
       avoided_server_ = state.attempts.back().server->id;
       avoidance_end_ = now + kAvoidanceDuration;
     }
-    if (!fast_retry_budget_.try_consume(1, now)) {
+    attempt_count = take_fast_retries(state, now);
+    if (attempt_count == 0) {
       state.step = RetryState::Step::kSend;
       state.timeout = now + generate_backoff(state);
       return {};
     }
-    if (fast_retry_budget_.try_consume(1, now)) ++attempt_count;
   }
   if (const auto excess = std::ssize(state.attempts) - kMaxEarlierAttemptCount; excess > 0) {
     state.attempts.erase(state.attempts.begin(), state.attempts.begin() + excess);
@@ -109,6 +116,18 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
   state.step = attempts.empty() ? RetryState::Step::kSend : RetryState::Step::kAwaitReply;
   state.timeout = attempts.empty() ? kNever : now + reply_timeout;
   return attempts;
+}
+
+std::size_t RetryScheduler::take_fast_retries(const RetryState& state, TimePoint now) {
+  // A request that has failed for long would take every token from the new ones.
+  if (state.backoff_count > 0 || state.datagram_count > kFastRetryCount) return 0;
+  TokenBucket& budget = get_budget(state);
+  if (!budget.try_consume(1, now)) return 0;
+  return budget.try_consume(1, now) ? 2 : 1;
+}
+
+TokenBucket& RetryScheduler::get_budget(const RetryState& state) {
+  return state.is_lookup ? lookup_budget_ : update_budget_;
 }
 
 bool RetryScheduler::should_try_all_links(const RetryState& state) const {
@@ -149,20 +168,21 @@ std::optional<RequestAttempt> RetryScheduler::select_attempt(
   return std::nullopt;
 }
 
-void RetryScheduler::record_success(const RequestAttempt& attempt, TimePoint now) {
-  fast_retry_budget_.consume(-1, now);
+void RetryScheduler::record_success(const RetryState& state, const RequestAttempt& attempt,
+                                    TimePoint now) {
+  get_budget(state).consume(-1, now);
   if (attempt.server->id == avoided_server_) avoidance_end_ = kDistantPast;
   Link* link = find_link(attempt.route.link);
   if (link == nullptr) return;
   const Duration rtt = now - attempt.send_time;
-  link->rtt = link->rtt ? (3 * *link->rtt + rtt) / 4 : rtt;
+  link->set_rtt(link->rtt ? (3 * *link->rtt + rtt) / 4 : rtt);
   link->is_responsive = true;
   link->evidence_time = now;
 }
 
 void RetryScheduler::defer_request(RetryState& state, Duration retry_delay, TimePoint now) {
   if (is_naive_ || state.is_deferred) return;
-  while (fast_retry_budget_.try_consume(1, now)) {
+  while (get_budget(state).try_consume(1, now)) {
   }
   state.is_deferred = true;
   state.step = RetryState::Step::kSend;
@@ -176,7 +196,10 @@ RetryScheduler::Link* RetryScheduler::find_link(LinkId id) {
 
 Duration RetryScheduler::compute_reply_timeout(LinkId link) {
   if (is_naive_) return kNaiveRetryInterval;
-  return find_link(link)->rtt.value_or(kInitialRtt) * 9 / 8 + kServerTime;
+  const Link& known = *find_link(link);
+  const Duration rtt =
+      known.rtt ? std::min(*known.rtt, known.min_rtt + kMaxQueueingDelay) : kInitialRtt;
+  return rtt * 9 / 8 + kServerTime;
 }
 
 Duration RetryScheduler::generate_backoff(RetryState& state) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -25,6 +26,7 @@ struct RequestAttempt {
 struct RetryState {
   enum class Step : std::uint8_t { kSend, kAwaitReply };
 
+  bool is_lookup = false;
   TimePoint timeout = kDistantPast;
   Step step = Step::kSend;
   bool is_deferred = false;  ///< A server asked the device to wait until `timeout`.
@@ -41,8 +43,9 @@ struct RetryState {
 /// Decides when, over which link and to which server each registry request is sent.
 ///
 /// A link can die silently and a server can be dead, so the first retries come after little more
-/// than one RTT and go two ways at once. A budget limits them; without it, retries back off
-/// exponentially with full jitter.
+/// than one RTT and go two ways at once. Budgets limit them; without budget, retries back off
+/// exponentially with full jitter. Lookups have their own, so that their deadline of one second
+/// does not depend on what an update has spent.
 class RetryScheduler {
  public:
   /// `is_naive` selects a fixed interval, with no budget and no backoff.
@@ -61,7 +64,7 @@ class RetryScheduler {
                                                          std::span<const ServerInfo* const> servers,
                                                          TimePoint now);
   /// Records an authentic reply that completes a request or one of its steps.
-  void record_success(const RequestAttempt& attempt, TimePoint now);
+  void record_success(const RetryState& state, const RequestAttempt& attempt, TimePoint now);
   /// Handles a server's request to wait for `retry_delay`.
   void defer_request(RetryState& state, Duration retry_delay, TimePoint now);
 
@@ -71,6 +74,7 @@ class RetryScheduler {
     LinkKind kind{};
     absl::InlinedVector<SocketAddress, 2> addresses;
     std::optional<Duration> rtt;
+    Duration min_rtt = Duration::max();
     bool is_responsive = true;
     TimePoint evidence_time;  ///< When it got its addresses or last carried a reply.
 
@@ -78,11 +82,18 @@ class RetryScheduler {
     [[nodiscard]] bool is_usable() const {
       return is_responsive && (rtt || kind != LinkKind::kMesh);
     }
+    void set_rtt(Duration value) {
+      rtt = value;
+      min_rtt = std::min(min_rtt, value);
+    }
   };
 
   /// Most links of a host with many, such as bridges, have no route. Until a server has answered on
   /// one, the first three retries use all of them, outside the budget.
   [[nodiscard]] bool should_try_all_links(const RetryState& state) const;
+  /// Returns how many datagrams the budget allows after a timeout: 0, 1 or 2.
+  [[nodiscard]] std::size_t take_fast_retries(const RetryState& state, TimePoint now);
+  [[nodiscard]] TokenBucket& get_budget(const RetryState& state);
   [[nodiscard]] Link* find_link(LinkId id);
   [[nodiscard]] std::optional<RequestAttempt> select_attempt(
       RetryState& state, std::span<const ServerInfo* const> servers, TimePoint now) const;
@@ -92,7 +103,8 @@ class RetryScheduler {
   RandomSource& random_;
   bool is_naive_;
   std::vector<Link> links_;
-  TokenBucket fast_retry_budget_;
+  TokenBucket update_budget_;  ///< Also for handshakes and map downloads.
+  TokenBucket lookup_budget_;
   /// The last server that left a first attempt unanswered. New requests start elsewhere.
   ServerId avoided_server_{};
   TimePoint avoidance_end_ = kDistantPast;

@@ -48,6 +48,33 @@ TEST_F(ClientTest, ReachesPoolWithAnyOneDeadLinkAndAnyOneDeadServer) {
   }
 }
 
+TEST_F(ClientTest, LookupsAfterOutageTakeUnderOneSecondWithDeadLinkAndDeadServer) {
+  const std::uint64_t version = pool.run_update(writer);
+  reader.client->add_link(LinkId{1}, make_link_config(LinkKind::kCellular), pool.now);
+  for (int trial = 0; trial < 60; ++trial) {
+    pool.should_hold = [&](const Packet& packet) { return packet.source == reader.node; };
+    pool.start_update(reader);
+    std::ignore = look_up_writer();
+    pool.should_hold = [&](const Packet& packet) {
+      return packet.has_endpoint(trial % 3) ||
+             (!packet.is_replication() && to_underlying(packet.device_link) == trial % 2);
+    };
+    const TimePoint start_time = pool.now;
+    EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+    EXPECT_LT(pool.now - start_time, 500ms) << "trial " << trial;
+  }
+}
+
+TEST_F(ClientTest, ReplyOfPausedServerDoesNotDelayLaterRetries) {
+  const std::uint64_t version = pool.run_update(writer);
+  std::ignore = look_up_writer();
+  reader.client->set_link_health(LinkId{0}, 3s, /*is_responsive=*/true, pool.now);
+  pool.stop_server(first);
+  const TimePoint start_time = pool.now;
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+  EXPECT_LT(pool.now - start_time, 400ms);
+}
+
 TEST_F(ClientTest, FindsOnlyWorkingLinkAmongManyAtFirstRetry) {
   for (std::uint8_t working_link = 0; working_link < 15; ++working_link) {
     TestDevice& device = pool.add_device(/*needs_handshake=*/true);
