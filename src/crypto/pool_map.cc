@@ -57,6 +57,9 @@ PoolMap::PoolMap(PoolMapContents contents, Bytes encoded)
          .id = server->id,
          .zone_index = static_cast<std::uint16_t>(first_in_zone - servers.begin()),
          .state = server->state == ServerState::kLost ? ServerState::kLeaving : server->state});
+    for (const SocketAddress& address : server->addresses) {
+      relays_.emplace(address.with_port(server->get_port(ServerPort::kRelay)), server->id);
+    }
   }
 }
 
@@ -68,6 +71,11 @@ const ServerInfo* PoolMap::find_server(ServerId id) const {
 const ServerInfo* PoolMap::find_server(std::string_view name) const {
   const auto server = std::ranges::find(contents_.servers, name, &ServerInfo::name);
   return server != contents_.servers.end() ? &*server : nullptr;
+}
+
+std::optional<ServerId> PoolMap::find_relay(const SocketAddress& address) const {
+  const auto relay = relays_.find(address);
+  return relay == relays_.end() ? std::nullopt : std::optional(relay->second);
 }
 
 bool PoolMap::is_revoked(std::uint32_t serial) const {

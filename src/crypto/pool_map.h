@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
@@ -85,6 +86,8 @@ class PoolMap {
   /// Returns null if the map has no such server.
   [[nodiscard]] const ServerInfo* find_server(ServerId id) const;
   [[nodiscard]] const ServerInfo* find_server(std::string_view name) const;
+  /// Returns the server whose relay port is at `address`. Takes constant time.
+  [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
 
   [[nodiscard]] bool is_revoked(std::uint32_t serial) const;
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const {
@@ -112,6 +115,7 @@ class PoolMap {
   PoolMapContents contents_;
   Bytes encoded_;
   std::vector<Placement> placements_;
+  absl::flat_hash_map<SocketAddress, ServerId> relays_;
 };
 
 }  // namespace roamlink

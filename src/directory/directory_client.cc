@@ -213,7 +213,7 @@ bool DirectoryClient::send_to_device(LinkId link, DeviceId peer, std::size_t hom
 }
 
 std::optional<ServerId> DirectoryClient::find_relay(const SocketAddress& address) const {
-  return implementation_->relays_.find_relay(address);
+  return get_pool_map().find_relay(address);
 }
 
 std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,

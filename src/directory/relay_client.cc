@@ -15,12 +15,6 @@ constexpr std::size_t kCertificatePaddingSize =
 
 static_assert(kRelayHeaderSize == 1 + kBindingIdSize + sizeof(std::uint32_t) + kRelayTagSize);
 
-bool has_relay_address(const ServerInfo& server, const SocketAddress& address) {
-  return address.get_port() == server.get_port(ServerPort::kRelay) &&
-         std::ranges::any_of(server.addresses,
-                             [&](const SocketAddress& each) { return each.has_same_ip(address); });
-}
-
 }  // namespace
 
 RelayClient::RelayClient(DirectoryContext& context) : context_(context) {
@@ -123,19 +117,6 @@ bool RelayClient::send_message(LinkId link, ServerId server, TrafficClass traffi
   return true;
 }
 
-std::optional<ServerId> RelayClient::find_relay(const SocketAddress& address) const {
-  const PoolMap& pool_map = context_.get_pool_map();
-  // Forwarded packets come from home servers, so those are tried before the scan.
-  for (const ServerId id : pool_.home_servers) {
-    const ServerInfo* server = pool_map.find_server(id);
-    if (server != nullptr && has_relay_address(*server, address)) return id;
-  }
-  for (const ServerInfo& server : pool_map.get_servers()) {
-    if (has_relay_address(server, address)) return server.id;
-  }
-  return std::nullopt;
-}
-
 std::optional<SocketAddress> RelayClient::find_relay_address(LinkId link, ServerId server) const {
   const LinkBindings* bindings = find_link(link);
   return bindings != nullptr ? bindings->find_relay_address(server) : std::nullopt;
@@ -169,7 +150,8 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
           },
           [&](const ProofRequest& request) { link.handle_proof_request(request.binding, now); },
           [&](const UnknownBinding& notice) {
-            if (const std::optional<ServerId> server = find_relay(route.remote)) {
+            if (const std::optional<ServerId> server =
+                    context_.get_pool_map().find_relay(route.remote)) {
               context_.raise_event(directory_event::BindingEnded{{*server, notice.binding}});
             }
           },

@@ -36,7 +36,6 @@ class RelayClient {
                        ByteView packet);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
-  [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
 
   /// Processes a datagram of DatagramProtocol::kRelay.

@@ -38,18 +38,19 @@ void Channel::record_voice_activity(TimePoint now) {
 }
 
 bool Channel::is_talking() const {
-  return std::ranges::any_of(calls_.get_calls(), [](const CallState& call) {
-    return call.send_cadence.is_in_talkspurt();
-  });
+  bool is_talking = false;
+  for (const CallState& call : calls_.get_calls())
+    is_talking |= call.send_cadence.is_in_talkspurt();
+  return is_talking;
 }
 
 PathDemand Channel::get_demand(TimePoint now) const {
   Duration deadline = calls_.is_empty() ? 10 * kMaxFrameDeadline : kMaxFrameDeadline;
+  bool is_connecting = !paths_.get_selector().has_confirmed_path_before();
   for (const CallState& call : calls_.get_calls()) {
     deadline = std::min(deadline, call.entry.options.deadline);
+    is_connecting |= call.is_connecting();
   }
-  const bool is_connecting = std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting) ||
-                             !paths_.get_selector().has_confirmed_path_before();
   const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
   return {.has_sessions = has_transfers_ || !calls_.is_empty(),
           .has_transfers = has_transfers_,
@@ -117,8 +118,11 @@ bool Channel::advance(TimePoint now) {
   announce_calls(now);
   frame_sender_.handle_timeouts(now);
   update_selection(now);
-  if (frame_receiver_.advance(now)) frame_sender_.request_review();
-  send_frames(now);
+  if (frame_receiver_.advance(now)) {
+    frame_sender_.request_review();
+    update_selection(now);
+  }
+  frame_sender_.send_frames(frame_receiver_.get_peer_activity(), now);
   paths_.send_checks(now);
   return std::exchange(has_new_selection_, false) && has_transfers_ &&
          file_channel_.poll_path_change(now);
