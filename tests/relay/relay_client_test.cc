@@ -68,7 +68,7 @@ class RelayClientTest : public ::testing::Test {
 
   void deliver_to_relay(const SocketAddress& relay_address, const SocketAddress& source,
                         const Bytes& datagram) {
-    const auto& relay = relays_[client_.find_relay(relay_address).value()];
+    const auto& relay = relays_[context_.get_pool_map().find_relay(relay_address).value()];
     if (!relay) return;
     relay->handle_datagram({source, relay_address}, datagram, now_);
     transmit_output(*relay);
