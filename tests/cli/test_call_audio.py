@@ -90,6 +90,22 @@ def test_call_uses_the_default_alsa_device(alice, bob, tmp_path, monkeypatch):
     assert measure_tone_duration_s(tmp_path / "speaker.wav", 1000) > 1
 
 
+@pytest.mark.parametrize("options", [(), ("--live",)])
+def test_answered_call_opens_the_microphone_only_on_request(
+    alice, bob, tmp_path, monkeypatch, options
+):
+    # The `file` plugin creates its file when the device is first read.
+    marker_path = tmp_path / "microphone.raw"
+    monkeypatch.setenv("ALSA_CONFIG_PATH", str(tmp_path / "alsa.conf"))
+    (tmp_path / "alsa.conf").write_text(f"""
+        pcm.default {{ type asym; capture.pcm microphone; playback.pcm {{ type null }} }}
+        pcm.microphone {{ type file; slave.pcm {{ type null }}; file "{marker_path}" }}
+    """)
+    bob.start_up(*options)
+    alice.run_command("call", "bob", "--silent", "--duration=1")
+    assert marker_path.exists() == bool(options)
+
+
 def test_call_without_a_sound_card_warns_and_connects(alice, bob, monkeypatch):
     monkeypatch.setenv("ALSA_CONFIG_PATH", "/dev/null")
     bob.start_up()

@@ -22,7 +22,8 @@ std::uint64_t get_longest_gap(const Phone& phone) {
 }
 
 struct CallFixture {
-  explicit CallFixture(std::vector<Segment> segments) : network(std::move(segments)) {}
+  explicit CallFixture(std::vector<Segment> segments, const Tuning& tuning = {})
+      : network(std::move(segments), tuning) {}
 
   [[nodiscard]] std::string get_active_link() const {
     return alice.core->get_status(network.now).peers.at(0).paths.at(0).link_name;
@@ -35,8 +36,9 @@ struct CallFixture {
 };
 
 /// Returns the gap of a call whose active path fails silently after `frame_count` frames.
-std::uint64_t measure_gap(Duration active_delay, Duration standby_delay, int frame_count) {
-  CallFixture fixture({{LinkKind::kWifi, active_delay}, {LinkKind::kMesh, standby_delay}});
+std::uint64_t measure_gap(Duration active_delay, Duration standby_delay, int frame_count,
+                          const Tuning& tuning = {}) {
+  CallFixture fixture({{LinkKind::kWifi, active_delay}, {LinkKind::kMesh, standby_delay}}, tuning);
   fixture.network.talk(fixture.alice, fixture.call, frame_count);
   EXPECT_EQ(fixture.get_active_link(), "link0");
   fixture.network.segments[0].is_up = false;
@@ -54,7 +56,8 @@ TEST(FailoverTest, RescueSavesEveryFrameWhenPathsAreFast) {
 
 TEST(FailoverTest, CopiesBoundGapWhenPathsAreSlow) {
   for (int frame_count = 50; frame_count < 56; ++frame_count) {
-    EXPECT_LE(measure_gap(50ms, 80ms, frame_count), Tuning{}.max_gap_frames) << frame_count;
+    EXPECT_LE(measure_gap(50ms, 80ms, frame_count), 4) << frame_count;
+    EXPECT_LE(measure_gap(50ms, 80ms, frame_count, {.max_gap_frames = 2}), 2) << frame_count;
   }
 }
 

@@ -24,7 +24,7 @@ void LocalNetwork::restart_phone(Phone& phone) {
   phone.storage.discard_tasks();
   phone.core = std::make_unique<EndpointCore>(
       phone.identity, EndpointEnvironment{phone.sink, random_, phone.cache, phone.storage},
-      EndpointSettings{}, now);
+      EndpointSettings{.tuning = tuning_}, now);
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const auto link = static_cast<LinkId>(index);
     const LinkConfig config{

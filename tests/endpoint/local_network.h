@@ -57,8 +57,9 @@ class LocalNetwork {
     RecordedDatagram datagram;  ///< With the route as the receiver sees it.
   };
 
-  explicit LocalNetwork(std::vector<Segment> initial_segments = {Segment{}})
-      : segments(std::move(initial_segments)) {}
+  explicit LocalNetwork(std::vector<Segment> initial_segments = {Segment{}},
+                        const Tuning& tuning = {})
+      : segments(std::move(initial_segments)), tuning_(tuning) {}
 
   Phone& add_phone(const std::string& name);
   /// Replaces the phone's Endpoint, as after a crash.
@@ -79,6 +80,7 @@ class LocalNetwork {
   void advance_phone(Phone& phone);
   void route_datagram(const Phone& sender, const RecordedDatagram& datagram);
 
+  Tuning tuning_;
   SeededRandom random_{1};
   FleetAuthority fleet_ = create_test_fleet(random_);
   std::deque<Phone> phones_;

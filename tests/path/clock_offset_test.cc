@@ -45,6 +45,16 @@ TEST(ClockOffsetTest, MarginCoversDriftJitterAndAsymmetryForAnHour) {
   }
 }
 
+TEST(ClockOffsetTest, FrameIsLateByAtMostHalfOfTheAsymmetryBeyond30Ms) {
+  for (const Duration asymmetry : {30ms, 40ms, 70ms}) {
+    ClockPair pair;
+    for (int round = 0; round < 20; ++round, pair.now += 4s) {
+      const Duration error = pair.exchange_packets(20ms, 20ms + asymmetry);
+      EXPECT_GE(error + pair.clock.get_deadline_margin(), -(asymmetry - 30ms) / 2) << round;
+    }
+  }
+}
+
 TEST(ClockOffsetTest, MarginIsSmallOnFastPathAndCappedOnSlowPath) {
   ClockPair fast_pair;
   ClockPair slow_pair;

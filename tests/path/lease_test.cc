@@ -56,6 +56,7 @@ TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
   slow_lease.record_media(kStart + 2s);
   voice_lease.record_media(kStart + 2s);
   EXPECT_TRUE(slow_lease.is_valid(kStart + 3500ms));
+  EXPECT_FALSE(slow_lease.is_valid(kStart + 2s + 300ms + 2 * 1200ms));
   EXPECT_FALSE(voice_lease.is_valid(kStart + 2300ms));
 }
 
