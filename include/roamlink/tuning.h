@@ -35,8 +35,8 @@ struct Tuning {
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
   /// changed. Turn off only to measure its gain; see journal/overload.md.
   bool pairs_frames = true;
-  /// Skips every third or second frame that is too slow to pair, while a queue grows after a link
-  /// has changed. Turn off only to measure its gain; see journal/overload.md.
+  /// Skips one or two frames in three while a crew's links have a queue after one of them has
+  /// changed. Turn off only to measure its gain; see journal/overload.md.
   bool thins_frames = true;
   /// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
   /// but floods shared links. For experiments only; see journal/check-budget.md.

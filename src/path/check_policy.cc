@@ -90,9 +90,8 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   } else if (is_active) {
     check.time = path.answered_send_time + interval;
   }
-  const PathSelector::Paths& standbys = selector_.get_standbys();
-  if (demand_.is_talking && !standbys.empty() && &path == standbys.front() &&
-      path.avoids_radio_link(*selector_.get_active())) {
+  if (demand_.is_talking && selector_.has_independent_standby() &&
+      &path == selector_.get_standbys().front()) {
     const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }

@@ -54,6 +54,7 @@ class PathEstimate {
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
   [[nodiscard]] bool is_outdated(TimePoint now) const { return now - sample_time_ > 6s; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
+  [[nodiscard]] Duration get_base_delay() const { return base_delay_; }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
   /// Returns the lower of the last two samples, which follows a queue without lag and ignores a
   /// spike.

@@ -70,6 +70,14 @@ class LocalLinks {
   /// Returns when a link was last removed or fell silent, or replaced the last such link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
+  /// Records that a connection saw a link fail at `time`, and returns the latest such time of all
+  /// connections. A crew shares its towers; the many peers of a dispatcher do not.
+  [[nodiscard]] TimePoint share_disturbance(TimePoint time) {
+    constexpr std::size_t kMaxCrewConnectionCount = 32;
+    if (connection_count_ > kMaxCrewConnectionCount) return time;
+    return disturbance_time_ = std::max(disturbance_time_, time);
+  }
+
   /// Returns when a binding was last replaced on a link whose addresses had not changed.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
 
@@ -116,6 +124,7 @@ class LocalLinks {
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
   TimePoint loss_time_ = kDistantPast;
+  TimePoint disturbance_time_ = kDistantPast;
   TimePoint rebind_time_ = kDistantPast;
 };
 

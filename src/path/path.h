@@ -87,6 +87,11 @@ struct Path {
     return local == other.local && remote->link == other.remote->link;
   }
 
+  /// Returns whether a crewmate forwards for either end. As a standby, such a path carries nothing
+  /// before a failure, so that it costs the crewmate's uplink only its bindings.
+  [[nodiscard]] bool uses_neighbor() const {
+    return is_virtual_link(local->get_id()) || is_virtual_link(remote->link);
+  }
   [[nodiscard]] bool uses_cellular_link() const {
     return local->config.kind == LinkKind::kCellular || remote->link_kind == LinkKind::kCellular;
   }

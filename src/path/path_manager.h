@@ -44,6 +44,8 @@ class PathManager {
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
   /// Returns whether the last `update_selection` was told of sessions.
   [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
+  /// Returns whether the device has calls with several peers.
+  [[nodiscard]] bool is_in_group() const { return context_.is_in_group; }
   /// Returns whether the device has calls with several peers and no transfer to this one. A queue
   /// after a link change then comes from the voice of a crew that moved together.
   [[nodiscard]] bool is_crew_call() const { return context_.is_in_group && !demand_.has_transfers; }

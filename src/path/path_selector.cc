@@ -14,8 +14,13 @@ constexpr Duration kMaxOverdueDuration = 200ms;
 // A path replaces a healthy active one only if it is this much cheaper and answered this recently.
 constexpr Duration kSwitchHysteresis = 10ms;
 constexpr Duration kMaxAnswerAge = 5s;
+// The two ends estimate the clock offset separately, so the receiver may find a frame this much
+// later.
+constexpr Duration kDelayLimitMargin = 3ms;
 // For this long after a failure, unconfirmed paths in its failure domains are avoided.
 constexpr Duration kFailureMemory = 10s;
+// A link that has failed is announced as silent within this time.
+constexpr Duration kSuspicionDuration = 1200ms;
 
 // Costs, as delays.
 constexpr Duration kRelayCost = 14ms;      // Server load, 16 more bytes and one more part to fail.
@@ -28,7 +33,10 @@ constexpr Duration kPeerChoiceBonus = 14ms;
 constexpr Duration kStandbyBonus = 6ms;
 constexpr Duration kFailureOverlapCost = 10ms;
 constexpr Duration kStandbyOverlapCost = 40ms;
+constexpr Duration kSuspectCost = 500ms;    // More than any overlap.
 constexpr Duration kDependentCost = 600ms;  // More than any overlap, less than being late.
+// Replaces it for a standby through a crewmate: less than the overlap of one shared link.
+constexpr Duration kNeighborStandbyCost = 60ms;
 constexpr Duration kLateCost = 900ms;
 constexpr Duration kOverdueCost = 2s;
 constexpr Duration kSilentLinkCost = 4s;
@@ -84,7 +92,8 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (last_failure_ && path.answered_send_time < last_failure_->time) {
     cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
   }
-  if (std::min(delay, estimate.get_optimistic_delay(now) + 4ms) > demand_.delay_limit)
+  if (std::min(delay, estimate.get_optimistic_delay(now) + 4ms) >
+      demand_.delay_limit - kDelayLimitMargin)
     cost += kLateCost;
   if (path.is_overdue()) cost += kOverdueCost;
   return path.has_silent_link() ? cost + kSilentLinkCost : cost;
@@ -108,6 +117,29 @@ PathSelector::Paths PathSelector::get_link_pair_paths(TimePoint now,
     }
   }
   std::ranges::stable_sort(paths, {}, get_biased_cost);
+  return paths;
+}
+
+PathSelector::Paths PathSelector::get_fallback_paths(TimePoint now) const {
+  Paths paths;
+  for (Path& path : table_.get_paths()) {
+    const bool has_just_failed = path.is_overdue() && path.overdue_time >= get_recovery_time();
+    if (&path != active_ && path.has_lease(now) && !path.has_silent_link() && !has_just_failed)
+      paths.push_back(&path);
+  }
+  const auto get_rank = [&](const Path* path) {
+    const int overlap =
+        active_ == nullptr ? 0 : FailureDomains(*path).get_overlap(FailureDomains(*active_));
+    return get_cost(*path, now) - (path->is_overdue() ? kOverdueCost - kStandbyOverlapCost : 0ms) +
+           overlap * kStandbyOverlapCost;
+  };
+  std::ranges::stable_sort(paths, {}, get_rank);
+  auto* distinct_end = paths.begin();
+  for (auto* path = paths.begin(); path != paths.end(); ++path) {
+    const auto has_same_links = [&](const Path* other) { return other->has_same_links(**path); };
+    if (std::none_of(paths.begin(), distinct_end, has_same_links))
+      std::rotate(distinct_end++, path, path + 1);
+  }
   return paths;
 }
 
@@ -203,10 +235,17 @@ void PathSelector::recover_active(TimePoint now) {
 
 void PathSelector::improve_active(TimePoint now) {
   Path* cheapest = find_cheapest_path(table_, [&](const Path& path) {
-    return path.is_healthy(now) ? std::optional(get_cost(path, now)) : std::nullopt;
+    // A path over the same radios has the same queue, even if it has not been measured there.
+    const bool shares_queue = &path != active_ && active_->estimate.is_congested() &&
+                              !path.avoids_radio_link(*active_) && path.is_relayed();
+    return path.is_healthy(now) && !shares_queue ? std::optional(get_cost(path, now))
+                                                 : std::nullopt;
   });
   if (get_cost(*cheapest, now) + kSwitchHysteresis >= get_cost(*active_, now)) return;
-  if (now - cheapest->answered_send_time < kMaxAnswerAge) {
+  // Beside a crewmate's path, even the untried paths of the link that has just failed are cheap.
+  const bool may_have_failed =
+      active_->uses_neighbor() && cheapest->answered_send_time < get_failover_time();
+  if (now - cheapest->answered_send_time < kMaxAnswerAge && !may_have_failed) {
     switch_active(cheapest, now);
   } else if (cheapest->unanswered_challenge_count == 0) {
     cheapest->is_check_requested = true;
@@ -231,6 +270,20 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
   if (path != nullptr) active_id_ = path->id;
 }
 
+bool PathSelector::has_suspect_link(const Path& path, TimePoint now) const {
+  if (!last_failure_ || now - last_failure_->time > kSuspicionDuration ||
+      path.answered_send_time >= last_failure_->time) {
+    return false;
+  }
+  const FailureDomains common = last_failure_->domains.intersect(FailureDomains(path));
+  return common.has_link() && !common.intersect(FailureDomains(*active_)).has_link();
+}
+
+bool PathSelector::has_independent_standby() const {
+  return !standbys_.empty() && !standbys_.front()->uses_neighbor() &&
+         standbys_.front()->avoids_radio_link(*active_);
+}
+
 std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoint now) const {
   if (&path == active_ || !path.is_healthy(now) ||
       std::ranges::find(standbys_, &path) != standbys_.end()) {
@@ -249,8 +302,11 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
                              (!standbys_.empty() && active_overlap + standby_overlap > 0))) {
     return std::nullopt;
   }
-  const Duration bonus = path.role == PathRole::kOther ? Duration{} : kStandbyBonus;
-  return get_cost(path, now) - bonus + domains.get_overlap(uncovered) * kStandbyOverlapCost +
+  Duration cost = get_cost(path, now);
+  if (path.role != PathRole::kOther) cost -= kStandbyBonus;
+  if (path.uses_neighbor()) cost -= kDependentCost - kNeighborStandbyCost;
+  if (has_suspect_link(path, now)) cost += kSuspectCost;
+  return cost + domains.get_overlap(uncovered) * kStandbyOverlapCost +
          (3 * active_overlap + standby_overlap) * kStandbyOverlapCost / 8;
 }
 

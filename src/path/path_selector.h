@@ -52,6 +52,8 @@ class PathSelector {
   [[nodiscard]] Path* get_active() const { return active_; }
   /// Returns healthy paths that are as independent of the active one as possible, best first.
   [[nodiscard]] const Paths& get_standbys() const { return standbys_; }
+  /// Returns whether the first standby takes copies that guard against the loss of a radio link.
+  [[nodiscard]] bool has_independent_standby() const;
   /// Returns when the current recovery started, or `kNever`.
   [[nodiscard]] TimePoint get_recovery_time() const {
     return recovery_ ? recovery_->start_time : kNever;
@@ -76,6 +78,10 @@ class PathSelector {
   [[nodiscard]] Paths get_link_pair_paths(TimePoint now,
                                           Duration (*get_bias)(const Path&,
                                                                TimePoint) = nullptr) const;
+  /// Returns the leased paths that may work if the active one has failed, the likeliest first and
+  /// every pair of links before a second path of any. A path that was overdue before the failure is
+  /// included, because only the answer may have been lost.
+  [[nodiscard]] Paths get_fallback_paths(TimePoint now) const;
 
  private:
   struct Recovery {
@@ -94,6 +100,9 @@ class PathSelector {
   void improve_active(TimePoint now);
   void switch_active(Path* path, TimePoint now);
   void select_standbys(TimePoint now);
+  /// Returns whether `path` uses a link of the path that has just failed, which nothing has
+  /// cleared.
+  [[nodiscard]] bool has_suspect_link(const Path& path, TimePoint now) const;
   [[nodiscard]] std::optional<Duration> get_standby_cost(const Path& path, TimePoint now) const;
 
   const PathTable& table_;

@@ -35,7 +35,7 @@ struct CallState {
   TimePoint last_submit_time = kDistantPast;
   /// Consecutive frames that a working path could not have delivered in time.
   std::uint32_t infeasible_frame_count = 0;
-  bool skips_next_frame = false;
+  std::uint8_t skip_count = 0;  ///< How many of the next frames are skipped, in an overload.
 
   Cadence receive_cadence;
   ReorderBuffer reorder_buffer{stats};

@@ -16,6 +16,8 @@ constexpr Duration kReleaseLead = 20ms;
 // When each report is sent, after the next frame is overdue. The second follows a loss burst, and
 // the third concludes that the paths have failed.
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
+// The second report covers both bindings of the two likeliest pairs of links.
+constexpr std::size_t kMaxReportCopyCount = 4;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
       frame, peer_submit_time, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
 
-  call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now);
+  call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   // A very late frame may mean that a clock has stepped, which the response to a check reveals.
   Path* active = paths_.get_selector().get_active();
@@ -103,11 +105,11 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
     return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
            (path->remote->link == frame_arrival_.sender_link ? 1 : 0);
   };
-  PathSelector::Paths paths = selector.get_standbys();
+  PathSelector::Paths paths = selector.get_fallback_paths(now);
   if (selector.get_active() != nullptr) paths.insert(paths.begin(), selector.get_active());
   std::ranges::stable_sort(paths, {}, count_shared_links);
-  // The first report takes the path that is most independent of the frames' route, the second all.
-  if (report_count_ == 1 && paths.size() > 1) paths.resize(1);
+  // The first report takes the path that is most independent of the frames' route.
+  paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));
   for (Path* path : paths) {
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
     paths_.get_sender().send_realtime(*path, payload, now);

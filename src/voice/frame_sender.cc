@@ -37,15 +37,12 @@ bool FrameSender::defer_newest_frame(TimePoint now) {
   const PendingFrame& frame = frames.back();
   const CallState* call = calls_.find_call(frame.call);
   const bool has_partner = frames.size() > 1 && frames[frames.size() - 2].is_new;
-  if (has_partner || call == nullptr || call->skips_next_frame ||
+  if (has_partner || call == nullptr || call->skip_count > 0 ||
       !call->send_cadence.is_in_talkspurt() || now >= pairing_timeout_)
     return false;
   if (pairing_timeout_ != kNever) return true;
   const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
-  if (!policy_.should_pair_frame(get_time_left(frame, now), interval,
-                                 paths_.get_table().get_disturbance_time(),
-                                 paths_.get_sender().get_context().is_in_group, now))
-    return false;
+  if (!overload_.should_pair_frame(get_time_left(frame, now), interval, now)) return false;
   pairing_timeout_ = now + interval;
   return true;
 }
@@ -102,13 +99,14 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   CallState* call = calls_.find_call(frame.call);
   const Path* active = paths_.get_selector().get_active();
   if (call == nullptr || active == nullptr || frame.is_skipped) return;
-  if (is_new && std::exchange(call->skips_next_frame, false)) {
+  if (is_new && call->skip_count > 0) {
+    --call->skip_count;
     frame.is_skipped = true;
     policy_.record_skipped_frame();
     return;
   }
-  const FramePlan plan =
-      policy_.plan_frame(get_time_left(frame, now), is_doubted(*active, peer), now);
+  const FramePlan plan = policy_.plan_frame(get_time_left(frame, now), is_doubted(*active, peer),
+                                            is_new && overload_.is_in_storm(now), now);
   if (plan.copies.empty()) {
     if (is_new) report_infeasible_frame(frame, now);
     return;
@@ -121,11 +119,9 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   }
   frame.is_scheduled = true;
   frame.has_no_predecessor = previous == nullptr || previous->precedes_skip;
-  frame.precedes_skip = call->skips_next_frame =
-      index + 1 == frames.size() && (frame.sequence % 3 == 1 || active->estimate.is_overloaded()) &&
-      !frame.ends_talkspurt && paths_.is_crew_call() &&
-      policy_.should_thin_frames(get_time_left(frame, now),
-                                 paths_.get_table().get_disturbance_time(), now);
+  if (index + 1 == frames.size() && !frame.ends_talkspurt && plan.copies.front().path == active)
+    call->skip_count = overload_.get_skip_count(frame.sequence, get_time_left(frame, now), now);
+  frame.precedes_skip = call->skip_count > 0;
   const FrameCopy& first_copy = plan.copies.front();
   if (plan.repeats_previous && previous != nullptr &&
       RedundancyPolicy::can_meet_deadline(*first_copy.path, get_time_left(*previous, now), now)) {
@@ -210,8 +206,10 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   if (!number) return;
 
   for (PendingFrame* frame : transmission.frames) frame->packet_numbers.push_back(*number);
-  const Duration ride_delay = peer.is_talking && !copy.is_urgent ? kFeedbackRideDelay : Duration{};
-  const TimePoint timeout = now + copy.path->estimate.get_reply_timeout() + ride_delay;
+  TimePoint timeout = now + copy.path->estimate.get_reply_timeout();
+  if (!copy.is_urgent) {
+    timeout += overload_.get_feedback_allowance(now) + (peer.is_talking ? kFeedbackRideDelay : 0ms);
+  }
   sent_packets_.record_packet({.number = *number,
                                .path = copy.path->id,
                                .requests_feedback = payload.requests_feedback,

@@ -7,6 +7,7 @@
 
 #include "voice/arrival_log.h"
 #include "voice/frame_queue.h"
+#include "voice/overload_policy.h"
 #include "voice/redundancy_policy.h"
 #include "voice/sent_packet_log.h"
 
@@ -23,6 +24,7 @@ class FrameSender {
         arrivals_(arrivals),
         events_(events),
         policy_(paths.get_selector(), tuning),
+        overload_(paths, tuning),
         sent_packets_(paths) {}
 
   /// What the peer's own frames say about the paths.
@@ -68,6 +70,7 @@ class FrameSender {
   ArrivalLog& arrivals_;
   EventQueue& events_;
   RedundancyPolicy policy_;
+  OverloadPolicy overload_;
   SentPacketLog sent_packets_;
   bool needs_review_ = false;
   TimePoint pairing_timeout_ = kNever;

@@ -17,12 +17,6 @@ constexpr Duration kConfirmationSlack = 120ms;
 constexpr Duration kFanOutDelay = 50ms;
 // A recovery that outlasts this many frames is more likely an overload, which copies would worsen.
 constexpr std::uint32_t kFullRecoveryFrameCount = 10;
-// After a tower fails, the remaining links are full before any queue shows it. Frames are therefore
-// paired for a while after a link changes, if they could then still wait this long in a queue.
-constexpr Duration kDisturbanceMemory = 15s;
-constexpr Duration kCongestionMemory = 5s;
-constexpr Duration kPairingHeadroom = 2ms;
-constexpr Duration kThinningHeadroom = 14ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
 
@@ -52,7 +46,8 @@ std::int64_t predict_gap_frames(const Path& active, const Path& standby, Duratio
 
 }  // namespace
 
-RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, TimePoint now) const {
+RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, bool tolerates_queue,
+                                                        TimePoint now) const {
   Choice choice{.time_left = time_left};
   const auto offer_path = [&](Path* path) {
     if (path == nullptr || !can_meet_deadline(*path, time_left, now)) return;
@@ -62,53 +57,35 @@ RedundancyPolicy::Choice RedundancyPolicy::choose_paths(Duration time_left, Time
       choice.alternatives.push_back(path);
     }
   };
-  offer_path(selector_.get_active());
-  std::ranges::for_each(selector_.get_standbys(), offer_path);
+  Path* active = selector_.get_active();
+  offer_path(active);
+  const bool is_queued = choice.primary == nullptr && active->estimate.is_congested();
+  for (Path* standby : selector_.get_standbys()) {
+    // The same queue delays a standby on the same radios, even if it has not been measured there.
+    if (!is_queued || standby->avoids_radio_link(*active)) offer_path(standby);
+  }
+  if (choice.primary == nullptr && is_queued && tolerates_queue && active->has_lease(now) &&
+      active->estimate.get_base_delay() <= time_left) {
+    choice.primary = active;
+  }
   return choice;
 }
 
-bool RedundancyPolicy::should_pair_frame(Duration time_left, Duration interval,
-                                         TimePoint disturbance_time, bool is_in_group,
-                                         TimePoint now) const {
-  const Path* active = selector_.get_active();
-  if (!tuning_.pairs_frames || active == nullptr || selector_.get_recovery_time() != kNever)
-    return false;
-  const PathEstimate& estimate = active->estimate;
-  const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
-  // In a storm the headroom is being used, and single frames would only lengthen the queue.
-  const bool is_disturbed = now - disturbance_time < kDisturbanceMemory;
-  const Duration delay = is_congested && is_disturbed
-                             ? estimate.get_current_delay() + 2ms
-                             : estimate.get_pessimistic_delay() + kPairingHeadroom;
-  if ((!is_congested && !is_disturbed) || estimate.is_local() || delay + interval > time_left)
-    return false;
-  // Outside a group, a short queue comes from files, which would take the capacity saved.
-  if (!is_in_group && !is_disturbed && !estimate.is_overloaded()) return false;
-  // Pairing slows the detection of a failure, which matters while a standby could take over.
-  const PathSelector::Paths& standbys = selector_.get_standbys();
-  // A crew that has lost a tower is exposed only where it still uses cellular links.
-  const bool is_settled = is_in_group && is_disturbed && !active->uses_cellular_link();
-  return standbys.empty() || !standbys.front()->avoids_radio_link(*active) ||
-         estimate.is_overloaded() || is_settled;
-}
-
-bool RedundancyPolicy::should_thin_frames(Duration time_left, TimePoint disturbance_time,
-                                          TimePoint now) const {
-  const PathEstimate& estimate = selector_.get_active()->estimate;
-  return tuning_.thins_frames && now - disturbance_time < kDisturbanceMemory &&
-         !estimate.is_stale(now) && estimate.has_met_queue() &&
-         estimate.get_current_delay() + kFrameInterval + kThinningHeadroom > time_left;
-}
-
-FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted, TimePoint now) {
+FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubted,
+                                       bool tolerates_queue, TimePoint now) {
   FramePlan plan;
-  const Choice choice = choose_paths(time_left, now);
+  Choice choice = choose_paths(time_left, tolerates_queue, now);
   if (choice.primary == nullptr) return plan;
+  const bool is_recovering = selector_.get_recovery_time() != kNever || is_active_doubted;
+  if (!is_recovering) {
+    const auto unused = std::ranges::remove_if(choice.alternatives, &Path::uses_neighbor);
+    choice.alternatives.erase(unused.begin(), unused.end());
+  }
   plan.copies.push_back({choice.primary});
   plan.repeats_previous = tuning_.redundancy_mode == RedundancyMode::kRepeatPrevious;
 
   const Duration answer_age = now - choice.primary->answered_send_time;
-  if (selector_.get_recovery_time() != kNever || is_active_doubted) {
+  if (is_recovering) {
     plan_recovery(choice, plan, now);
     ++unconfirmed_frame_count_;
   } else if (answer_age > choice.primary->estimate.get_reply_timeout() + kConfirmationSlack) {
@@ -116,7 +93,7 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
     ++unconfirmed_frame_count_;
   } else {
     plan_steady(choice, plan);
-    unconfirmed_frame_count_ = 0;
+    unconfirmed_frame_count_ = fan_out_count_ = 0;
   }
   frames_since_request_ = plan.copies.front().requests_feedback ? 0 : frames_since_request_ + 1;
   return plan;
@@ -133,15 +110,17 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
   if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
     plan.copies.push_back({choice.alternatives.front()});
   const TimePoint recovery_time = selector_.get_recovery_time();
-  if (has_other_radio && recovery_time != kNever && now - recovery_time >= kFanOutDelay) {
-    PathSelector::Paths others = selector_.get_link_pair_paths(now);
-    others.insert(others.end(), choice.alternatives.begin(), choice.alternatives.end());
+  if (recovery_time != kNever && now - recovery_time >= (has_other_radio ? kFanOutDelay : 0ms)) {
+    PathSelector::Paths others = selector_.get_fallback_paths(now);
     const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
-      return !path->is_healthy(now) || !can_meet_deadline(*path, choice.time_left, now) ||
+      // Over the same radios, a copy would wait in the queue that may be the cause.
+      return (!path->avoids_radio_link(*choice.primary) &&
+              choice.primary->is_near_congestion(now)) ||
+             !can_meet_deadline(*path, choice.time_left, now) ||
              std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
     });
     others.erase(unusable.begin(), unusable.end());
-    if (!others.empty()) plan.copies.push_back({others[index / copy_period % others.size()]});
+    if (!others.empty()) plan.copies.push_back({others[fan_out_count_++ % others.size()]});
   }
   for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
 }

@@ -33,19 +33,12 @@ class RedundancyPolicy {
       : selector_(selector), tuning_(tuning) {}
 
   /// Plans a frame that must arrive within `time_left`. `is_active_doubted` says that the peer's
-  /// frames over the links of the active path are overdue.
-  [[nodiscard]] FramePlan plan_frame(Duration time_left, bool is_active_doubted, TimePoint now);
+  /// frames over the links of the active path are overdue. With `tolerates_queue`, a frame that
+  /// only a queue would make late is still sent, since the queue may have drained by now.
+  /// Precondition: there is an active path.
+  [[nodiscard]] FramePlan plan_frame(Duration time_left, bool is_active_doubted,
+                                     bool tolerates_queue, TimePoint now);
 
-  /// Returns whether a frame should wait `interval` for the next one, and share its packet.
-  /// `disturbance_time` is when either end last lost or changed a link.
-  [[nodiscard]] bool should_pair_frame(Duration time_left, Duration interval,
-                                       TimePoint disturbance_time, bool is_in_group,
-                                       TimePoint now) const;
-
-  /// Returns whether every third frame should be skipped, because the links are overloaded and
-  /// frames are too slow to pair. Short gaps in many streams then replace long gaps in the slowest.
-  [[nodiscard]] bool should_thin_frames(Duration time_left, TimePoint disturbance_time,
-                                        TimePoint now) const;
   void record_skipped_frame() { ++frames_since_request_; }
 
   /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
@@ -60,7 +53,7 @@ class RedundancyPolicy {
     Duration time_left{};
   };
 
-  [[nodiscard]] Choice choose_paths(Duration time_left, TimePoint now) const;
+  [[nodiscard]] Choice choose_paths(Duration time_left, bool tolerates_queue, TimePoint now) const;
   void plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now);
   void plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now);
   void plan_steady(const Choice& choice, FramePlan& plan);
@@ -69,6 +62,7 @@ class RedundancyPolicy {
   const Tuning& tuning_;
   std::uint32_t frames_since_request_ = 0;
   std::uint32_t unconfirmed_frame_count_ = 0;
+  std::uint32_t fan_out_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -1,0 +1,69 @@
+#include "voice/overload_policy.h"
+
+namespace roamlink {
+namespace {
+
+// After a tower fails, the remaining links are full before any queue shows it. Frames are therefore
+// paired for a while after a link changes.
+constexpr Duration kDisturbanceMemory = 15s;
+constexpr Duration kCongestionMemory = 5s;
+// If a pair is slightly too slow, only its first frame is late, so pairing takes this risk.
+constexpr Duration kPairingTolerance = 2ms;
+// With less slack than this a frame is sent alone, so that skipping every third one saves as much
+// as skipping one after each pair.
+constexpr Duration kPairSlack = 24ms;
+// A queue that grows at a tenth of the link's rate delays feedback by this much beyond its timeout.
+constexpr Duration kStormFeedbackAllowance = 30ms;
+
+}  // namespace
+
+bool OverloadPolicy::is_disturbed(TimePoint now) const {
+  return now - paths_.get_table().get_disturbance_time() < kDisturbanceMemory;
+}
+
+bool OverloadPolicy::is_in_storm(TimePoint now) const {
+  return paths_.is_crew_call() && is_disturbed(now);
+}
+
+bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint now) const {
+  const PathSelector& selector = paths_.get_selector();
+  const Path* active = selector.get_active();
+  if (!tuning_.pairs_frames || active == nullptr || selector.get_recovery_time() != kNever)
+    return false;
+  const PathEstimate& estimate = active->estimate;
+  const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
+  const bool is_disturbed = this->is_disturbed(now);
+  const bool is_in_group = paths_.is_in_group();
+  // In a storm the headroom is being used, and single frames would only lengthen the queue.
+  const Duration delay = is_congested && is_disturbed
+                             ? estimate.get_current_delay()
+                             : estimate.get_pessimistic_delay() - kPairingTolerance;
+  if ((!is_congested && !is_disturbed) || estimate.is_local() || delay + interval > time_left)
+    return false;
+  // Outside a group, a short queue comes from files, which would take the capacity saved.
+  if (!is_in_group && !is_disturbed && !estimate.is_overloaded()) return false;
+  // Pairing slows the detection of a failure, which matters while a standby could take over.
+  // A crew that has lost a tower is exposed only where it still uses cellular links.
+  const bool is_settled = is_in_group && is_disturbed && !active->uses_cellular_link();
+  return !selector.has_independent_standby() || estimate.is_overloaded() || is_settled;
+}
+
+std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration time_left,
+                                            TimePoint now) const {
+  const PathEstimate& estimate = paths_.get_selector().get_active()->estimate;
+  if (!tuning_.thins_frames || !is_in_storm(now) || estimate.is_stale(now) ||
+      !estimate.has_met_queue())
+    return 0;
+  // The frames that are still sent end the gap as soon as the queue has drained.
+  if (estimate.get_optimistic_delay(now) > time_left) return 2;
+  const bool can_pair = estimate.get_current_delay() + kPairSlack <= time_left;
+  return can_pair || estimate.is_overloaded() || sequence % 3 == 1 ? 1 : 0;
+}
+
+Duration OverloadPolicy::get_feedback_allowance(TimePoint now) const {
+  return is_in_storm(now) && !paths_.get_selector().has_independent_standby()
+             ? kStormFeedbackAllowance
+             : Duration{};
+}
+
+}  // namespace roamlink
