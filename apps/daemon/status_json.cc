@@ -63,6 +63,7 @@ Json describe_peer(const Endpoint& endpoint, const PeerStatus& peer) {
   return {{"name", peer.name},
           {"state", to_string(peer.state)},
           {"handshake_count", peer.handshake_count},
+          {"ms_since_answer", peer.time_since_answer / std::chrono::milliseconds(1)},
           {"paths", describe_all(peer.paths, describe_path)},
           {"calls", describe_all(peer.calls,
                                  [&](CallId id) { return describe_call(endpoint.get_call(id)); })}};

@@ -50,7 +50,7 @@ std::string format_status(const Json& status, bool owns_endpoint) {
   const Json& peers = status.at("peers");
   append_section("Links", status.at("links"),
                  {"name", "kind", "responsive", "metered", "server_rtt_ms", "addresses"});
-  append_section("Peers", peers, {"name", "state", "handshake_count"});
+  append_section("Peers", peers, {"name", "state", "ms_since_answer", "handshake_count"});
   Json paths = collect_peer_rows(peers, "paths");
   erase_if(paths.get_ref<Json::array_t&>(),
            [](const Json& path) { return path.at("role") == "other" && !path.at("has_lease"); });

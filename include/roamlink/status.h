@@ -44,6 +44,9 @@ struct PeerStatus {
   std::uint32_t handshake_count = 0;
   std::vector<CallId> calls;
   std::vector<PathStatus> paths;
+  /// Up to about 4 s in a silent call; it grows while the connection is held. Zero before the
+  /// handshake completes.
+  Duration time_since_answer{};
 };
 
 struct LinkStatus {

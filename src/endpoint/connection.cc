@@ -41,6 +41,7 @@ PeerStatus Connection::get_status(TimePoint now) const {
   for (const CallState& call : calls_.get_calls()) status.calls.push_back(call.id);
   if (!channel_) return status;
   status.paths = channel_->get_paths().get_path_statuses(now);
+  status.time_since_answer = now - channel_->get_paths().get_evidence_time();
   if (channel_->get_paths().get_selector().has_confirmed_path_before()) {
     const bool is_held = has_sessions() && now >= hold_time_;
     status.state = is_held ? ConnectionState::kHeld : ConnectionState::kConnected;

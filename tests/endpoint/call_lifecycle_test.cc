@@ -89,6 +89,15 @@ TEST_F(CallLifecycleTest, ClosingTheEndpointDeliversLastFrame) {
   EXPECT_THAT(bob.core->get_status(network.now).peers, IsEmpty());
 }
 
+TEST_F(CallLifecycleTest, StatusHasTheTimeSinceTheLastAnswer) {
+  network.talk(alice, network.connect(alice, bob), 50);
+  network.segments[0].is_up = false;
+  network.run_for(10s);
+  const Duration time = alice.core->get_peer_status("bob", network.now).value().time_since_answer;
+  EXPECT_GE(time, 10s);
+  EXPECT_LT(time, 10500ms);
+}
+
 TEST_F(CallLifecycleTest, CalleeCanDecline) {
   network.connect(alice, bob);
   bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
