@@ -1,6 +1,5 @@
 #include "monitoring_server.h"
 
-#include <absl/strings/strip.h>
 #include <httplib.h>
 
 #include "platform/io/file_descriptor.h"
@@ -13,12 +12,6 @@ namespace {
 constexpr std::size_t kThreadCount = 4;
 constexpr std::chrono::seconds kIoTimeout(1);
 constexpr int kServiceUnavailable = 503;
-
-std::string format_ip(const SocketAddress& address) {
-  const std::string text = address.to_string();
-  return std::string(
-      absl::StripSuffix(absl::StripPrefix(text.substr(0, text.rfind(':')), "["), "]"));
-}
 
 void answer_health_check(const RegistryStatus& status, httplib::Response& response) {
   std::string state = "ok\n";
@@ -48,7 +41,7 @@ Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
   server->Get("/healthz", [take_snapshot](const httplib::Request&, httplib::Response& response) {
     answer_health_check(take_snapshot().registry, response);
   });
-  if (!server->bind_to_port(format_ip(address), address.get_port())) {
+  if (!server->bind_to_port(format_ip_address(address), address.get_port())) {
     const int error_number = errno;
     return make_system_error("cannot serve metrics on TCP address " + address.to_string(),
                              error_number);

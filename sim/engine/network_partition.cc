@@ -28,16 +28,20 @@ void NetworkPartition::schedule_core_arrival(DatagramPointer datagram, AddressOw
 }
 
 void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time) {
+  observe_delivery(*datagram, time);
   const Index phone = datagram->target_phone;
-  if (datagram->origin.is_for_gateway) {
-    gateways_.record_arrival(*datagram, time);
-  } else {
-    restore_first_hop(datagram->origin);
-    lease_checker_.observe_arrival(*datagram, time);
-  }
-  get_trace().add_datagram(*datagram, std::nullopt, time);
   post_event(*get_context().by_phone[phone], EventKind::kDelivery, phone, time,
              std::move(datagram));
+}
+
+void NetworkPartition::observe_delivery(Datagram& datagram, RunTime time) {
+  if (datagram.origin.is_for_gateway) {
+    gateways_.record_arrival(datagram, time);
+  } else {
+    restore_first_hop(datagram.origin);
+    lease_checker_.observe_arrival(datagram, time);
+  }
+  get_trace().add_datagram(datagram, std::nullopt, time);
 }
 
 void NetworkPartition::handle_drop(const Datagram& datagram, DropCause cause, DropSide side,

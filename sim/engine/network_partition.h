@@ -8,16 +8,20 @@ namespace roamlink::sim {
 
 /// The links, LANs and gateways of one region. It lags its phones by one lookahead, so that it has
 /// everything that they sent.
-class NetworkPartition final : public Partition, private NetworkListener {
+class NetworkPartition : public Partition, private NetworkListener {
  public:
   NetworkPartition(const PartitionContext& context, Index region);
 
   void finish() override;
 
- private:
-  void handle_event(SimulationEvent event) override;
+ protected:
   void schedule_core_arrival(DatagramPointer datagram, AddressOwner owner, RunTime time) override;
   void schedule_delivery(DatagramPointer datagram, RunTime time) override;
+  /// Shows the checkers a datagram that reaches a phone, and makes its origin the first sender.
+  void observe_delivery(Datagram& datagram, RunTime time);
+
+ private:
+  void handle_event(SimulationEvent event) override;
   void handle_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) override;
 
   RegionNetwork network_;

@@ -14,6 +14,8 @@ namespace roamlink::load {
 namespace {
 
 constexpr int kMaxThreadCount = 256;
+/// Shard 0 has a thread and a connection for each.
+constexpr std::size_t kMaxShardCount = 1000;
 
 struct RunArguments {
   std::string scenario_path;
@@ -28,10 +30,11 @@ Result<void> parse_shard(const std::string& text, RunOptions& options) {
   char separator = 0;
   stream >> options.shard_index >> separator >> options.shard_count;
   if (stream.fail() || !stream.eof() || separator != '/' || text.find('-') != std::string::npos ||
-      options.shard_index >= options.shard_count) {
+      options.shard_index >= options.shard_count || options.shard_count > kMaxShardCount) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        fmt::format("--shard {}: expected INDEX/COUNT with 0 <= INDEX < COUNT, such as 0/4", text));
+        fmt::format("--shard {}: expected INDEX/COUNT with 0 <= INDEX < COUNT <= {}, such as 0/4",
+                    text, kMaxShardCount));
   }
   if (options.shard_count > 1 && options.fleet_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -57,29 +60,29 @@ Result<void> report_summary(const Json& summary, bool is_json) {
   return {};
 }
 
-Result<sim::World> load_world(const RunArguments& arguments) {
-  return sim::load_scenario(arguments.scenario_path, arguments.load_options)
-      .and_then([&](const auto& scenario) { return sim::build_world(scenario, arguments.seed); });
-}
-
-Result<Json> run_world(RunArguments& arguments, const sim::World& world) {
-  const RunOptions& options = arguments.options;
-  if (world.calls.empty() && world.transfers.empty()) return run_pool_load(world, options);
+Result<Json> run_world(RunArguments& arguments, sim::World world) {
+  RunOptions& options = arguments.options;
+  const bool is_pool_load = world.calls.empty() && world.transfers.empty();
+  if (is_pool_load && !options.report_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--report needs a scenario with calls or transfers");
+  }
+  if (is_pool_load) return run_pool_load(world, options);
   if (options.ends_with_input) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--end-with-stdin needs a scenario without calls and transfers");
   }
-  // Each shard is a smaller world of its own, so that it can check both ends of every session.
-  arguments.load_options.scale /= static_cast<double>(options.shard_count);
-  arguments.seed += options.shard_index;
-  return load_world(arguments).and_then(
-      [&](sim::World shard) { return run_endpoint_load(std::move(shard), options); });
+  options.workload_description = fmt::format(
+      "{} with seed {}, {} phones, {} calls and overrides [{}]", world.scenario.name, world.seed,
+      world.phones.size(), world.calls.size(), fmt::join(arguments.load_options.overrides, ", "));
+  return run_endpoint_load(std::move(world), options);
 }
 
 Result<void> run_scenario(RunArguments& arguments) {
   return parse_shard(arguments.shard, arguments.options)
-      .and_then([&] { return load_world(arguments); })
-      .and_then([&](const sim::World& world) { return run_world(arguments, world); })
+      .and_then([&] { return sim::load_scenario(arguments.scenario_path, arguments.load_options); })
+      .and_then([&](const auto& scenario) { return sim::build_world(scenario, arguments.seed); })
+      .and_then([&](sim::World world) { return run_world(arguments, std::move(world)); })
       .and_then(
           [&](const Json& summary) { return report_summary(summary, arguments.options.is_json); });
 }
@@ -117,6 +120,12 @@ void add_run_command(CLI::App& program, RunArguments& arguments) {
       ->check(CLI::Range(1, kMaxThreadCount));
   command.add_flag("--end-with-stdin", options.ends_with_input,
                    "End the scenario early, and report as usual, when the pipe on stdin is closed");
+  command
+      .add_option("--report", options.report_path,
+                  "Shard 0 writes a self-contained HTML report to this file")
+      ->check([](const std::string& path) {
+        return CLI::ExistingDirectory(std::filesystem::absolute(path).parent_path().string());
+      });
   add_json_flag(command, options.is_json);
   set_action(command, [&] { return run_scenario(arguments); });
 }

@@ -81,6 +81,12 @@ class ViolationLog {
   [[nodiscard]] std::uint64_t get_total_count() const;
   [[nodiscard]] const std::vector<Violation>& get_examples() const { return examples_; }
 
+  /// Writes to or reads from a cereal archive.
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(counts_, examples_);
+  }
+
  private:
   void add_example(Violation violation);
 

@@ -183,7 +183,7 @@ std::string format_verdict(const World& world, const Summary& summary) {
 }  // namespace
 
 std::string format_html_report(const World& world, const RunRecord& record, const Summary& summary,
-                               const Json& summary_json) {
+                               const Json& summary_json, std::string_view method) {
   std::string charts;
   for (const Chart& chart :
        {make_tail_chart(summary, "Percent of streams with at least this audio gap",
@@ -201,14 +201,15 @@ std::string format_html_report(const World& world, const RunRecord& record, cons
   return fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8">
 <meta name="viewport" content="width=device-width"><title>{0}</title><style>{1}</style>
-<h1>{0}</h1><p>{2}</p><p>Simulated: {3} phones, {4} calls, {5} transfers, {6} servers, seed {7}.</p>
+<h1>{0}</h1><p>{2}</p><p>{13}: {3} phones, {4} calls, {5} transfers, {6} servers, seed {7}.</p>
 {8}<div class="charts">{9}</div><h2>Metrics</h2>{10}<h2>Streams by class</h2><table>{11}</table>
 <h2>Worst samples</h2>{12}</html>
 )",
       escape_html(world.scenario.name), kStyle, escape_html(world.scenario.description),
       world.phones.size(), world.calls.size(), world.transfers.size(), world.servers.size(),
       world.seed, format_verdict(world, summary), charts, format_metric_table(summary_json),
-      stream_rows, format_lines(format_worst_samples({&world, 1}, summary, kWorstSampleCount)));
+      stream_rows, format_lines(format_worst_samples({&world, 1}, summary, kWorstSampleCount)),
+      method);
 }
 
 }  // namespace roamlink::sim

@@ -9,6 +9,7 @@ namespace roamlink::sim {
 /// Returns a self-contained page with the metrics, their distributions and the run over time.
 /// `summary_json` comes from `format_summary_json`.
 [[nodiscard]] std::string format_html_report(const World& world, const RunRecord& record,
-                                             const Summary& summary, const Json& summary_json);
+                                             const Summary& summary, const Json& summary_json,
+                                             std::string_view method = "Simulated");
 
 }  // namespace roamlink::sim

@@ -64,7 +64,8 @@ std::optional<LinkConfig> World::get_link_config(const Link& link, RunTime time)
   const LinkEpoch& epoch = link.get_epoch(time);
   if (!epoch.is_reported_up) return std::nullopt;
   const LinkProfile& profile = get_profile(link.epochs.front());
-  LinkConfig config{.name = link.name, .kind = profile.kind, .is_metered = profile.is_metered};
+  LinkConfig config{
+      .name = link.name, .kind = profile.kind, .is_metered = profile.is_metered, .mtu = link_mtu};
   for (const std::optional<LinkAddress>& address : epoch.addresses) {
     if (address) config.addresses.push_back(address->local);
   }

@@ -177,6 +177,7 @@ struct Transfer : Session {
 struct World {
   Scenario scenario;
   std::uint64_t seed = 0;
+  std::uint16_t link_mtu = 1500;  ///< What the operating system reports for every link.
   /// Shared links, LANs and gateways belong to one region, and so do all phones that use them.
   Index region_count = 0;
   std::vector<Phone> phones;

@@ -1,1 +1,1 @@
-roamlink_add_module(load_endpoints roamlink_load_common roamlink_sim_engine roamlink_sim_analysis)
+roamlink_add_module(load_endpoints roamlink_load_shards roamlink_sim_engine roamlink_sim_analysis)

@@ -2,130 +2,133 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "common/termination_signal.h"
+#include "platform/fleet/file_io.h"
 #include "platform/fleet/fleet_directory.h"
-#include "platform/io/clock.h"
 #include "platform/io/file_descriptor.h"
 #include "sim/analysis/analysis.h"
 #include "sim/load/common/local_pool.h"
-#include "sim/load/endpoints/endpoint_worker.h"
+#include "sim/load/endpoints/datagram_label.h"
+#include "sim/load/endpoints/shard_run.h"
+#include "sim/report/html_report.h"
 #include "sim/report/json_report.h"
 #include "sim/report/text_report.h"
 
 namespace roamlink::load {
 namespace {
 
-using Workers = std::vector<std::unique_ptr<EndpointWorker>>;
-
 constexpr auto kFaultPollInterval = 5ms;
-/// The certificates of each shard take a range of this size, above those of enrolled devices.
-constexpr std::uint32_t kSerialsPerShard = 2'000'000;
 
-/// A group of phones holds about this many call ends and phones together.
-constexpr std::size_t kPhoneGroupWeight = 150;
-/// A region's network and sockets cost about this fraction of what its phones do.
-constexpr double kNetworkWeightRatio = 0.4;
-
-/// Gives each network, and then each group of phones, to the worker with the least work so far.
-Workers create_workers(sim::PartitionContext& context, PoolMirror& mirror, std::size_t count) {
-  const sim::World& world = context.world;
-  context.by_region.resize(world.region_count);
-  context.by_phone.resize(world.phones.size());
-  Workers workers;
-  while (workers.size() < count)
-    workers.push_back(std::make_unique<EndpointWorker>(context, mirror));
-  std::vector<double> loads(count);
-  const auto select_worker = [&](double weight) -> EndpointWorker& {
-    const auto load = std::ranges::min_element(loads);
-    *load += weight;
-    return *workers[load - loads.begin()];
-  };
-  const auto get_weight = [](const sim::Phone& phone) {
-    return 1.0 + static_cast<double>(phone.calls.size());
-  };
-  std::vector<double> region_weights(world.region_count);
-  for (const sim::Phone& phone : world.phones) region_weights[phone.region] += get_weight(phone);
-  for (sim::Index region = 0; region < world.region_count; ++region) {
-    select_worker(kNetworkWeightRatio * region_weights[region]).add_network(region);
-  }
-  // Backwards, since the last population usually has the heaviest phones: the dispatchers.
-  for (auto end = static_cast<sim::Index>(world.phones.size()), first = end; end > 0; end = first) {
-    double weight = 0;
-    while (first > 0 && weight < kPhoneGroupWeight &&
-           world.phones[first - 1].region == world.phones[end - 1].region) {
-      weight += get_weight(world.phones[--first]);
-    }
-    select_worker(weight).add_phones(first, end, mirror.get_fleet());
-  }
-  return workers;
-}
-
-Result<Json> summarize_run(const sim::World& world, const sim::RunRecord& record,
-                           const Workers& workers, bool is_json) {
-  sim::Summary summary = sim::analyze_run(world, record);
+sim::Summary summarize_run(const sim::World& world, const ShardRecord& record) {
+  sim::Summary summary = sim::analyze_run(world, record.run);
   summary.distributions.erase("relay_cores");  // Only modelled servers report these.
   summary.distributions.erase("registry_cores");
-  sim::Distribution& lags = summary.distributions["generator_lag_ms"];
-  for (const auto& worker : workers) {
-    const SocketPartition& sockets = worker->get_sockets();
-    if (!sockets.get_result()) return tl::unexpected(sockets.get_result().error());
-    summary.counts["sockets"] += sockets.get_socket_count();
-    const std::size_t first_period = world.scenario.measurement.steady_start / sim::kFrameInterval;
-    for (const Duration lag : worker->get_lags() | std::views::drop(first_period)) {
-      lags.add({to_milliseconds(lag)});
-    }
+  for (const GeneratorRecord& generator : record.generators) {
+    generator.add_to_summary(world, summary);
   }
-  lags.sort();
-  summary.counts["acknowledged_updates"] = 0;
-  for (const sim::PhoneRecord& phone : record.phones) {
+  for (auto& [name, distribution] : summary.distributions) distribution.sort();
+  for (const sim::PhoneRecord& phone : record.run.phones) {
     summary.counts["acknowledged_updates"] += phone.registrations.size();
   }
+  return summary;
+}
+
+/// Writes the report, and returns the examples of violations followed by the summary.
+Result<Json> analyze_record(const sim::World& world, const ShardRecord& record,
+                            const RunOptions& options) {
+  const sim::Summary summary = summarize_run(world, record);
+  Json lines = Json::array();
   for (const sim::Violation& violation : summary.violations.get_examples()) {
-    const Json json = sim::format_violation_json(world, violation);
-    print_record(is_json, json, sim::format_violation_text(json));
+    lines.push_back(sim::format_violation_json(world, violation));
   }
-  return sim::format_summary_json(world, summary);
+  lines.push_back(sim::format_summary_json(world, summary));
+  if (options.report_path.empty()) return lines;
+  const std::string page =
+      sim::format_html_report(world, record.run, summary, lines.back(), "Real sockets");
+  return write_file_atomically(options.report_path, as_byte_view(page), kPublicFileMode).map([&] {
+    return lines;
+  });
+}
+
+/// Shard 0 merges and analyzes the records. Every shard gets the result of `analyze_record`.
+Result<Json> analyze_all_records(const sim::World& world,
+                                 const std::vector<ShardAssignment>& shards, ShardRecord& record,
+                                 ShardGroup& group, const RunOptions& options) {
+  const bool is_first = options.shard_index == 0;
+  return group
+      .collect_messages(is_first ? ""
+                                 : encode_shard_record(world, shards[options.shard_index], record))
+      .and_then([&](std::vector<std::string> messages) -> Result<Json> {
+        if (!is_first) return Json();
+        for (std::size_t index = 1; index < messages.size(); ++index) {
+          merge_shard_record(world, shards[index], std::move(messages[index]), record);
+        }
+        return analyze_record(world, record, options);
+      })
+      .and_then([&](const Json& lines) { return group.share_message(format_json(lines)); })
+      .map([](const std::vector<std::string>& messages) { return Json::parse(messages.front()); });
+}
+
+Result<Json> run_with_pool(sim::World& world, const std::filesystem::path& fleet_directory,
+                           const RunOptions& options, Supervisor supervise) {
+  const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  const Result<std::unique_ptr<ShardGroup>> group = ShardGroup::join(*authority, options);
+  if (!group) return tl::unexpected(group.error());
+  if (!options.fleet_directory.empty()) {
+    // The pool may hold records and bindings of real devices and of earlier runs.
+    for (sim::Phone& phone : world.phones) {
+      phone.name = fmt::format("load.{:08x}.{}", (*group)->get_run_id(), phone.name);
+    }
+  }
+  const std::vector<ShardAssignment> shards = assign_shards(world, options.shard_count);
+  return run_shard(world, shards[options.shard_index], *authority, **group, options, supervise)
+      .and_then([&](ShardRecord record) {
+        return analyze_all_records(world, shards, record, **group, options);
+      })
+      .map([&](const Json& lines) {
+        for (std::size_t index = 0; index + 1 < lines.size(); ++index) {
+          print_record(options.is_json, lines[index], sim::format_violation_text(lines[index]));
+        }
+        return lines.back();
+      });
+}
+
+/// Adds the CPU time of the servers in the fault window to the summary.
+Result<Json> run_with_local_pool(sim::World& world, const RunOptions& options) {
+  const TerminationSignal termination;
+  const Result<std::unique_ptr<LocalPool>> pool = LocalPool::start(world);
+  if (!pool) return tl::unexpected(pool.error());
+  const sim::MeasurementSettings& measurement = world.scenario.measurement;
+  const sim::Interval window{measurement.fault_time, measurement.fault_time + measurement.window};
+  std::map<sim::RunTime, Duration> cpu_times;
+  const auto supervise = [&](sim::RunTime time) -> Result<void> {
+    if (window.contains(time)) cpu_times[time] = (*pool)->measure_cpu_time();
+    (*pool)->apply_faults(time);
+    if (!termination.wait_for(kFaultPollInterval)) return {};
+    return make_error(ErrorCode::kClosed, "the run was interrupted");
+  };
+  return run_with_pool(world, (*pool)->get_fleet_directory(), options, supervise)
+      .map([&](Json summary) {
+        if (cpu_times.size() < 2) return summary;
+        const auto& [first_time, first_cpu_time] = *cpu_times.begin();
+        const auto& [last_time, last_cpu_time] = *cpu_times.rbegin();
+        summary["server_cores"] =
+            to_seconds(last_cpu_time - first_cpu_time) / to_seconds(last_time - first_time);
+        return summary;
+      });
 }
 
 }  // namespace
 
 Result<Json> run_endpoint_load(sim::World world, const RunOptions& options) {
-  const TerminationSignal termination;
   raise_descriptor_limit();
-  Result<std::unique_ptr<LocalPool>> pool = nullptr;
-  if (options.fleet_directory.empty()) {
-    pool = LocalPool::start(world);
-  } else {
-    for (sim::Phone& phone : world.phones) {
-      phone.name = fmt::format("load.{}.{}", options.shard_index, phone.name);
-    }
-  }
-  if (!pool) return tl::unexpected(pool.error());
-  const auto mirror = load_fleet_authority(*pool ? (*pool)->get_fleet_directory().string()
-                                                 : options.fleet_directory)
-                          .and_then([&](const FleetAuthority& authority) {
-                            return PoolMirror::create(world, authority,
-                                                      (options.shard_index + 1) * kSerialsPerShard);
-                          });
-  if (!mirror) return tl::unexpected(mirror.error());
-
-  sim::RunRecord record(world);
-  const sim::TraceOptions no_trace;
-  sim::PartitionContext context{world, record, no_trace};
-  const Workers workers = create_workers(context, **mirror, options.thread_count);
-  const TimePoint start_time = select_start_time(options);
-  announce_start(options);
-  for (const auto& worker : workers) worker->start(start_time);
-  bool is_interrupted = false;
-  while (!is_interrupted && read_clock() - start_time < world.scenario.duration) {
-    if (*pool) (*pool)->apply_faults(read_clock() - start_time);
-    is_interrupted = termination.wait_for(kFaultPollInterval);
-  }
-  for (const auto& worker : workers) worker->stop();
-  if (is_interrupted) return make_error(ErrorCode::kClosed, "the run was interrupted");
-  return summarize_run(world, record, workers, options.is_json);
+  world.link_mtu = kLinkMtu;
+  if (options.fleet_directory.empty()) return run_with_local_pool(world, options);
+  return run_with_pool(world, options.fleet_directory, options, [](sim::RunTime /*time*/) {
+    std::this_thread::sleep_for(kFaultPollInterval);
+    return Result<void>();
+  });
 }
 
 }  // namespace roamlink::load

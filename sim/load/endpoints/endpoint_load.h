@@ -6,8 +6,9 @@
 
 namespace roamlink::load {
 
-/// Runs the calls and transfers of `world` in real time against real servers, and returns the
-/// summary of the simulator's analysis. Prints examples of violations. A shard has a whole World.
+/// Runs this shard's part of the calls and transfers of `world` in real time against real servers.
+/// Prints examples of violations, and returns the summary of the simulator's analysis over all
+/// shards.
 [[nodiscard]] Result<Json> run_endpoint_load(sim::World world, const RunOptions& options);
 
 }  // namespace roamlink::load

@@ -1,65 +1,86 @@
 #include "sim/load/endpoints/endpoint_worker.h"
 
 #include "platform/io/clock.h"
-#include "sim/engine/network_partition.h"
 #include "sim/engine/phone_partition.h"
+#include "sim/load/endpoints/socket_network.h"
 
 namespace roamlink::load {
 namespace {
 
-/// The resolution of every timer and modelled delay.
-constexpr Duration kTickInterval = 250us;
+/// The resolution of every timer and modelled delay. A thread sleeps between ticks and then polls
+/// its sockets, because a wake-up for each datagram costs more than the datagram on a virtual
+/// machine.
+constexpr Duration kTickInterval = 500us;
 
 }  // namespace
 
-EndpointWorker::EndpointWorker(sim::PartitionContext& shared_context, PoolMirror& mirror)
-    : shared_context_(shared_context),
-      context_(shared_context),
-      sockets_(context_, mirror, loop_, start_time_),
-      timer_(loop_, [this] { run_partitions(); }) {
-  context_.by_server.assign(context_.world.servers.size(), &sockets_);
-}
+EndpointWorker::EndpointWorker(sim::PartitionContext& context, SocketContext& socket_context)
+    : context_(context),
+      socket_context_(socket_context),
+      sockets_(context, socket_context, record_) {}
 
 void EndpointWorker::add_network(sim::Index region) {
-  networks_.push_back(std::make_unique<sim::NetworkPartition>(context_, region));
-  shared_context_.by_region[region] = networks_.back().get();
+  networks_.push_back(std::make_unique<SocketNetwork>(context_, region, socket_context_));
+  context_.by_region[region] = networks_.back().get();
 }
 
-void EndpointWorker::add_phones(sim::Index first, sim::Index end, const sim::Fleet& fleet) {
-  phones_.push_back(std::make_unique<sim::PhonePartition>(shared_context_, fleet, first, end));
-  std::fill_n(shared_context_.by_phone.begin() + first, end - first, phones_.back().get());
+void EndpointWorker::add_endpoints(std::span<const sim::Index> phones) {
+  phones_.push_back(std::make_unique<sim::PhonePartition>(
+      context_, socket_context_.mirror.get_fleet(), phones.front(), phones.back() + 1));
+  for (const sim::Index phone : phones) context_.by_phone[phone] = phones_.back().get();
 }
 
-void EndpointWorker::start(TimePoint start_time) {
-  context_.by_region = shared_context_.by_region;
-  context_.by_phone = shared_context_.by_phone;
-  start_time_ = start_time;
-  timer_.set_deadline(start_time);
-  thread_.emplace(loop_, "load-phones");
+Result<void> EndpointWorker::open_sockets(std::span<const sim::Index> phones) {
+  for (const sim::Index phone : phones) {
+    if (Result<void> opened = sockets_.open_sockets(phone); !opened) return opened;
+  }
+  return {};
 }
 
-void EndpointWorker::stop() {
-  thread_.reset();
+void EndpointWorker::start() {
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_ticks(stop_token); });
+}
+
+GeneratorRecord EndpointWorker::stop() {
+  thread_ = {};
   for (const auto& network : networks_) network->finish();
+  return std::move(record_);
 }
 
-void EndpointWorker::run_partitions() {
-  const TimePoint tick_time = read_clock();
-  const sim::RunTime end = context_.world.scenario.duration - 1ns;
-  const auto read_run_time = [&] { return std::min(read_clock() - start_time_, end); };
-  Duration lag = sockets_.run_in_real_time(read_run_time());
-  for (const auto& network : networks_) network->run_until(read_run_time());
+void EndpointWorker::run_ticks(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "load-worker");
+  while (!stop_token.stop_requested()) {
+    const TimePoint tick_time = read_clock();
+    if (tick_time >= socket_context_.start_time) run_tick();
+    std::this_thread::sleep_for(tick_time + kTickInterval - read_clock());
+  }
+}
+
+void EndpointWorker::run_tick() {
+  Duration lag{};
   for (const auto& partition : phones_) {
     lag = std::max(lag, partition->run_in_real_time(read_run_time()));
   }
   for (const auto& network : networks_) network->run_until(read_run_time());
-  const sim::RunTime now = read_run_time();
+  sockets_.receive_datagrams();
+  sockets_.run_until(read_run_time());
+  record_lag(lag, read_run_time());
+}
+
+sim::RunTime EndpointWorker::read_run_time() const {
+  return std::min(read_clock() - socket_context_.start_time,
+                  context_.world.scenario.duration - 1ns);
+}
+
+void EndpointWorker::record_lag(Duration lag, sim::RunTime now) {
+  const Duration elapsed = now - context_.world.scenario.measurement.steady_start;
+  if (elapsed < Duration::zero()) return;
+  std::vector<Duration>& lags = record_.lags;
   // A tick that spans several periods delayed the events of each of them.
-  while (std::ssize(lags_) <= now / sim::kFrameInterval) {
-    lags_.push_back(now - std::ssize(lags_) * sim::kFrameInterval);
+  while (std::ssize(lags) <= elapsed / sim::kFrameInterval) {
+    lags.push_back(elapsed - std::ssize(lags) * sim::kFrameInterval);
   }
-  lags_.back() = std::max(lags_.back(), lag);
-  if (now < end) timer_.set_deadline(tick_time + kTickInterval);
+  lags.back() = std::max(lags.back(), lag);
 }
 
 }  // namespace roamlink::load

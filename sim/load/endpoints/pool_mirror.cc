@@ -5,13 +5,14 @@
 #include "crypto/pool_key.h"
 #include "crypto/random_sources.h"
 #include "crypto/relay_authentication.h"
+#include "sim/load/endpoints/datagram_label.h"
 #include "sim/world/address_plan.h"
 
 namespace roamlink::load {
 namespace {
 
-/// Longer than a relay holds a packet.
-constexpr Duration kOriginRetentionPeriod = 3s;
+/// Above the serials of enrolled devices.
+constexpr std::uint32_t kFirstPhoneSerial = 0x4000'0000;
 
 /// Makes FleetAuthority::create derive the keys of an existing fleet.
 class RootSecretSource final : public RandomSource {
@@ -25,8 +26,8 @@ class RootSecretSource final : public RandomSource {
   SymmetricKey secret_;
 };
 
-Result<FleetAuthority> create_planned_authority(const sim::World& world, const FleetAuthority& real,
-                                                std::uint32_t first_serial) {
+Result<FleetAuthority> create_planned_authority(const sim::World& world,
+                                                const FleetAuthority& real) {
   std::vector<ServerSpec> specs = sim::list_server_specs(world);
   const std::vector<ServerInfo>& servers = real.get_pool_map()->get_servers();
   if (servers.size() != specs.size() || real.get_pool_map()->get_epoch() != 1) {
@@ -42,31 +43,32 @@ Result<FleetAuthority> create_planned_authority(const sim::World& world, const F
   }
   RootSecretSource secret(real.get_root_secret());
   return FleetAuthority::create(specs, secret).and_then([&](const FleetAuthority& planned) {
-    return FleetAuthority::restore(real.get_root_secret(), first_serial,
+    return FleetAuthority::restore(real.get_root_secret(), kFirstPhoneSerial,
                                    planned.get_pool_map()->get_encoded());
   });
 }
 
 }  // namespace
 
-Result<std::unique_ptr<PoolMirror>> PoolMirror::create(const sim::World& world,
-                                                       const FleetAuthority& authority,
-                                                       std::uint32_t first_serial) {
-  Result<FleetAuthority> planned = create_planned_authority(world, authority, first_serial);
+Result<PoolMirror> PoolMirror::create(const sim::World& world, const FleetAuthority& authority,
+                                      std::span<const sim::Index> phones) {
+  Result<FleetAuthority> planned = create_planned_authority(world, authority);
   if (!planned) return tl::unexpected(planned.error());
-  auto mirror = std::make_unique<PoolMirror>();
+  PoolMirror mirror;
   SystemRandom random;
-  for (const sim::Phone& phone : world.phones) {
-    mirror->fleet_.devices.push_back(
-        std::make_shared<const DeviceIdentity>(planned->issue_device(phone.name, random)));
+  mirror.fleet_.devices.resize(world.phones.size());
+  for (const sim::Index phone : phones) {
+    planned->set_next_serial(kFirstPhoneSerial + phone);
+    mirror.fleet_.devices[phone] = std::make_shared<const DeviceIdentity>(
+        planned->issue_device(world.phones[phone].name, random));
   }
-  mirror->pool_secret_ = authority.get_server_identity(ServerId{0}).pool_secret;
+  mirror.pool_secret_ = authority.get_server_identity(ServerId{0}).pool_secret;
   for (const ServerInfo& server : authority.get_pool_map()->get_servers()) {
     for (const ServerPort port : {ServerPort::kRegistry, ServerPort::kRelay}) {
-      mirror->services_[server.get_address(port)] = {mirror->base_addresses_.size(),
-                                                     sim::kServerBasePort + to_underlying(port)};
+      mirror.services_[server.get_address(port)] = {mirror.base_addresses_.size(),
+                                                    sim::kServerBasePort + to_underlying(port)};
     }
-    mirror->base_addresses_.push_back(server.get_address(ServerPort::kRegistry));
+    mirror.base_addresses_.push_back(server.get_address(ServerPort::kRegistry));
   }
   return mirror;
 }
@@ -76,7 +78,7 @@ SocketAddress PoolMirror::get_real_address(sim::Index server, const SocketAddres
   return base.with_port(base.get_port() + planned.get_port() - sim::kServerBasePort);
 }
 
-std::optional<std::pair<sim::Index, std::uint16_t>> PoolMirror::find_service(
+std::optional<PoolMirror::Service> PoolMirror::find_service(
     const SocketAddress& real_address) const {
   const auto entry = services_.find(real_address);
   return entry == services_.end() ? std::nullopt : std::optional(entry->second);
@@ -96,26 +98,23 @@ void PoolMirror::correct_observed_address(sim::Datagram& datagram, sim::Index ph
   datagram.payload.assign(sealed.begin(), sealed.end());
 }
 
-void PoolMirror::store_origin(const sim::Datagram& request, sim::RunTime now) {
-  const std::uint64_t key = sim::get_packet_key(sim::find_peer_packet(request.payload));
-  OriginStripe& stripe = origins_[key % kStripeCount];
-  const std::scoped_lock lock(stripe.mutex);
-  if (now >= stripe.period_end) {
-    std::swap(stripe.generations[0], stripe.generations[1]);
-    stripe.generations[0].clear();
-    stripe.period_end = now + kOriginRetentionPeriod;
-  }
-  stripe.generations[0][key] = request.origin;
-}
+void PoolMirror::label_forward_request(sim::Datagram& datagram, sim::RunTime due_time) const {
+  auto& payload = datagram.payload;
+  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(payload);
+  const ByteView sealed = envelope ? envelope->datagram : payload;
+  const std::optional<RelayMessage> message = decode_relay_message(sealed);
+  const auto* const request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
+  if (request == nullptr) return;
+  const SymmetricKey key = derive_forwarding_key(pool_secret_, request->sender_serial);
+  if (!verify_relay_tag(sealed, key)) return;
 
-std::optional<sim::DatagramOrigin> PoolMirror::find_origin(ByteView forwarded_packet) {
-  const std::uint64_t key = sim::get_packet_key(forwarded_packet);
-  OriginStripe& stripe = origins_[key % kStripeCount];
-  const std::scoped_lock lock(stripe.mutex);
-  for (const auto& generation : stripe.generations) {
-    if (const auto entry = generation.find(key); entry != generation.end()) return entry->second;
-  }
-  return std::nullopt;
+  const std::size_t request_offset = payload.size() - sealed.size();
+  payload.erase(payload.end() - kRelayTagSize, payload.end());  // It now ends with the packet.
+  append_label(datagram, {HopKind::kRelay, due_time});
+  payload.insert(payload.end(), kRelayTagSize, 0);
+  ByteWriter writer(MutableByteView(payload).subspan(request_offset));
+  writer.reserve_bytes(writer.get_remaining_size() - kRelayTagSize);
+  std::ignore = append_relay_tag(key, writer);
 }
 
 }  // namespace roamlink::load

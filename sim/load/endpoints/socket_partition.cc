@@ -1,88 +1,172 @@
 #include "sim/load/endpoints/socket_partition.h"
 
 #include "platform/io/clock.h"
-#include "sim/world/address_plan.h"
+#include "sim/load/endpoints/datagram_label.h"
 #include "wire/datagram_type.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink::load {
 namespace {
 
-constexpr std::size_t kReceiveMessageCount = 16;
 /// Holds a dispatcher's traffic while its thread is busy.
 constexpr int kSocketBufferSize = 2 << 20;
+/// The datagrams that one tick takes from a socket: 128,000 per second.
+constexpr std::size_t kReceiveMessageCount = 64;
+/// One datagram in this many gives a sample of the real network's delay.
+constexpr std::uint64_t kSampleInterval = 64;
 
 }  // namespace
 
-SocketPartition::SocketPartition(const sim::PartitionContext& context, PoolMirror& mirror,
-                                 EventLoop& loop, const TimePoint& start_time)
+SocketPartition::SocketPartition(const sim::PartitionContext& context,
+                                 SocketContext& socket_context, GeneratorRecord& record)
     : Partition(context, Duration::zero()),
-      mirror_(mirror),
-      loop_(loop),
-      start_time_(start_time),
+      socket_context_(socket_context),
+      record_(record),
+      server_round_trip_(2 * context.world.scenario.pool.core_delay),
       batch_(kReceiveMessageCount) {}
 
+Result<void> SocketPartition::open_sockets(sim::Index phone) {
+  const std::vector<sim::Link>& links = get_world().phones[phone].links;
+  for (std::size_t link = 0; link < links.size(); ++link) {
+    for (const sim::LinkEpoch& epoch : links[link].epochs) {
+      if (epoch.lan != sim::kNoIndex) {
+        if (auto opened = open_socket(socket_context_.lan_sockets[{phone, link}]); !opened) {
+          return opened;
+        }
+      }
+      for (const std::optional<sim::LinkAddress>& address : epoch.addresses) {
+        if (!address || address->gateway == sim::kNoIndex) continue;
+        SocketHandle& handle = socket_context_.public_sockets[{address->gateway, address->slot}];
+        if (auto opened = open_socket(handle); !opened) return opened;
+        socket_context_.gateway_sockets[address->gateway] = handle.address;
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> SocketPartition::open_socket(SocketHandle& handle) {
+  if (handle.partition != nullptr) return {};
+  Result<UdpSocket> opened =
+      UdpSocket::open({.address = socket_context_.host, .buffer_size = kSocketBufferSize});
+  if (!opened) {
+    return make_error(opened.error().code,
+                      opened.error().message + "; lower --scale or use more shards");
+  }
+  handle = {this, static_cast<sim::Index>(sockets_.size()), opened->get_local_address()};
+  Socket& socket = sockets_.emplace_back(Socket{*std::move(opened)});
+  socket.watcher =
+      std::make_unique<DescriptorWatcher>(loop_, socket.socket.get_descriptor(), [this, &socket] {
+        for (const ReceivedDatagram& received : socket.socket.receive_batch(batch_)) {
+          receive_datagram(socket, received);
+        }
+      });
+  ++record_.socket_count;
+  return {};
+}
+
 void SocketPartition::handle_event(sim::SimulationEvent event) {
-  const sim::Datagram& datagram = *event.datagram;
-  const SocketAddress service = mirror_.get_real_address(event.index, datagram.destination);
-  if (!mirror_.find_service(service)) return;
-  Channel* const channel = find_or_open_channel(datagram, service.get_family());
-  if (channel == nullptr) return;
-  channel->public_addresses[service] = datagram.source;
-  if (datagram.origin.path_kind == sim::PathKind::kRelayed) {
-    mirror_.store_origin(datagram, event.time);
+  if (event.kind == sim::EventKind::kCoreArrival) {
+    send_to_server(sockets_[event.index], *event.datagram, event.time);
+    return;
   }
-  if (channel->socket.send_datagram(service, datagram.payload) != 0) {
-    record_drop(datagram, sim::DropCause::kServerOverloaded, event.time);
+  ++record_.sent_direct_count;
+  send_datagram(sockets_[event.index], event.datagram->destination, event.datagram->payload);
+}
+
+void SocketPartition::send_to_server(Socket& socket, sim::Datagram& datagram, sim::RunTime now) {
+  const PoolMirror& mirror = socket_context_.mirror;
+  const SocketAddress service =
+      mirror.get_real_address(datagram.origin.server, datagram.destination);
+  if (!mirror.find_service(service)) return;
+  socket.phone = datagram.origin.phone;
+  socket.public_addresses[service] = datagram.source;
+  mirror.label_forward_request(datagram, now + server_round_trip_);
+  send_datagram(socket, service, datagram.payload);
+}
+
+void SocketPartition::send_datagram(Socket& socket, const SocketAddress& remote, ByteView payload) {
+  if (socket.socket.send_datagram(remote, payload) != 0) ++record_.send_failure_count;
+}
+
+void SocketPartition::receive_datagram(const Socket& socket, const ReceivedDatagram& received) {
+  if (received.payload.empty()) return;
+  const sim::RunTime now = read_clock() - socket_context_.start_time;
+  auto datagram = std::make_unique<sim::Datagram>();
+  datagram->payload.assign(received.payload.begin(), received.payload.end());
+  const std::optional<PoolMirror::Service> service =
+      socket_context_.mirror.find_service(received.remote);
+  if (!service) return receive_from_phone(std::move(datagram), now);
+
+  const auto destination = socket.public_addresses.find(received.remote);
+  if (destination == socket.public_addresses.end()) return;
+  datagram->destination = destination->second;
+  datagram->source = sim::make_public_address({sim::OwnerKind::kServer, service->first},
+                                              destination->second.get_family(), service->second);
+  datagram->origin.server = service->first;
+  socket_context_.mirror.correct_observed_address(*datagram, socket.phone);
+  receive_from_server(std::move(datagram), now);
+}
+
+void SocketPartition::receive_from_phone(sim::DatagramPointer datagram, sim::RunTime now) {
+  const std::optional<Hop> hop = remove_label(get_world(), *datagram);
+  if (!hop) return;
+  const sim::RunTime time = std::max(hop->due_time, now);
+  if (is_sampled(++record_.received_direct_count, now)) {
+    record_.direct_lags.push_back(time - hop->due_time);
+  }
+  const sim::Index phone = datagram->target_phone;
+  if (hop->kind != HopKind::kLan) {
+    pass_to_gateway(std::move(datagram), time);
+  } else if (Partition* const target = get_context().by_phone[phone]) {
+    post_event(*target, sim::EventKind::kDelivery, phone, time, std::move(datagram));
   }
 }
 
-SocketPartition::Channel* SocketPartition::find_or_open_channel(const sim::Datagram& datagram,
-                                                                AddressFamily family) {
-  const ChannelKey key(datagram.origin.phone, datagram.origin.path_end.link,
-                       datagram.source.with_port(0));
-  if (const auto entry = channels_.find(key); entry != channels_.end()) return &entry->second;
-  if (!result_) return nullptr;
-  Result<UdpSocket> socket = UdpSocket::open(
-      {.address = make_wildcard_address(family, 0), .buffer_size = kSocketBufferSize});
-  if (!socket) {
-    result_ = make_error(socket.error().code,
-                         socket.error().message + "; lower --scale or use more shards");
-    return nullptr;
+void SocketPartition::receive_from_server(sim::DatagramPointer datagram, sim::RunTime now) {
+  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram->payload);
+  const DatagramProtocol protocol =
+      classify_datagram(envelope ? envelope->datagram.front() : datagram->payload.front());
+  sim::DatagramOrigin& origin = datagram->origin;
+  sim::RunTime due_time = now + server_round_trip_;
+  if (protocol == DatagramProtocol::kRegistry || protocol == DatagramProtocol::kRelay) {
+    origin.send_time = now;
+    origin.traffic_class =
+        protocol == DatagramProtocol::kRelay ? TrafficClass::kCheck : TrafficClass::kRegistration;
+  } else if (const std::optional<Hop> hop = remove_label(get_world(), *datagram)) {
+    due_time = hop->due_time;
+    record_relayed_packet(*datagram, now - (due_time - server_round_trip_), now);
+  } else {
+    return;
   }
-  Channel& channel =
-      channels_.emplace(key, Channel{*std::move(socket), datagram.origin.phone}).first->second;
-  channel.watcher = std::make_unique<DescriptorWatcher>(
-      loop_, channel.socket.get_descriptor(), [this, &channel] { read_channel(channel); });
-  return &channel;
+  origin.is_for_gateway = envelope.has_value();
+  pass_to_gateway(std::move(datagram), std::max(due_time, now));
 }
 
-void SocketPartition::read_channel(const Channel& channel) {
-  for (const ReceivedDatagram& received : channel.socket.receive_batch(batch_)) {
-    const auto service = mirror_.find_service(received.remote);
-    const auto destination = channel.public_addresses.find(received.remote);
-    if (!service || destination == channel.public_addresses.end() || received.payload.empty()) {
-      continue;
-    }
-    const sim::RunTime now = read_clock() - start_time_;
-    const bool is_registry = classify_datagram(received.payload[0]) == DatagramProtocol::kRegistry;
-    auto datagram = std::make_unique<sim::Datagram>();
-    datagram->destination = destination->second;
-    datagram->source = sim::make_public_address({sim::OwnerKind::kServer, service->first},
-                                                destination->second.get_family(), service->second);
-    datagram->payload.assign(received.payload.begin(), received.payload.end());
-    datagram->origin =
-        mirror_.find_origin(received.payload)
-            .value_or(sim::DatagramOrigin{
-                .send_time = now,
-                .traffic_class = is_registry ? TrafficClass::kRegistration : TrafficClass::kCheck});
-    datagram->origin.server = service->first;
-    datagram->origin.is_for_gateway = decode_gateway_envelope(received.payload).has_value();
-    mirror_.correct_observed_address(*datagram, channel.phone);
-    if (const auto owner = sim::find_address_owner(get_world(), destination->second)) {
-      send_through_core(std::move(datagram), *owner, now + get_world().scenario.pool.core_delay);
-    }
+void SocketPartition::record_relayed_packet(const sim::Datagram& datagram, Duration transit_time,
+                                            sim::RunTime now) {
+  const TrafficClass traffic_class = datagram.origin.traffic_class;
+  if (traffic_class == TrafficClass::kVoice && is_sampled(++relayed_voice_count_, now)) {
+    record_.relay_transit_times.push_back(transit_time);
   }
+  const sim::MeasurementSettings& measurement = get_world().scenario.measurement;
+  if (now < measurement.fault_time || now >= measurement.fault_time + measurement.window) return;
+  ++record_.relayed_packet_counts[to_underlying(traffic_class)];
+  record_.relayed_byte_counts[to_underlying(traffic_class)] += datagram.get_ip_size();
+}
+
+void SocketPartition::pass_to_gateway(sim::DatagramPointer datagram, sim::RunTime time) {
+  const sim::World& world = get_world();
+  const std::optional<sim::AddressOwner> owner =
+      sim::find_address_owner(world, datagram->destination);
+  if (owner && owner->kind == sim::OwnerKind::kGateway &&
+      get_context().by_region[world.gateways[owner->index].region] != nullptr) {
+    send_through_core(std::move(datagram), *owner, time);
+  }
+}
+
+bool SocketPartition::is_sampled(std::uint64_t count, sim::RunTime now) const {
+  return count % kSampleInterval == 0 && now >= get_world().scenario.measurement.steady_start;
 }
 
 }  // namespace roamlink::load

@@ -1,48 +1,87 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 
 #include "platform/io/event_loop.h"
 #include "platform/io/udp_socket.h"
 #include "sim/engine/partition.h"
+#include "sim/load/endpoints/generator_record.h"
 #include "sim/load/endpoints/pool_mirror.h"
 
 namespace roamlink::load {
 
-/// Stands for all servers on one thread: passes what reaches them to the real pool, and the pool's
-/// datagrams back into the modelled network. Each link of a phone has a UDP socket of its own for
-/// each public IP address, so a server sees a new address exactly when the model changes one.
+struct SocketHandle {
+  sim::Partition* partition = nullptr;
+  sim::Index index = 0;  ///< Within the partition.
+  SocketAddress address;
+};
+
+/// What the partitions of one shard share. It is complete before the run starts.
+struct SocketContext {
+  using Sockets = absl::flat_hash_map<std::pair<sim::Index, std::uint8_t>, SocketHandle>;
+
+  const PoolMirror& mirror;
+  SocketAddress host;  ///< The IP address of every socket.
+  /// By gateway and slot, so that a server sees a new address exactly when the model changes one.
+  Sockets public_sockets;
+  Sockets lan_sockets;  ///< By phone and link.
+  /// The socket that receives what phones send to each gateway of the World, in any shard.
+  std::vector<SocketAddress> gateway_sockets;
+  TimePoint start_time;  ///< The reading of `read_clock()` at time 0 of the run.
+};
+
+/// The UDP sockets of one thread. It sends what a SocketNetwork posts, and passes what arrives back
+/// into the model. The index of an event is that of a socket.
+///
+/// | Event        | Datagram                                                           |
+/// | kSend        | Has its label, and its destination is a real socket of a phone     |
+/// | kCoreArrival | Is for `origin.server`, and has the addresses of the address plan  |
 class SocketPartition final : public sim::Partition {
  public:
-  /// `start_time` is the reading of `read_clock()` at time 0 of the run.
-  SocketPartition(const sim::PartitionContext& context, PoolMirror& mirror, EventLoop& loop,
-                  const TimePoint& start_time);
+  SocketPartition(const sim::PartitionContext& context, SocketContext& socket_context,
+                  GeneratorRecord& record);
 
-  [[nodiscard]] std::size_t get_socket_count() const { return channels_.size(); }
-  /// Returns the first failure to open a socket.
-  [[nodiscard]] const Result<void>& get_result() const { return result_; }
+  /// Opens those sockets of `phone` that `socket_context` lacks, and enters them there.
+  [[nodiscard]] Result<void> open_sockets(sim::Index phone);
+  /// Reads the sockets without waiting. `run_until` must follow.
+  void receive_datagrams() { loop_.run_ready_callbacks(); }
 
  private:
-  /// A phone, its link, and the public IP address with port 0.
-  using ChannelKey = std::tuple<sim::Index, LinkId, SocketAddress>;
-  struct Channel {
+  struct Socket {
     UdpSocket socket;
-    sim::Index phone = 0;
-    /// The modelled public address by real service. A symmetric NAT has one for each.
+    /// The last phone that sent to a server, and its modelled public address by real service. A
+    /// symmetric NAT has one for each.
+    sim::Index phone = sim::kNoIndex;
     absl::flat_hash_map<SocketAddress, SocketAddress> public_addresses;
     std::unique_ptr<DescriptorWatcher> watcher;
   };
 
-  void handle_event(sim::SimulationEvent event) override;
-  Channel* find_or_open_channel(const sim::Datagram& datagram, AddressFamily family);
-  void read_channel(const Channel& channel);
+  /// Does nothing if `handle` has a socket.
+  Result<void> open_socket(SocketHandle& handle);
 
-  PoolMirror& mirror_;
-  EventLoop& loop_;
-  const TimePoint& start_time_;
+  void handle_event(sim::SimulationEvent event) override;
+  void send_to_server(Socket& socket, sim::Datagram& datagram, sim::RunTime now);
+  void send_datagram(Socket& socket, const SocketAddress& remote, ByteView payload);
+
+  void receive_datagram(const Socket& socket, const ReceivedDatagram& received);
+  void receive_from_phone(sim::DatagramPointer datagram, sim::RunTime now);
+  void receive_from_server(sim::DatagramPointer datagram, sim::RunTime now);
+  void record_relayed_packet(const sim::Datagram& datagram, Duration transit_time,
+                             sim::RunTime now);
+  void pass_to_gateway(sim::DatagramPointer datagram, sim::RunTime time);
+  /// Returns whether to keep the delay of a datagram, the `count`th of its kind, as a sample.
+  [[nodiscard]] bool is_sampled(std::uint64_t count, sim::RunTime now) const;
+
+  SocketContext& socket_context_;
+  GeneratorRecord& record_;
+  /// The modelled time from the core to a server and back.
+  Duration server_round_trip_;
+  std::uint64_t relayed_voice_count_ = 0;
+  EventLoop loop_;
   ReceiveBatch batch_;
-  absl::node_hash_map<ChannelKey, Channel> channels_;
-  Result<void> result_;
+  std::deque<Socket> sockets_;
 };
 
 }  // namespace roamlink::load

@@ -126,6 +126,8 @@ EventLoop::~EventLoop() {
 
 void EventLoop::run() { uv_run(loop_.get(), UV_RUN_DEFAULT); }
 
+void EventLoop::run_ready_callbacks() { uv_run(loop_.get(), UV_RUN_NOWAIT); }
+
 void EventLoop::stop() {
   post([this] { uv_stop(loop_.get()); });
 }

@@ -89,6 +89,8 @@ class EventLoop {
 
   /// Runs callbacks on the calling thread until `stop`. May be called again afterwards.
   void run();
+  /// Runs the callbacks that are ready on the calling thread, without waiting.
+  void run_ready_callbacks();
   /// Makes the current or next `run` return after the tasks posted so far. Thread-safe.
   void stop();
   /// Runs `task` on the loop's thread, in order of posting. Thread-safe.

@@ -1,5 +1,7 @@
 #include "platform/io/native_address.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -44,6 +46,12 @@ SocketAddress to_socket_address(const sockaddr& address) {
   }
   const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address);
   return to_socket_address(ipv6.sin6_addr, ntohs(ipv6.sin6_port));
+}
+
+std::string format_ip_address(const SocketAddress& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(to_native_family(address.get_family()), address.get_ip().data(), text.data(),
+                   text.size());
 }
 
 SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port) {

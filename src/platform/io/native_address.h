@@ -31,6 +31,9 @@ union NativeAddress {
   return family == AddressFamily::kIpv4 ? AF_INET : AF_INET6;
 }
 
+/// Returns the IP address as text, without brackets or the port.
+[[nodiscard]] std::string format_ip_address(const SocketAddress& address);
+
 /// Returns 0.0.0.0 or [::] with `port`.
 [[nodiscard]] SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port);
 
