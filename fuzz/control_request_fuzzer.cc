@@ -42,6 +42,12 @@ class DaemonClient {
     for (int count = 0; count < kMaxRequestCount && input.get_remaining_size() > 0; ++count) {
       append_control_message(read_request(input), stream);
     }
+    // Otherwise each run would be slower than the one before it.
+    for (const Json& id : std::exchange(transfer_ids_, {})) {
+      append_control_message(
+          {{"version", kControlProtocolVersion}, {"command", "cancel_transfer"}, {"id", id}},
+          stream);
+    }
     check_invariant(send(socket.get(), stream.data(), stream.size(), 0) == std::ssize(stream),
                     "the daemon accepts the requests");
     // The daemon closes the connection once it has run every request.
@@ -61,10 +67,13 @@ class DaemonClient {
 
   void record_event(const Json& event) {
     check_invariant(event.at("event").is_string(), "an event has a name");
-    if (const Json value = event.value("value", Json()); value.is_string()) transfer_id_ = value;
+    if (const Json value = event.value("value", Json()); value.is_string()) {
+      transfer_ids_.push_back(value);
+    }
   }
 
   [[nodiscard]] Json make_requests() const {
+    const Json transfer_id = transfer_ids_.empty() ? Json("") : transfer_ids_.back();
     return {{{"command", "call"},
              {"peers", {"bob", "carol"}},
              {"media", to_json(MediaOptions{})},
@@ -75,8 +84,8 @@ class DaemonClient {
             {{"command", "send_mtu_probe"}, {"link", 0}, {"packet_size", 1400}},
             {{"command", "lookup"}, {"peer", "bob"}},
             {{"command", "send_file"}, {"peer", "bob"}, {"path", get_path("source")}, {"name", ""}},
-            {{"command", "confirm_transfer"}, {"id", transfer_id_}},
-            {{"command", "cancel_transfer"}, {"id", transfer_id_}},
+            {{"command", "confirm_transfer"}, {"id", transfer_id}},
+            {{"command", "cancel_transfer"}, {"id", transfer_id}},
             {{"command", "status"}, {"is_watching", false}},
             {{"command", "ping"}}};
   }
@@ -130,7 +139,7 @@ class DaemonClient {
   test::TemporaryDirectory directory_;
   std::filesystem::path state_directory_ = get_path("state");
   std::unique_ptr<Daemon> daemon_;
-  Json transfer_id_ = "";
+  std::vector<Json> transfer_ids_;  ///< Of the previous run.
 };
 
 }  // namespace

@@ -74,7 +74,7 @@ void restore_item(const StoredItem& item, Deployment& deployment) {
       file_system.put_file(item.key, std::move(content));
       return file_system.set_modification_stamp(item.key, kSourceStamp);
     case ItemKind::kDirectory:
-      std::ignore = file_system.create_directory(item.key);
+      std::ignore = file_system.create_directory(item.key, DirectoryAccess::kDefault);
   }
 }
 
