@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "crypto/noise.h"
+#include "endpoint/handshake_keys.h"
 #include "endpoint/local_network.h"
 #include "support/result_matchers.h"
 
@@ -96,6 +98,26 @@ TEST_F(CallLifecycleTest, StatusHasTheTimeSinceTheLastAnswer) {
   const Duration time = alice.core->get_peer_status("bob", network.now).value().time_since_answer;
   EXPECT_GE(time, 10s);
   EXPECT_LT(time, 10500ms);
+}
+
+TEST_F(CallLifecycleTest, AtMost1000InitiationsPerSecondCostAPublicKeyOperation) {
+  constexpr std::size_t kInitiationCount = 3000;
+  constexpr std::size_t kBurstSize = 200;
+  const HandshakeKeys keys(alice.identity);
+  SeededRandom random(1);
+  Bytes message(kNoiseInitiationOverhead);
+  for (std::size_t index = 0; index < kInitiationCount; ++index) {
+    random.fill_bytes(message);
+    Bytes datagram =
+        encode_peer_datagram(HandshakeInitiation{keys.compute_fleet_tag(message), message});
+    network.now += 100us;
+    bob.core->handle_datagram({LinkId{0}, parse_address("10.0.0.9:4000")}, datagram, network.now);
+  }
+  const DropCounters drops = bob.core->get_status(network.now).dropped_datagrams;
+  EXPECT_NEAR(drops.unauthenticated_count, kBurstSize + 300, 1);
+  EXPECT_EQ(drops.unauthenticated_count + drops.rate_limited_count, kInitiationCount);
+  network.connect(alice, bob);
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
 TEST_F(CallLifecycleTest, CalleeCanDecline) {

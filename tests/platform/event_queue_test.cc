@@ -32,6 +32,14 @@ TEST(EventQueueTest, DescriptorIsReadableExactlyWhileEventsAreQueued) {
   }
 }
 
+TEST(EventQueueTest, DropsTheOldestEventBeyondTheLimit) {
+  EventQueue queue;
+  for (std::uint64_t index = 0; index <= 1 << 20; ++index) {
+    queue.push_event(FrameReadyEvent{CallId{index}});
+  }
+  EXPECT_EQ(std::get<FrameReadyEvent>(queue.pop_event({}).value()).call, CallId{1});
+}
+
 TEST(EventQueueTest, HoldsOneFrameEventPerCall) {
   EventQueue queue;
   for (int round = 0; round < 2; ++round) {

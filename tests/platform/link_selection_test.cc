@@ -84,6 +84,14 @@ TEST_F(LinkSelectionTest, MarksTunnelsAndRanksThemAfterPhysicalLinks) {
   EXPECT_THAT(select_field(&LinkConfig::is_tunnel), ElementsAre(false, true));
 }
 
+TEST_F(LinkSelectionTest, UsesAtMostEightInterfacesAndPhysicalOnesFirst) {
+  add_interface("wg0", "10.1.0.2", "wireguard");
+  for (int index = 0; index < 9; ++index) {
+    add_interface(fmt::format("eth{}", index), fmt::format("10.0.{}.2", index));
+  }
+  EXPECT_EQ(select_field(&LinkConfig::is_tunnel), std::vector(8, false));
+}
+
 TEST_F(LinkSelectionTest, AppliesPatternsAndSkipsInterfacesThatAreDown) {
   add_interface("wlan0", "10.0.0.2");
   add_interface("wlan1", "10.0.1.2").is_up = false;
