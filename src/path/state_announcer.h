@@ -17,9 +17,6 @@ class StateAnnouncer {
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void set_call_list(std::uint32_t version, Bytes encoded, TimePoint now);
   void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
-  [[nodiscard]] std::uint32_t get_acknowledged_call_version() const {
-    return acknowledged_.call_version;
-  }
 
   /// Adds the unacknowledged call list to `payload`, if it fits.
   void attach_call_list(RealtimePayload& payload) const;

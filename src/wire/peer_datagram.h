@@ -40,7 +40,6 @@ struct AddressedPacket {
   DeviceId sender{};
   ByteView packet;
 };
-inline constexpr std::size_t kAddressedPacketOverhead = 1 + sizeof(DeviceId);
 
 /// A padded datagram that a device sends to its own relay binding.
 struct MtuProbe {
