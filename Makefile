@@ -8,7 +8,7 @@ FUZZ_SECONDS ?= 600
 PYTHON := /usr/bin/python3
 BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build test test-asan test-tsan test-aarch64 test-install fuzz
+.PHONY: build test test-asan test-tsan test-aarch64 test-install test-systemd fuzz
 .PHONY: package demo bench lint format configure clean
 .NOTPARALLEL:
 
@@ -30,6 +30,9 @@ test-asan test-tsan: test-%: packages/build+lab+test
 
 test-install: packages/build+lab+test build
 	$(PYTHON) -m pytest -m fresh_build
+
+test-systemd: packages/systemd package
+	tests/packaging/run_in_virtual_machine.sh dist
 
 package: packages/build+package build
 	cpack --config build/CPackConfig.cmake -B dist
