@@ -7,6 +7,7 @@
 #include "support/fuzz_input.h"
 #include "wire/beacon.h"
 #include "wire/call_list.h"
+#include "wire/ethernet_frame.h"
 #include "wire/packet_header.h"
 #include "wire/peer_datagram.h"
 #include "wire/realtime_payload.h"
@@ -83,6 +84,7 @@ constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
      check_round_trip<decode_transfer_message, encode_transfer_message>,
      check_round_trip<decode_tunnel_datagram, encode_tunnel_datagram, kRelayTagSize>,
      check_round_trip<decode_unsealed_datagram, encode_unsealed_datagram>,
+     run_decoder<decode_ethernet_frame>,
      run_decoder<decode_file_segment>,
      run_decoder<decode_packet_header>,
      run_decoder<decode_pool_keys>,

@@ -27,6 +27,10 @@ int main(int argument_count, char** arguments) {
                    "Threads that forward (default: one fewer than the cores, from 1 to 3)")
         ->type_name("COUNT")
         ->check(CLI::Range(std::size_t{1}, roamlink::kMaxRelayThreadCount));
+    app.add_option("--relay-xdp", options.xdp_interface,
+                   "Relay through AF_XDP sockets on this Ethernet interface. Saves CPU time, needs "
+                   "privileges, and bypasses the firewall for the relay's port")
+        ->type_name("INTERFACE");
     app.add_option("--metrics", options.metrics_address,
                    "Serve /metrics and /healthz here (default: the server's PORT + 3 on loopback)")
         ->type_name("IP:PORT");

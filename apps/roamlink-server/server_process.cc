@@ -92,7 +92,8 @@ Result<void> run_server(const ServerOptions& options) {
 
   const auto data_directory = std::filesystem::path(options.state_directory) / "data";
   RelayServiceConfig relay_config{.thread_count = options.relay_thread_count,
-                                  .journal_path = data_directory / "relay-bindings"};
+                                  .journal_path = data_directory / "relay-bindings",
+                                  .xdp_interface = options.xdp_interface};
   for (const SocketAddress& address : *bind_addresses) {
     relay_config.bind_addresses.push_back(address.with_port(server->get_port(ServerPort::kRelay)));
   }

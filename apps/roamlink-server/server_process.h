@@ -11,6 +11,7 @@ struct ServerOptions {
   std::string state_directory;
   std::vector<std::string> bind_ips;
   std::size_t relay_thread_count = 1;
+  std::string xdp_interface;
   /// IP:PORT, or empty for the fourth port of the server on loopback.
   std::string metrics_address;
   bool skips_shedding = false;

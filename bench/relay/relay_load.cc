@@ -1,4 +1,5 @@
-// Offers voice packets to a relay on loopback, open loop, and checks and times what arrives.
+// Offers voice packets to a relay, open loop, and checks and times what arrives. Prints a `started`
+// event when the load starts, so that the caller can measure the relay's CPU time from then.
 
 #include <sys/epoll.h>
 
@@ -27,7 +28,6 @@ constexpr Duration kMaxUsefulDelay = 30ms;
 struct Options {
   std::string relay;
   std::string state_directory;
-  pid_t relay_process_id = 0;
   std::uint32_t flow_count = 4000;
   std::uint32_t thread_count = 4;
   double packets_per_second = 100'000;
@@ -40,11 +40,22 @@ struct Totals {
   std::vector<Duration> delays;
 };
 
+/// Returns the local address that has a route to `relay`, with port 0.
+SocketAddress read_source_address(const SocketAddress& relay) {
+  const NativeAddress native = to_native_address(relay, relay.get_family());
+  const FileDescriptor descriptor =
+      require_descriptor(socket(native.generic.sa_family, SOCK_DGRAM, 0), "socket");
+  if (connect(descriptor.get(), &native.generic, native.get_size()) != 0) {
+    throw std::runtime_error("no route to " + relay.to_string());
+  }
+  return read_local_address(descriptor.get()).value().with_port(0);
+}
+
 class LoadRun {
  public:
   LoadRun(const Options& options, const SocketAddress& relay, RelayProtocol& protocol)
       : options_(options), relay_(relay), protocol_(protocol), totals_(options.thread_count) {
-    const UdpSocketOptions socket_options{relay.with_port(0)};
+    const UdpSocketOptions socket_options{read_source_address(relay)};
     for (std::uint32_t index = 0; index < options.flow_count; ++index) {
       flows_.push_back(
           {UdpSocket::open(socket_options).value(), UdpSocket::open(socket_options).value()});
@@ -55,7 +66,7 @@ class LoadRun {
 
   Json measure_relay() {
     renew_flows(200ms);
-    const double start_cpu_s = read_relay_cpu_seconds();
+    print_line(format_json({{"event", "started"}}));
     start_time_ = read_clock();
     end_time_ = start_time_ + std::chrono::duration_cast<Duration>(1s * options_.duration_s);
     {
@@ -67,7 +78,7 @@ class LoadRun {
       while (read_clock() < end_time_)
         renew_flows(std::min(kRenewalInterval, end_time_ - read_clock()));
     }
-    return summarize_run(read_relay_cpu_seconds() - start_cpu_s);
+    return summarize_run();
   }
 
  private:
@@ -137,17 +148,7 @@ class LoadRun {
     totals.delays.push_back(read_clock() - TimePoint(Duration(reader.read<std::int64_t>())));
   }
 
-  [[nodiscard]] double read_relay_cpu_seconds() const {
-    clockid_t clock{};
-    timespec time{};
-    if (clock_getcpuclockid(options_.relay_process_id, &clock) != 0 ||
-        clock_gettime(clock, &time) != 0) {
-      throw std::runtime_error("cannot read the CPU time of --relay-pid");
-    }
-    return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-  }
-
-  [[nodiscard]] Json summarize_run(double cpu_s) const {
+  [[nodiscard]] Json summarize_run() const {
     Totals sum;
     for (const Totals& totals : totals_) {
       sum.sent_count += totals.sent_count;
@@ -159,11 +160,10 @@ class LoadRun {
     const auto delivered_count = static_cast<double>(sum.delays.size());
     const auto useful_count =
         std::ranges::upper_bound(sum.delays, kMaxUsefulDelay) - sum.delays.begin();
-    return {{"offered_per_s", static_cast<double>(sum.sent_count) / options_.duration_s},
+    return {{"event", "summary"},
+            {"offered_per_s", static_cast<double>(sum.sent_count) / options_.duration_s},
             {"delivered_per_s", delivered_count / options_.duration_s},
             {"useful_per_s", static_cast<double>(useful_count) / options_.duration_s},
-            {"delivered_per_cpu_s", delivered_count / cpu_s},
-            {"core_count", cpu_s / options_.duration_s},
             {"delay_p50_ms", to_milliseconds(sum.delays[sum.delays.size() / 2])},
             {"delay_p99_ms", to_milliseconds(sum.delays[sum.delays.size() * 99 / 100])},
             {"misdelivered_count", sum.misdelivered_count}};
@@ -180,8 +180,9 @@ class LoadRun {
 
 Result<void> run_load(const Options& options) {
   const Result<SocketAddress> relay = SocketAddress::parse(options.relay);
-  if (!relay || relay->get_scope() != AddressScope::kLoopback) {
-    return make_error(ErrorCode::kInvalidArgument, "--relay must be a loopback IP:PORT");
+  if (!relay || (relay->get_scope() != AddressScope::kLoopback &&
+                 relay->get_scope() != AddressScope::kPrivate)) {
+    return make_error(ErrorCode::kInvalidArgument, "--relay must be a loopback or private IP:PORT");
   }
   std::unique_ptr<RelayProtocol> protocol = create_turn_protocol(*relay);
   if (!options.state_directory.empty()) {
@@ -197,13 +198,13 @@ Result<void> run_load(const Options& options) {
 }  // namespace roamlink
 
 int main(int argument_count, char** arguments) {
+  roamlink::raise_descriptor_limit();
   roamlink::Options options;
   return roamlink::run_program(
       {"relay_load", "Measure a Roamlink relay or a TURN server.",
-       "relay_load --relay 127.0.0.1:7401 --relay-pid 123 --state-dir fleet/servers/a"},
+       "relay_load --relay 127.0.0.1:7401 --state-dir fleet/servers/a"},
       argument_count, arguments, [&](CLI::App& app) {
         app.add_option("--relay", options.relay, "The relay's UDP address")->required();
-        app.add_option("--relay-pid", options.relay_process_id, "Its process id")->required();
         app.add_option("--state-dir", options.state_directory, "Its state; without it, use TURN");
         app.add_option("--flows", options.flow_count, "Pairs of a sender and a receiver")
             ->check(CLI::Range(64, 9000));

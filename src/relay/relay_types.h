@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/ids.h"
 #include "roamlink/environment.h"
+#include "wire/ethernet_frame.h"
 
 namespace roamlink {
 
@@ -14,6 +16,8 @@ struct RelayRoute {
   SocketAddress local;
   /// Names a device behind the crew gateway at `remote`, or is 0. Drivers leave it 0 and ignore it.
   std::uint16_t channel = 0;
+  /// The router that delivered a datagram to an AF_XDP socket. Opaque to the relay.
+  std::optional<MacAddress> next_hop;
 
   friend bool operator==(const RelayRoute&, const RelayRoute&) = default;
 };

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "platform/relay_service/xdp_interface.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -77,11 +78,24 @@ Result<std::unique_ptr<RelayService>> RelayService::start(const ServerIdentity& 
     service->workers_.push_back(std::make_unique<RelayWorker>(identity, std::move(thread_sockets),
                                                               service->workers_, observe_address));
   }
+  if (const Result<void> started = service->start_xdp(config); !started)
+    return tl::unexpected(started.error());
   for (const auto& worker : service->workers_) {
     service->threads_.push_back(std::make_unique<LoopThread>(worker->get_loop(), "relay"));
   }
   service->workers_.front()->request_proofs(std::move(previous_addresses));
   return service;
+}
+
+Result<void> RelayService::start_xdp(const RelayServiceConfig& config) {
+  if (config.xdp_interface.empty()) return {};
+  return open_xdp_interface(config.xdp_interface, config.bind_addresses)
+      .map([this](XdpInterface&& interface) {
+        for (std::size_t queue = 0; queue < interface.sockets.size(); ++queue) {
+          workers_[queue % workers_.size()]->add_xdp_socket(std::move(interface.sockets[queue]));
+        }
+        xdp_program_ = std::move(interface.program);
+      });
 }
 
 void RelayService::set_pool_map(const std::shared_ptr<const PoolMap>& pool_map) {

@@ -8,6 +8,7 @@
 #include "platform/io/loop_thread.h"
 #include "platform/relay_service/binding_journal.h"
 #include "platform/relay_service/relay_worker.h"
+#include "platform/relay_service/xdp_program.h"
 
 namespace roamlink {
 
@@ -21,6 +22,10 @@ struct RelayServiceConfig {
   std::size_t thread_count = 1;
   /// The file of the BindingJournal. With an empty path, nothing is kept.
   std::filesystem::path journal_path;
+  /// The interface whose datagrams pass through AF_XDP sockets, or empty. That triples the packets
+  /// per core (journal/relay-throughput.md). It is off by default because it needs privileges and
+  /// bypasses the host's firewall; turn it on where relaying takes more than the available cores.
+  std::string xdp_interface;
 };
 
 /// Runs a relay on its own threads and sockets, until it is destroyed. Thread-safe.
@@ -36,9 +41,11 @@ class RelayService {
 
  private:
   RelayService() = default;
+  [[nodiscard]] Result<void> start_xdp(const RelayServiceConfig& config);
 
   std::optional<BindingJournal> journal_;
   RelayWorker::List workers_;
+  std::optional<XdpProgram> xdp_program_;
   std::vector<std::unique_ptr<LoopThread>> threads_;
 };
 

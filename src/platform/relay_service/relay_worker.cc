@@ -1,6 +1,7 @@
 #include "platform/relay_service/relay_worker.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/time_util.h"
 #include "crypto/random_sources.h"
@@ -21,6 +22,10 @@ constexpr std::size_t kMaxPassedCount = 8192;
 constexpr Duration kMaxRunTime = 2ms;
 // ENOBUFS is followed by no writability event, so a blocked socket is retried by a timer.
 constexpr Duration kBlockedRetryDelay = 500us;
+// A wake-up costs more than a datagram. Once datagrams arrive closer together than the spacing, the
+// worker therefore collects them for the interval, which also bounds the delay that this adds.
+constexpr Duration kBatchedSpacing = 100us;
+constexpr Duration kBatchInterval = 400us;
 
 RandomSource& get_system_random() {
   static SystemRandom random;
@@ -40,6 +45,12 @@ RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> 
                                                        [this] { process_datagrams(); });
     ports_.push_back({std::move(socket), {}, std::move(watcher)});
   }
+}
+
+void RelayWorker::add_xdp_socket(std::unique_ptr<XdpSocket> socket) {
+  auto watcher = std::make_unique<DescriptorWatcher>(loop_, socket->get_descriptor(),
+                                                     [this] { process_datagrams(); });
+  xdp_ports_.push_back({std::move(socket), std::move(watcher)});
 }
 
 void RelayWorker::set_pool_map(std::shared_ptr<const PoolMap> pool_map) {
@@ -63,27 +74,20 @@ RelayStats RelayWorker::get_stats() const {
   return stats;
 }
 
-void RelayWorker::pass_datagram(const ReceivedDatagram& datagram) {
-  const std::scoped_lock lock(mutex_);
-  if (passed_datagrams_.size() == kMaxPassedCount) {
-    ++refused_count_;
-    return;
-  }
-  if (passed_datagrams_.empty()) loop_.post([this] { handle_passed_datagrams(); });
-  passed_datagrams_.push_back(
-      {{datagram.remote, datagram.local}, Bytes(datagram.payload.begin(), datagram.payload.end())});
-}
-
-void RelayWorker::handle_passed_datagrams() {
-  std::vector<PassedDatagram> datagrams;
+void RelayWorker::take_datagrams(DatagramList& datagrams) {
   {
     const std::scoped_lock lock(mutex_);
-    datagrams.swap(passed_datagrams_);
+    if (inbox_.routes.empty()) loop_.post([this] { process_datagrams(); });
+    if (inbox_.routes.size() < kMaxPassedCount) {
+      inbox_.routes.insert(inbox_.routes.end(), datagrams.routes.begin(), datagrams.routes.end());
+      inbox_.payloads.insert(inbox_.payloads.end(), datagrams.payloads.begin(),
+                             datagrams.payloads.end());
+    } else {
+      refused_count_ += datagrams.routes.size();
+    }
   }
-  const TimePoint now = read_clock();
-  for (const PassedDatagram& datagram : datagrams)
-    server_.handle_datagram(datagram.route, datagram.payload, now);
-  process_datagrams();
+  datagrams.routes.clear();
+  datagrams.payloads.clear();
 }
 
 void RelayWorker::process_datagrams() {
@@ -91,18 +95,41 @@ void RelayWorker::process_datagrams() {
   server_.advance(start_time);
   bool has_work = false;
   do {
-    has_work = false;
-    for (Port& port : ports_) has_work |= receive_datagrams(port);
+    has_work = receive_datagrams();
     has_work |= send_datagrams();
   } while (has_work && read_clock() - start_time < kMaxRunTime);
 
-  if (is_blocked()) {
+  if (is_blocked() || has_xdp_backlog_) {
     timer_.set_deadline(read_clock() + kBlockedRetryDelay);
   } else {
     timer_.set_deadline(server_.has_output() ? start_time : server_.get_next_timeout());
   }
-  const std::scoped_lock lock(mutex_);
-  stats_ = server_.get_stats();
+  {
+    const std::scoped_lock lock(mutex_);
+    stats_ = server_.get_stats();
+  }
+  if (!has_work) wait_for_batch(start_time);
+}
+
+void RelayWorker::wait_for_batch(TimePoint start_time) {
+  if (batch_size_ == 0) return;
+  const Duration spacing = (start_time - std::exchange(batch_time_, start_time)) /
+                           static_cast<std::int64_t>(std::exchange(batch_size_, 0));
+  if (spacing < kBatchedSpacing) {
+    std::this_thread::sleep_for(start_time + kBatchInterval - read_clock());
+  }
+}
+
+bool RelayWorker::receive_datagrams() {
+  outboxes_.resize(workers_.size());
+  bool has_more = false;
+  for (Port& port : ports_) has_more |= receive_datagrams(port);
+  for (XdpPort& port : xdp_ports_) has_more |= receive_datagrams(*port.socket);
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (!outboxes_[index].routes.empty()) workers_[index]->take_datagrams(outboxes_[index]);
+  }
+  receive_passed_datagrams();
+  return has_more;
 }
 
 bool RelayWorker::receive_datagrams(Port& port) {
@@ -110,16 +137,49 @@ bool RelayWorker::receive_datagrams(Port& port) {
     const std::span<const ReceivedDatagram> datagrams = port.socket.receive_batch(input_);
     const TimePoint now = read_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      RelayWorker& owner = *workers_[get_shard_byte(datagram.payload) % workers_.size()];
-      if (&owner == this || datagram.payload.size() > kMaxDatagramSize) {
-        server_.handle_datagram({datagram.remote, datagram.local}, datagram.payload, now);
-      } else {
-        owner.pass_datagram(datagram);
-      }
+      dispatch_datagram({datagram.remote, datagram.local}, datagram.payload, now);
     }
     if (!input_.is_full()) return false;
   }
   return true;
+}
+
+bool RelayWorker::receive_datagrams(XdpSocket& socket) {
+  constexpr std::size_t kMaxFrameCount = kMaxReceiveBatchCount * kReceiveBatchSize;
+  const std::span<const EthernetFrame> frames = socket.receive_frames(kMaxFrameCount);
+  const TimePoint now = read_clock();
+  for (const EthernetFrame& frame : frames) {
+    dispatch_datagram(
+        {.remote = frame.source, .local = frame.destination, .next_hop = frame.source_mac},
+        frame.payload, now);
+  }
+  return frames.size() == kMaxFrameCount;
+}
+
+void RelayWorker::receive_passed_datagrams() {
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(inbox_, taken_datagrams_);
+  }
+  const TimePoint now = read_clock();
+  ByteReader payloads(taken_datagrams_.payloads);
+  for (const auto& [route, size] : taken_datagrams_.routes) {
+    dispatch_datagram(route, payloads.read_bytes(size), now);
+  }
+  taken_datagrams_.routes.clear();
+  taken_datagrams_.payloads.clear();
+}
+
+void RelayWorker::dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint now) {
+  ++batch_size_;
+  const std::size_t owner_index = get_shard_byte(payload) % workers_.size();
+  if (workers_[owner_index].get() == this || payload.size() > kMaxDatagramSize) {
+    server_.handle_datagram(route, payload, now);
+    return;
+  }
+  DatagramList& outbox = outboxes_[owner_index];
+  outbox.routes.emplace_back(route, payload.size());
+  outbox.payloads.insert(outbox.payloads.end(), payload.begin(), payload.end());
 }
 
 bool RelayWorker::is_blocked() const {
@@ -132,18 +192,30 @@ bool RelayWorker::send_datagrams() {
   for (std::size_t count = 0; count < batch_size; ++count) {
     const std::optional<RelayOutput> output = server_.poll_datagram(now);
     if (!output) break;
-    const RelayRoute& route = output->route;
-    Port& port = *std::ranges::find(ports_, route.local.get_family(), [](const Port& each) {
-      return each.socket.get_local_address().get_family();
-    });
-    DatagramHeader header{route.remote};
-    if (route.local != port.socket.get_local_address()) header.source = route.local;
-    port.output.add_datagram(header, output->payload);
+    queue_datagram(*output);
   }
+  has_xdp_backlog_ = !xdp_ports_.empty() && !xdp_ports_.front().socket->send_frames();
   for (Port& port : ports_) {
     if (!port.output.is_empty()) port.socket.send_batch(port.output, BlockedSendPolicy::kKeep);
   }
   return !is_blocked() && server_.has_output();
+}
+
+void RelayWorker::queue_datagram(const RelayOutput& output) {
+  const RelayRoute& route = output.route;
+  if (route.next_hop && !xdp_ports_.empty() &&
+      xdp_ports_.front().socket->queue_frame({.destination_mac = *route.next_hop,
+                                              .destination = route.remote,
+                                              .source = route.local,
+                                              .payload = output.payload})) {
+    return;
+  }
+  Port& port = *std::ranges::find(ports_, route.local.get_family(), [](const Port& each) {
+    return each.socket.get_local_address().get_family();
+  });
+  DatagramHeader header{route.remote};
+  if (route.local != port.socket.get_local_address()) header.source = route.local;
+  port.output.add_datagram(header, output.payload);
 }
 
 }  // namespace roamlink

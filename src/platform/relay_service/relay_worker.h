@@ -6,6 +6,7 @@
 
 #include "platform/io/event_loop.h"
 #include "platform/io/udp_socket.h"
+#include "platform/relay_service/xdp_socket.h"
 #include "relay/relay_server.h"
 
 namespace roamlink {
@@ -20,6 +21,10 @@ class RelayWorker {
   /// not change while any loop runs.
   RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets, const List& workers,
               RelayServer::AddressObserver observe_address);
+
+  /// Also receives from `socket`. The first one sends what has a next hop. Precondition: the loop
+  /// is not running.
+  void add_xdp_socket(std::unique_ptr<XdpSocket> socket);
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   /// Thread-safe.
@@ -36,20 +41,32 @@ class RelayWorker {
     std::unique_ptr<DescriptorWatcher> watcher;
   };
 
-  struct PassedDatagram {
-    RelayRoute route;
-    Bytes payload;
+  struct XdpPort {
+    std::unique_ptr<XdpSocket> socket;
+    std::unique_ptr<DescriptorWatcher> watcher;
   };
 
-  /// Takes a datagram that another worker received. Thread-safe.
-  void pass_datagram(const ReceivedDatagram& datagram);
-  void handle_passed_datagrams();
+  /// Copies of datagrams, on their way to the worker that serves them.
+  struct DatagramList {
+    std::vector<std::pair<RelayRoute, std::size_t>> routes;  ///< With the payload's size.
+    Bytes payloads;
+  };
+
+  /// Takes datagrams that another worker received, and clears `datagrams`. Thread-safe.
+  void take_datagrams(DatagramList& datagrams);
   /// Receives and sends until there is nothing to do, or for a bounded time.
   void process_datagrams();
-  /// Returns whether more input may be queued.
+  /// Under load, sleeps so that the next call of `process_datagrams` finds a batch.
+  void wait_for_batch(TimePoint start_time);
+  /// These return whether more input may be queued.
+  bool receive_datagrams();
   bool receive_datagrams(Port& port);
+  bool receive_datagrams(XdpSocket& socket);
+  void receive_passed_datagrams();
+  void dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint now);
   /// Returns whether more output can be sent at once.
   bool send_datagrams();
+  void queue_datagram(const RelayOutput& output);
   [[nodiscard]] bool is_blocked() const;
 
   const List& workers_;
@@ -57,10 +74,16 @@ class RelayWorker {
   RelayServer server_;
   ReceiveBatch input_;
   std::vector<Port> ports_;
+  std::vector<XdpPort> xdp_ports_;
+  bool has_xdp_backlog_ = false;
+  std::vector<DatagramList> outboxes_;  ///< By worker.
+  DatagramList taken_datagrams_;        ///< Swapped with `inbox_`, so that both keep their memory.
+  TimePoint batch_time_;                ///< When the last `process_datagrams` started.
+  std::size_t batch_size_ = 0;          ///< The datagrams that the current one has received.
   Timer timer_;
   mutable std::mutex mutex_;  ///< Guards the members below.
   RelayStats stats_;
-  std::vector<PassedDatagram> passed_datagrams_;
+  DatagramList inbox_;
   std::uint64_t refused_count_ = 0;
 };
 

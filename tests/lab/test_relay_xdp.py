@@ -1,0 +1,74 @@
+"""The relay forwards through AF_XDP sockets, and leaves all other traffic to the kernel."""
+
+import filecmp
+import os
+import random
+
+import pytest
+from call_checks import assert_call_continues
+
+from lab import Fleet, Nat
+from lab.fleet import SERVER_PORT
+from lab.sandbox import find_program
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="XDP needs root outside user namespaces")
+
+RELAY_PORT = SERVER_PORT + 1
+
+
+def start_xdp_servers(fleet, *options):
+    for server in fleet.servers:
+        server.start("--relay-xdp=eth0", *options)
+
+
+def add_relayed_phones(lab, fleet, *, ipv6=False):
+    tower = lab.add_lte(Nat.SYMMETRIC, ipv4=not ipv6, ipv6=ipv6)
+    return [fleet.add_phone(name, lte=tower) for name in ("alice", "bob")]
+
+
+@pytest.mark.parametrize("ipv6", [False, True])
+def test_call_and_file_bypass_the_udp_sockets(lab, tmp_path, ipv6):
+    fleet = Fleet(lab, use_ipv6=ipv6)
+    for server in fleet.servers:
+        server.run_script(f"""
+            nft add table inet test
+            nft add chain inet test input '{{ type filter hook input priority 0; }}'
+            nft add chain inet test output '{{ type filter hook output priority 0; }}'
+            nft add rule inet test input udp dport {RELAY_PORT} drop
+            nft add rule inet test output udp sport {RELAY_PORT} drop
+        """)
+    start_xdp_servers(fleet, "--relay-threads=1")
+    alice, bob = add_relayed_phones(lab, fleet, ipv6=ipv6)
+    call = alice.start_call(bob)
+    source_path = tmp_path / "map.bin"
+    source_path.write_bytes(random.Random(1).randbytes(500_000))
+    alice.start_transfer(bob, source_path).wait_for_success()
+    assert filecmp.cmp(source_path, bob.receive_directory / "map.bin", shallow=False)
+    assert_call_continues(call)
+    alice.wait_for_path(bob, is_relayed=True, role="active")
+
+
+def test_threads_share_one_queue_and_start_again_after_a_kill(lab):
+    fleet = Fleet(lab)
+    start_xdp_servers(fleet, "--relay-threads=3")
+    alice, bob = add_relayed_phones(lab, fleet)
+    call = alice.start_call(bob)
+    assert_call_continues(call)
+    for server in fleet.servers:
+        server.process.kill()
+        server.start("--relay-xdp=eth0", "--relay-threads=3")
+    assert_call_continues(call)
+
+
+@pytest.mark.parametrize(
+    ("interface", "cause"), [("absent0", "no such interface"), ("lo", "not an Ethernet interface")]
+)
+def test_unsuitable_interface_is_an_error(lab, interface, cause):
+    (server,) = Fleet(lab, 1).servers
+    process = server.start_process(
+        find_program("roamlink-server"),
+        f"--state-dir={server.state_directory}",
+        f"--relay-xdp={interface}",
+    )
+    assert process.wait_for_exit() == 1
+    assert cause in process.stderr_path.read_text()
