@@ -1,13 +1,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "platform/fleet/file_io.h"
 #include "sim/analysis/analysis.h"
 #include "sim/app/commands.h"
 #include "sim/engine/simulation.h"
-#include "sim/report/html_report.h"
 #include "sim/report/json_report.h"
 #include "sim/report/link_table.h"
+#include "sim/report/report_file.h"
 #include "sim/report/text_report.h"
 #include "sim/scenario/scenario_loader.h"
 #include "sim/world/sampler.h"
@@ -80,11 +79,9 @@ Result<Summary> run_world(const World& world, const RunArguments& arguments) {
   Summary summary = analyze_run(world, result.record);
   summary.counts["events"] = result.event_count;
   if (!arguments.report_path.empty()) {
-    const std::string page =
-        format_html_report(world, result.record, summary, format_summary_json(world, summary));
-    const Result<void> outcome = write_file_atomically(
-        arguments.report_path, Bytes(page.begin(), page.end()), kPublicFileMode);
-    if (!outcome) return make_error(ErrorCode::kIo, outcome.error().message);
+    const Result<void> written =
+        write_report(arguments.report_path, world, result.record, summary, "Simulated");
+    if (!written) return tl::unexpected(written.error());
   }
   return summary;
 }
@@ -159,13 +156,7 @@ void add_run_command(CLI::App& program) {
                   "Multiplies the numbers of phones and sessions")
       ->check(CLI::Range(1e-4, 50.0));
   add_json_flag(command, arguments->is_json);
-  command
-      .add_option("--report", arguments->report_path,
-                  "Writes a self-contained HTML report to this file")
-      ->check([](const std::string& path) {
-        // A run can take minutes, so a wrong path must be refused before it.
-        return CLI::ExistingDirectory(std::filesystem::absolute(path).parent_path().string());
-      });
+  add_report_option(command, arguments->report_path);
   add_threads_option(command, arguments->thread_count);
   command
       .add_option("--set", arguments->load_options.overrides,

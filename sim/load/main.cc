@@ -6,6 +6,7 @@
 #include "common/program.h"
 #include "sim/load/endpoints/endpoint_load.h"
 #include "sim/load/pool/pool_load.h"
+#include "sim/report/report_file.h"
 #include "sim/report/text_report.h"
 #include "sim/scenario/scenario_loader.h"
 #include "sim/world/world_builder.h"
@@ -120,12 +121,7 @@ void add_run_command(CLI::App& program, RunArguments& arguments) {
       ->check(CLI::Range(1, kMaxThreadCount));
   command.add_flag("--end-with-stdin", options.ends_with_input,
                    "End the scenario early, and report as usual, when the pipe on stdin is closed");
-  command
-      .add_option("--report", options.report_path,
-                  "Shard 0 writes a self-contained HTML report to this file")
-      ->check([](const std::string& path) {
-        return CLI::ExistingDirectory(std::filesystem::absolute(path).parent_path().string());
-      });
+  sim::add_report_option(command, options.report_path);
   add_json_flag(command, options.is_json);
   set_action(command, [&] { return run_scenario(arguments); });
 }

@@ -1,1 +1,1 @@
-roamlink_add_module(sim_report roamlink_sim_analysis roamlink_app_common)
+roamlink_add_module(sim_report roamlink_sim_analysis roamlink_app_common roamlink_fleet)

@@ -7,9 +7,10 @@
 namespace roamlink::sim {
 
 /// Returns a self-contained page with the metrics, their distributions and the run over time.
-/// `summary_json` comes from `format_summary_json`.
+/// `summary_json` comes from `format_summary_json`. `method` says how the run was made, such as
+/// "Simulated".
 [[nodiscard]] std::string format_html_report(const World& world, const RunRecord& record,
                                              const Summary& summary, const Json& summary_json,
-                                             std::string_view method = "Simulated");
+                                             std::string_view method);
 
 }  // namespace roamlink::sim

@@ -10,11 +10,19 @@
 namespace roamlink::sim {
 namespace {
 
-// The plot area within a view box of 560 by 280.
+constexpr std::size_t kColumnCount = 2;
+constexpr std::size_t kChartWidth = 560;
+constexpr std::size_t kChartHeight = 360;
+constexpr std::size_t kLegendColumnCount = 3;
+constexpr std::string_view kStyle =
+    "text{font:11px sans-serif;fill:#455}.title{font:600 15px sans-serif;fill:#1c2430}"
+    ".grid{stroke:#e2e6ea}.marker{stroke:#444;stroke-dasharray:4 4}"
+    "polyline{fill:none;stroke-width:1.8}";
+// The plot area within a chart.
 constexpr double kLeft = 56;
 constexpr double kRight = 536;
-constexpr double kTop = 10;
-constexpr double kBottom = 240;
+constexpr double kTop = 40;
+constexpr double kBottom = 270;
 constexpr double kMinLogarithmicValue = 0.01;
 constexpr double kLogarithmicDecadeCount = 4;
 /// Okabe and Ito's palette, which stays distinct under color blindness.
@@ -44,7 +52,14 @@ std::string format_grid_line(double y, double value) {
       kLeft, y, kRight, kLeft - 6, y + 4, value);
 }
 
-}  // namespace
+std::string format_legend_entry(std::size_t index, std::string_view color, std::string_view name) {
+  const std::size_t row = index / kLegendColumnCount;
+  const std::size_t x = 16 + index % kLegendColumnCount * (kChartWidth / kLegendColumnCount - 4);
+  const double y = kBottom + 52 + 16 * static_cast<double>(row);
+  return fmt::format(
+      R"(<path stroke="{}" stroke-width="4" d="M{} {}h10"/><text x="{}" y="{}">{}</text>)", color,
+      x, y - 4, x + 13, y, escape_html(name));
+}
 
 std::string format_chart(const Chart& chart) {
   ChartPoint limit{chart.marker_x.value_or(0), 0};
@@ -65,7 +80,8 @@ std::string format_chart(const Chart& chart) {
     return kBottom - (kBottom - kTop) * fraction;
   };
 
-  std::string svg;
+  std::string svg = fmt::format(R"(<text class="title" x="{}" y="{}">{}</text>)", kLeft, kTop - 14,
+                                escape_html(chart.title));
   const int y_step_count =
       chart.is_logarithmic ? static_cast<int>(kLogarithmicDecadeCount) : y_axis.step_count;
   for (int step = 0; step <= y_step_count; ++step) {
@@ -83,20 +99,30 @@ std::string format_chart(const Chart& chart) {
     svg += fmt::format(R"(<path class="marker" d="M{:.1f} {}V{}"/>)", get_x(*chart.marker_x), kTop,
                        kBottom);
   }
-  std::string legend;
   for (std::size_t index = 0; index < chart.series.size(); ++index) {
     const std::string_view color = kColors[index % kColors.size()];
     svg += fmt::format(R"(<polyline stroke="{}" points=")", color);
     for (const ChartPoint& point : chart.series[index].points)
       svg += fmt::format("{:.1f},{:.1f} ", get_x(point.x), get_y(point.y));
-    svg += R"("/>)";
-    legend += fmt::format(R"(<span><i style="background:{}"></i>{}</span>)", color,
-                          escape_html(chart.series[index].name));
+    svg += R"("/>)" + format_legend_entry(index, color, chart.series[index].name);
+  }
+  return svg;
+}
+
+}  // namespace
+
+std::string format_charts(const std::vector<Chart>& charts) {
+  std::string groups;
+  for (std::size_t index = 0; index < charts.size(); ++index) {
+    groups += fmt::format("<g transform=\"translate({} {})\">{}</g>\n",
+                          index % kColumnCount * kChartWidth, index / kColumnCount * kChartHeight,
+                          format_chart(charts[index]));
   }
   return fmt::format(
-      R"(<figure><figcaption>{}</figcaption><svg viewBox="0 0 560 280" role="img">{}</svg>)"
-      R"(<div class="legend">{}</div></figure>)",
-      escape_html(chart.title), svg, legend);
+      R"(<svg xmlns="http://www.w3.org/2000/svg" width="{0}" height="{1}" viewBox="0 0 {0} {1}" role="img">)"
+      R"(<style>{2}</style><rect width="{0}" height="{1}" fill="white"/>{3}</svg>)",
+      kColumnCount * kChartWidth, (charts.size() + kColumnCount - 1) / kColumnCount * kChartHeight,
+      kStyle, groups);
 }
 
 std::string escape_html(std::string_view text) {

@@ -26,8 +26,8 @@ struct Chart {
   std::optional<double> marker_x;  ///< A dashed vertical line.
 };
 
-/// Returns an HTML figure with a line chart.
-[[nodiscard]] std::string format_chart(const Chart& chart);
+/// Returns one SVG image with a grid of line charts. It serves as a file and within an HTML page.
+[[nodiscard]] std::string format_charts(const std::vector<Chart>& charts);
 
 [[nodiscard]] std::string escape_html(std::string_view text);
 

@@ -35,8 +35,8 @@ TEST(EngineTest, RegistryDelayGrowsWithTheCpuCost) {
 TEST(EngineTest, ReportEscapesTheScenarioText) {
   const TestRun run(
       {"description='<script>'", make_fault("a", "link_failure", "links=['wifi'], start_s=10")});
-  const std::string page = format_html_report(run.world, run.record, run.summary,
-                                              format_summary_json(run.world, run.summary));
+  const std::string page = format_html_report(
+      run.world, run.record, run.summary, format_summary_json(run.world, run.summary), "Simulated");
   EXPECT_THAT(page, HasSubstr("&lt;script&gt;"));
   EXPECT_THAT(page, HasSubstr("audio_gap_talking_ms (2)"));
   EXPECT_THAT(page, testing::Not(HasSubstr("<script")));

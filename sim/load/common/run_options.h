@@ -12,7 +12,7 @@ namespace roamlink::load {
 struct RunOptions {
   /// Of a pool that is already running. If empty, the run starts a pool of its own.
   std::string fleet_directory;
-  /// Where to write an HTML report, if not empty.
+  /// Where to write the report, if not empty.
   std::string report_path;
   /// Names everything that selects the workload. It must be the same in all shards.
   std::string workload_description;

@@ -3,52 +3,18 @@
 #include <fmt/format.h>
 
 #include "common/termination_signal.h"
-#include "platform/fleet/file_io.h"
 #include "platform/fleet/fleet_directory.h"
 #include "platform/io/file_descriptor.h"
-#include "sim/analysis/analysis.h"
 #include "sim/load/common/local_pool.h"
 #include "sim/load/endpoints/datagram_label.h"
+#include "sim/load/endpoints/load_summary.h"
 #include "sim/load/endpoints/shard_run.h"
-#include "sim/report/html_report.h"
-#include "sim/report/json_report.h"
 #include "sim/report/text_report.h"
 
 namespace roamlink::load {
 namespace {
 
 constexpr auto kFaultPollInterval = 5ms;
-
-sim::Summary summarize_run(const sim::World& world, const ShardRecord& record) {
-  sim::Summary summary = sim::analyze_run(world, record.run);
-  summary.distributions.erase("relay_cores");  // Only modelled servers report these.
-  summary.distributions.erase("registry_cores");
-  for (const GeneratorRecord& generator : record.generators) {
-    generator.add_to_summary(world, summary);
-  }
-  for (auto& [name, distribution] : summary.distributions) distribution.sort();
-  for (const sim::PhoneRecord& phone : record.run.phones) {
-    summary.counts["acknowledged_updates"] += phone.registrations.size();
-  }
-  return summary;
-}
-
-/// Writes the report, and returns the examples of violations followed by the summary.
-Result<Json> analyze_record(const sim::World& world, const ShardRecord& record,
-                            const RunOptions& options) {
-  const sim::Summary summary = summarize_run(world, record);
-  Json lines = Json::array();
-  for (const sim::Violation& violation : summary.violations.get_examples()) {
-    lines.push_back(sim::format_violation_json(world, violation));
-  }
-  lines.push_back(sim::format_summary_json(world, summary));
-  if (options.report_path.empty()) return lines;
-  const std::string page =
-      sim::format_html_report(world, record.run, summary, lines.back(), "Real sockets");
-  return write_file_atomically(options.report_path, as_byte_view(page), kPublicFileMode).map([&] {
-    return lines;
-  });
-}
 
 /// Shard 0 merges and analyzes the records. Every shard gets the result of `analyze_record`.
 Result<Json> analyze_all_records(const sim::World& world,
@@ -63,7 +29,7 @@ Result<Json> analyze_all_records(const sim::World& world,
         for (std::size_t index = 1; index < messages.size(); ++index) {
           merge_shard_record(world, shards[index], std::move(messages[index]), record);
         }
-        return analyze_record(world, record, options);
+        return analyze_record(world, shards, record, options);
       })
       .and_then([&](const Json& lines) { return group.share_message(format_json(lines)); })
       .map([](const std::vector<std::string>& messages) { return Json::parse(messages.front()); });

@@ -10,8 +10,10 @@ namespace roamlink::load {
 /// What a thread or a shard measured about the generator and the real network, so that their delays
 /// and losses are not taken for the product's. docs/load.md defines the metrics.
 struct GeneratorRecord {
+  std::size_t shard_index = 0;
+
   // From the steady state on.
-  std::vector<Duration> lags;
+  std::vector<Duration> lags;  ///< One for each kFrameInterval.
   std::vector<Duration> direct_lags;
   std::vector<Duration> relay_transit_times;
   std::vector<Duration> clock_errors;
@@ -30,8 +32,9 @@ struct GeneratorRecord {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(lags, direct_lags, relay_transit_times, clock_errors, socket_count, sent_direct_count,
-            received_direct_count, send_failure_count, relayed_packet_counts, relayed_byte_counts);
+    archive(shard_index, lags, direct_lags, relay_transit_times, clock_errors, socket_count,
+            sent_direct_count, received_direct_count, send_failure_count, relayed_packet_counts,
+            relayed_byte_counts);
   }
 };
 

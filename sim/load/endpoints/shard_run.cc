@@ -109,6 +109,7 @@ Result<ShardRecord> run_shard(const sim::World& world, const ShardAssignment& sh
       })
       .and_then([&](std::vector<GeneratorRecord> generators) {
         record.generators = std::move(generators);
+        for (GeneratorRecord& each : record.generators) each.shard_index = options.shard_index;
         return group.measure_clock_offset();
       })
       .and_then([&](const ClockOffset& last) {
