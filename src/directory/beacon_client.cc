@@ -115,8 +115,11 @@ void BeaconClient::solicit_uplinks(std::uint8_t attempt, TimePoint now) {
 
 void BeaconClient::multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family,
                                     TimePoint now) {
+  // A wildcard address may stand for IPv4 through NAT64, which carries no multicast.
   const AddressFamily preferred_family =
-      std::ranges::min(link.addresses, {}, &SocketAddress::get_family).get_family();
+      std::ranges::min(link.addresses, {}, [](const SocketAddress& address) {
+        return std::pair(is_wildcard_address(address), address.get_family());
+      }).get_family();
   for (const SocketAddress& address : link.addresses) {
     if ((uses_every_family || address.get_family() == preferred_family) &&
         link.multicast_budget.try_consume(1, now)) {

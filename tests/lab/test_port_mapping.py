@@ -4,7 +4,7 @@ import pytest
 from call_checks import wait_for_direct_path
 from network_checks import add_remote_peer, assert_call_and_files_continue
 
-from lab import Nat
+from lab import Nat, wait_until
 from lab.services import NAT_PMP_PORT, SSDP_PORT, start_port_mapping
 
 
@@ -37,3 +37,30 @@ def test_requests_are_sent_only_when_needed_and_allowed(lab, fleet, nat, options
     alice.start_call(bob).wait_for_audio()
     ports = {packet.destination[1] for packet in alice.wifi.read_capture()}
     assert bool(ports & {NAT_PMP_PORT, SSDP_PORT}) == has_requests
+
+
+def test_refused_upnp_discovery_writes_nothing_to_stderr(lab, fleet):
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(Nat.SYMMETRIC), start=False)
+    alice.run_script(f"""nft 'table ip firewall {{ chain output {{
+        type filter hook output priority 0; udp dport {SSDP_PORT} counter drop; }}; }}'""")
+    alice.start()
+    wait_until(
+        lambda: "packets 0" not in alice.run_script("nft list table ip firewall"), "an SSDP search"
+    )
+    alice.process.terminate()
+    assert "sendto" not in alice.process.stderr_path.read_text()
+
+
+def test_mapping_of_a_former_public_address_is_withdrawn(lab, fleet):
+    network = lab.add_wifi()
+    start_port_mapping(network, nat_pmp=True, upnp=False)
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=network)
+    call = alice.start_call(bob)
+    wait_for_direct_path(call)
+    network.rebind_nat(change_address=True)
+    wait_until(
+        lambda: f"{network.public_address}:" in str(bob.run_command("lookup", "alice")),
+        "alice's new address in a lookup",
+    )
+    assert_call_and_files_continue(call)

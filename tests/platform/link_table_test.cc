@@ -8,6 +8,10 @@
 namespace roamlink::test {
 namespace {
 
+Result<OpenLink> open_link(const LinkConfig& config, std::span<const int> descriptors) {
+  return open_application_link(config, descriptors, [](LogLevel, std::string_view) {});
+}
+
 using testing::ElementsAre;
 using testing::HasSubstr;
 
@@ -15,8 +19,7 @@ class LinkTableTest : public testing::Test {
  protected:
   Result<LinkId> add_link(const std::string& name) {
     return table_.set_link(
-        open_application_link({.name = name, .addresses = {parse_address("127.0.0.1:0")}}, {})
-            .value());
+        open_link({.name = name, .addresses = {parse_address("127.0.0.1:0")}}, {}).value());
   }
 
   void send_payload(LinkId link, TrafficClass traffic_class, const Bytes& payload) {
@@ -106,13 +109,13 @@ TEST_F(LinkTableTest, RefusesLinksBeyondLimit) {
 
 TEST(OpenApplicationLinkTest, RejectsInvalidArguments) {
   const SocketAddress address = parse_address("127.0.0.1:0");
-  EXPECT_THAT(open_application_link({.addresses = {address}}, {}),
+  EXPECT_THAT(open_link({.addresses = {address}}, {}),
               IsError(ErrorCode::kInvalidArgument, "name"));
-  EXPECT_THAT(open_application_link({.name = "wlan0"}, {}),
+  EXPECT_THAT(open_link({.name = "wlan0"}, {}),
               IsError(ErrorCode::kInvalidArgument, "neither an address nor a socket"));
-  EXPECT_THAT(open_application_link({.name = "wlan0", .addresses = {address, address}}, {}),
+  EXPECT_THAT(open_link({.name = "wlan0", .addresses = {address, address}}, {}),
               IsError(ErrorCode::kInvalidArgument, "two sockets"));
-  EXPECT_THAT(open_application_link({.name = "wlan0"}, std::array{-1}),
+  EXPECT_THAT(open_link({.name = "wlan0"}, std::array{-1}),
               IsError(ErrorCode::kIo, "Bad file descriptor"));
 }
 

@@ -69,7 +69,50 @@ class ApplicationLinkTest : public LocalPoolTest {
     EXPECT_TRUE(carry_file(alice, bob));
     EXPECT_EQ(alice.get_peer_status("bob").value().handshake_count, 1U);
   }
+
+  /// Neither device has a route to the pool or the other's address.
+  void call_over_supplied_mesh(const std::string& link_name, std::string_view alice_address,
+                               std::string_view bob_address) {
+    ASSERT_TRUE(enter_application_sandbox());
+    Endpoint alice = open_endpoint("alice", {.discovers_links = false});
+    Endpoint bob = open_endpoint("bob", {.discovers_links = false});
+    const auto make_config = [&](std::string_view address) {
+      return LinkConfig{link_name, LinkKind::kMesh, {parse_address(address)}};
+    };
+    const LinkConfig config = make_config(alice_address);
+    const UdpSocket wildcard_socket =
+        UdpSocket::open({make_wildcard_address(config.addresses[0].get_family(), 0)}).value();
+    ASSERT_THAT(alice.add_link(config, std::array{wildcard_socket.get_descriptor()}), IsOk());
+    ASSERT_THAT(bob.add_link(make_config(bob_address)), IsOk());
+
+    const Call caller = alice.open_call("bob").value();
+    const Call callee = bob.get_call(wait_for_event<IncomingCallEvent>(bob).call);
+    EXPECT_TRUE(carry_frame(caller, callee, {1}));
+    EXPECT_TRUE(carry_file(bob, alice));
+  }
+
+  void add_mesh_without_pool() {
+    start_pool();
+    relay_.reset();
+    registry_.reset();
+    run_ip("link add mesh0 up type veth peer name mesh1");
+    run_ip("link set mesh1 up");
+    for (const std::string host : {"1", "2"}) {
+      run_ip("address add 10.9.0." + host + "/24 dev mesh0");
+      run_ip("address add fd09::" + host + "/64 dev mesh0 nodad");
+    }
+  }
 };
+
+TEST_F(ApplicationLinkTest, BeaconsFindAPeerByTheIpv4AddressOfTheLink) {
+  add_mesh_without_pool();
+  std::thread([this] { call_over_supplied_mesh("radio", "10.9.0.1:0", "10.9.0.2:0"); }).join();
+}
+
+TEST_F(ApplicationLinkTest, BeaconsFindAPeerOverIpv6ByTheNameOfTheLink) {
+  add_mesh_without_pool();
+  std::thread([this] { call_over_supplied_mesh("mesh0", "[fd09::1]:0", "[fd09::2]:0"); }).join();
+}
 
 TEST_F(ApplicationLinkTest, CallMovesBetweenSuppliedSocketsWithoutPrivileges) {
   start_pool();

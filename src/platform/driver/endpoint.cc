@@ -101,7 +101,7 @@ int Endpoint::get_event_descriptor() const {
 }
 
 Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int> sockets) {
-  return open_application_link(config, sockets).and_then([this](OpenLink link) {
+  return open_application_link(config, sockets, driver_->get_log()).and_then([this](OpenLink link) {
     return driver_->get_link_manager().set_link(std::move(link));
   });
 }

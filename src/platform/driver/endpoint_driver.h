@@ -31,6 +31,7 @@ class EndpointDriver {
 
   [[nodiscard]] GuardedCore& get_core() { return core_; }
   [[nodiscard]] LinkManager& get_link_manager() { return network_.get_link_manager(); }
+  [[nodiscard]] const LogFunction& get_log() const { return log_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:

@@ -80,6 +80,11 @@ void apply_options(int descriptor, const UdpSocketOptions& options) {
   }
 }
 
+ip_mreqn make_ipv4_request(const MulticastInterface& interface) {
+  if (interface.index != 0) return {.imr_ifindex = interface.index};
+  return {.imr_address = to_native_address(interface.address, AddressFamily::kIpv4).ipv4.sin_addr};
+}
+
 }  // namespace
 
 int send_native_messages(int descriptor, std::span<mmsghdr> messages) {
@@ -92,7 +97,8 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
       socket(to_native_family(family), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return make_system_error("cannot create a UDP socket");
   apply_options(descriptor.get(), options);
-  const NativeAddress native = to_native_address(options.address, family);
+  NativeAddress native = to_native_address(options.address, family);
+  if (family == AddressFamily::kIpv6) native.ipv6.sin6_scope_id = options.scope_id;
   if ((options.interface_index != 0 &&
        !set_socket_option(descriptor.get(), SOL_SOCKET, SO_BINDTOIFINDEX,
                           options.interface_index)) ||
@@ -122,13 +128,32 @@ Result<UdpSocket> UdpSocket::adopt(FileDescriptor descriptor) {
   return UdpSocket(std::move(descriptor), *address);
 }
 
-Result<void> UdpSocket::join_multicast_group(const SocketAddress& group, int interface_index) {
-  group_req request{.gr_interface = static_cast<std::uint32_t>(interface_index)};
+Result<void> UdpSocket::join_multicast_group(const SocketAddress& group,
+                                             const MulticastInterface& interface) {
   const NativeAddress native = to_native_address(group, group.get_family());
-  std::memcpy(&request.gr_group, &native, native.get_size());
-  const int level = group.get_family() == AddressFamily::kIpv4 ? IPPROTO_IP : IPPROTO_IPV6;
-  if (set_socket_option(descriptor_.get(), level, MCAST_JOIN_GROUP, request)) return {};
+  bool has_joined = false;
+  if (group.get_family() == AddressFamily::kIpv4) {
+    ip_mreqn request = make_ipv4_request(interface);
+    request.imr_multiaddr = native.ipv4.sin_addr;
+    has_joined = set_socket_option(descriptor_.get(), IPPROTO_IP, IP_MULTICAST_ALL, 0) &&
+                 set_socket_option(descriptor_.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, request);
+  } else {
+    has_joined =
+        set_socket_option(descriptor_.get(), IPPROTO_IPV6, IPV6_JOIN_GROUP,
+                          ipv6_mreq{native.ipv6.sin6_addr, static_cast<unsigned>(interface.index)});
+  }
+  if (has_joined) return {};
   return make_system_error("cannot join the multicast group");
+}
+
+Result<void> UdpSocket::set_multicast_interface(const MulticastInterface& interface) {
+  const bool is_set =
+      local_address_.get_family() == AddressFamily::kIpv4
+          ? set_socket_option(descriptor_.get(), IPPROTO_IP, IP_MULTICAST_IF,
+                              make_ipv4_request(interface))
+          : set_socket_option(descriptor_.get(), IPPROTO_IPV6, IPV6_MULTICAST_IF, interface.index);
+  if (is_set) return {};
+  return make_system_error("cannot select the interface for multicast");
 }
 
 SendReport UdpSocket::send_batch(SendBatch& batch, BlockedSendPolicy policy) {

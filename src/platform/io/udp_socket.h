@@ -21,6 +21,9 @@ struct UdpSocketOptions {
   SocketAddress address;
   /// Restricts the socket to one interface, whatever the routing table prefers. 0 means any.
   int interface_index = 0;
+  /// The interface of a link-scoped IPv6 `address`. Unlike `interface_index`, it needs no
+  /// privilege.
+  int scope_id = 0;
   /// Makes a socket on [::] serve IPv4 too.
   bool is_dual_stack = false;
   /// Sets SO_REUSEADDR and SO_REUSEPORT: for multicast, or for one socket per thread.
@@ -30,6 +33,12 @@ struct UdpSocketOptions {
   /// The size in bytes of each kernel buffer; 0 keeps the default. Without CAP_NET_ADMIN the kernel
   /// limits it to net.core.rmem_max and wmem_max.
   int buffer_size = 0;
+};
+
+/// Names an interface by its index or, for IPv4 if that is 0, by one of its addresses.
+struct MulticastInterface {
+  int index = 0;
+  SocketAddress address;
 };
 
 struct SendReport {
@@ -55,8 +64,11 @@ class UdpSocket {
   /// Returns the bound address, with the port that the kernel selected.
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
 
-  /// Receives datagrams for `group` that arrive on the interface `interface_index`.
-  Result<void> join_multicast_group(const SocketAddress& group, int interface_index);
+  /// Receives the datagrams for `group` that arrive on `interface`, and on no other.
+  Result<void> join_multicast_group(const SocketAddress& group,
+                                    const MulticastInterface& interface);
+  /// Makes datagrams to a group leave through `interface`.
+  Result<void> set_multicast_interface(const MulticastInterface& interface);
 
   /// Returns queued datagrams, or none. They are valid until the next use of `batch`.
   std::span<const ReceivedDatagram> receive_batch(ReceiveBatch& batch) const {

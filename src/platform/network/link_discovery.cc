@@ -6,7 +6,6 @@
 
 #include "base/time_util.h"
 #include "platform/io/clock.h"
-#include "wire/beacon.h"
 
 namespace roamlink {
 namespace {
@@ -68,15 +67,7 @@ Result<OpenLink> LinkDiscovery::open_link(SelectedLink selected) {
             unicast.error().code,
             fmt::format("cannot use link {:?}: {}", link.config.name, unicast.error().message));
       }
-      sockets_[key].unicast = *unicast;
-      if (has_beacons(link.config.kind)) {
-        const auto multicast = open_beacon_socket(key.first, key.second);
-        sockets_[key].multicast = multicast.value_or(nullptr);
-        if (!multicast) {
-          log_(LogLevel::kWarning, fmt::format("link {:?} receives no beacons: {}",
-                                               link.config.name, multicast.error().message));
-        }
-      }
+      sockets_[key] = {*unicast, open_beacon_socket(link, address, **unicast, log_)};
     }
     link.sockets.push_back(sockets_.at(key));
     address = address.with_port(link.sockets.back().unicast->get_local_address().get_port());

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include <algorithm>
 
@@ -33,6 +34,37 @@ SocketAddress select_advertised_address(const SocketAddress& bound_address,
              : bound_address;
 }
 
+Result<std::shared_ptr<UdpSocket>> open_group_socket(AddressFamily family,
+                                                     const MulticastInterface& interface) {
+  const SocketAddress group = get_beacon_group(family);
+  return UdpSocket::open({.address = group, .scope_id = interface.index, .shares_port = true})
+      .and_then([&](UdpSocket socket) {
+        return socket.join_multicast_group(group, interface).map([&] {
+          return share_socket(std::move(socket));
+        });
+      });
+}
+
+/// Returns 0 if the link is not named after an interface. Needs neither netlink nor a privilege.
+int find_interface_index(const LinkConfig& config) {
+  return static_cast<int>(if_nametoindex(config.name.c_str()));
+}
+
+/// Makes `unicast` send beacons on its own interface, and opens the socket that receives them.
+Result<std::shared_ptr<UdpSocket>> enable_beacons(UdpSocket& unicast, const SocketAddress& address,
+                                                  const LinkConfig& config) {
+  const AddressFamily family = address.get_family();
+  const bool has_ipv4_address = family == AddressFamily::kIpv4 && !is_wildcard_address(address);
+  const MulticastInterface interface {
+    has_ipv4_address ? 0 : find_interface_index(config), address
+  };
+  if (!has_ipv4_address && interface.index == 0) {
+    return make_error(ErrorCode::kNotFound, "no interface has the link's name");
+  }
+  return unicast.set_multicast_interface(interface).and_then(
+      [&] { return open_group_socket(family, interface); });
+}
+
 Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const int> descriptors) {
   if (config.name.empty() || config.name.size() > kMaxLinkNameSize) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -51,6 +83,7 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
   for (std::size_t index = 0; index < socket_count; ++index) {
     Result<UdpSocket> socket = descriptors.empty()
                                    ? UdpSocket::open({.address = config.addresses[index],
+                                                      .scope_id = find_interface_index(config),
                                                       .buffer_size = kSocketBufferSize})
                                    : duplicate_socket(descriptors[index]);
     if (!socket) return tl::unexpected(socket.error());
@@ -97,21 +130,34 @@ Result<std::shared_ptr<UdpSocket>> open_interface_socket(int interface_index, Ad
       .map(share_socket);
 }
 
-Result<std::shared_ptr<UdpSocket>> open_beacon_socket(int interface_index, AddressFamily family) {
-  const SocketAddress group = get_beacon_group(family);
-  return UdpSocket::open(
-             {.address = group, .interface_index = interface_index, .shares_port = true})
-      .and_then([&](UdpSocket socket) {
-        return socket.join_multicast_group(group, interface_index).map([&] {
-          return share_socket(std::move(socket));
-        });
-      });
+std::shared_ptr<UdpSocket> open_beacon_socket(const OpenLink& link, const SocketAddress& address,
+                                              UdpSocket& unicast, const LogFunction& log) {
+  if (!has_beacons(link.config.kind)) return nullptr;
+  const auto socket = link.interface_index != 0
+                          ? open_group_socket(address.get_family(), {link.interface_index})
+                          : enable_beacons(unicast, address, link.config);
+  if (!socket) {
+    log(LogLevel::kWarning,
+        fmt::format("link {:?} receives no {} beacons: {}", link.config.name,
+                    address.get_family() == AddressFamily::kIpv4 ? "IPv4" : "IPv6",
+                    socket.error().message));
+  }
+  return socket.value_or(nullptr);
 }
 
-Result<OpenLink> open_application_link(const LinkConfig& config, std::span<const int> descriptors) {
-  return open_supplied_sockets(config, descriptors).map_error([&](const Error& error) {
-    return Error{error.code, fmt::format("cannot add link {:?}: {}", config.name, error.message)};
-  });
+Result<OpenLink> open_application_link(const LinkConfig& config, std::span<const int> descriptors,
+                                       const LogFunction& log) {
+  Result<OpenLink> link = open_supplied_sockets(config, descriptors);
+  if (!link) {
+    return make_error(link.error().code,
+                      fmt::format("cannot add link {:?}: {}", config.name, link.error().message));
+  }
+  for (std::size_t index = 0; index < link->sockets.size(); ++index) {
+    LinkSockets& sockets = link->sockets[index];
+    sockets.multicast =
+        open_beacon_socket(*link, link->config.addresses[index], *sockets.unicast, log);
+  }
+  return link;
 }
 
 }  // namespace roamlink

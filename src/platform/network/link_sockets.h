@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "platform/io/udp_socket.h"
+#include "roamlink/endpoint_options.h"
 #include "roamlink/link.h"
 
 // Opening and closing these sockets takes the kernel's network configuration lock, which may be
@@ -44,12 +45,17 @@ struct OpenLink {
 [[nodiscard]] Result<std::shared_ptr<UdpSocket>> open_interface_socket(int interface_index,
                                                                        AddressFamily family,
                                                                        std::uint16_t port);
-/// Opens a socket that receives the beacons of the interface. Several devices can share a host.
-[[nodiscard]] Result<std::shared_ptr<UdpSocket>> open_beacon_socket(int interface_index,
-                                                                    AddressFamily family);
+/// Opens a socket that receives the beacons of `link` in the family of `address`, the address of
+/// `unicast`. Several devices can share a host. Returns null if the kind of link has no beacons,
+/// and after a warning.
+[[nodiscard]] std::shared_ptr<UdpSocket> open_beacon_socket(const OpenLink& link,
+                                                            const SocketAddress& address,
+                                                            UdpSocket& unicast,
+                                                            const LogFunction& log);
 
 /// Validates the arguments of Endpoint::add_link, and opens or duplicates the sockets.
 [[nodiscard]] Result<OpenLink> open_application_link(const LinkConfig& config,
-                                                     std::span<const int> descriptors);
+                                                     std::span<const int> descriptors,
+                                                     const LogFunction& log);
 
 }  // namespace roamlink

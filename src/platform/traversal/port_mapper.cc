@@ -1,12 +1,16 @@
 #include "platform/traversal/port_mapper.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <miniupnpc/miniupnpc.h>
 #include <miniupnpc/upnpcommands.h>
 #include <natpmp.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
+#include <thread>
 
 #include "base/time_util.h"
 #include "platform/io/clock.h"
@@ -111,13 +115,25 @@ std::optional<Mapping> request_upnp_mapping(const SocketAddress& local,
   return std::nullopt;
 }
 
-std::optional<Mapping> request_mapping(const SocketAddress& local, const SocketAddress& gateway) {
+/// miniupnpc reports socket errors with perror, which would write to the application's stderr.
+/// Gives the calling thread a descriptor table of its own, in which stderr is /dev/null and no
+/// other descriptor of the process exists. Needs Linux 5.9.
+bool detach_descriptor_table() {
+  if (close_range(STDERR_FILENO, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  return dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO) == STDERR_FILENO;
+}
+
+std::optional<Mapping> request_mapping(const SocketAddress& local,
+                                       const SocketAddress& gateway) try {
   std::optional<Mapping> mapping = request_nat_pmp_mapping(local, gateway);
-  if (!mapping) mapping = request_upnp_mapping(local, gateway);
-  // Behind a second NAT, the router's own address is private and of no use to peers.
-  const bool is_public = mapping && mapping->address.get_scope() == AddressScope::kGlobal &&
-                         !is_wildcard_address(mapping->address) && mapping->address.get_port() != 0;
-  return is_public ? mapping : std::nullopt;
+  if (mapping) return mapping;
+  // The calling thread still needs its descriptors, to wake the event loop.
+  std::thread([&] {
+    if (detach_descriptor_table()) mapping = request_upnp_mapping(local, gateway);
+  }).join();
+  return mapping;
+} catch (const std::system_error&) {
+  return std::nullopt;  // No thread is available now.
 }
 
 }  // namespace
@@ -140,20 +156,34 @@ void PortMapper::handle_observed_address(const SocketAddress& address) {
       address.has_same_ip(*local_address_)) {
     return;
   }
-  if (!std::exchange(is_started_, true)) start_request();
+  if (observed_address_ && observed_address_->has_same_ip(address)) return;
+  observed_address_ = address;
+  report_mapping();
+  // A router that has a new public address may also have lost its mappings.
+  timer_.set_deadline(std::max(read_clock(), request_time_ + kMinRenewalInterval));
 }
 
 void PortMapper::start_request() {
-  timer_.set_deadline(read_clock() + kRetryInterval);
+  request_time_ = read_clock();
+  timer_.set_deadline(request_time_ + kRetryInterval);
   runner_.start_task([this, local = local_address_.value(), gateway = gateway_.value()] {
     return [this, mapping = request_mapping(local, gateway)] {
       if (mapping) {
         timer_.set_deadline(read_clock() + std::max(mapping->lifetime / 2, kMinRenewalInterval));
       }
-      const auto address = mapping ? std::optional(mapping->address) : std::nullopt;
-      if (std::exchange(mapped_address_, address) != address) listener_(address);
+      mapped_address_ = mapping ? std::optional(mapping->address) : std::nullopt;
+      report_mapping();
     };
   });
+}
+
+void PortMapper::report_mapping() {
+  // Behind a second NAT, or after a change of the public address, the mapping is of no use to
+  // peers.
+  const bool is_usable = mapped_address_ && observed_address_ && mapped_address_->get_port() != 0 &&
+                         mapped_address_->has_same_ip(*observed_address_);
+  const std::optional<SocketAddress> address = is_usable ? mapped_address_ : std::nullopt;
+  if (std::exchange(reported_address_, address) != address) listener_(address);
 }
 
 }  // namespace roamlink

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/time_util.h"
 #include "platform/io/background_runner.h"
 #include "platform/network/link_sockets.h"
 
@@ -17,18 +18,22 @@ class PortMapper {
 
   PortMapper(EventLoop& loop, const OpenLink& link, Listener listener);
 
-  /// Starts the requests if a server observed another address than the link's. A link that has no
+  /// Requests a mapping whenever servers observe a new address that is not the link's, and reports
+  /// it only while it has that IP address. A link that has no
   /// NAT, is not Wi-Fi or wired, or has no IPv4 gateway never sends any.
   void handle_observed_address(const SocketAddress& address);
 
  private:
   void start_request();
+  void report_mapping();
 
   std::optional<SocketAddress> local_address_;
   std::optional<SocketAddress> gateway_;
   Listener listener_;
-  bool is_started_ = false;
+  TimePoint request_time_ = kDistantPast;
+  std::optional<SocketAddress> observed_address_;
   std::optional<SocketAddress> mapped_address_;
+  std::optional<SocketAddress> reported_address_;
   BackgroundRunner runner_;
   Timer timer_;
 };
