@@ -17,7 +17,7 @@ class StallMonitor:
         """The current process of each device."""
         self._lab = lab
         self._journal = journal
-        self._wait_times_ms: dict[int, float] = {}
+        self._wait_times_ms: dict[Path, float] = {}
         self._sample_time = time.monotonic()
 
     def take_sample(self) -> None:
@@ -26,17 +26,17 @@ class StallMonitor:
         durations_ms = {"emulator": self._lab.get_statistics().max_lag_ms}
         for name, process_id in list(self.process_ids.items()):
             with contextlib.suppress(OSError):
-                wait_time_ms = _read_run_queue_time_ms(process_id)
-                previous_ms = self._wait_times_ms.get(process_id, wait_time_ms)
-                durations_ms[name] = wait_time_ms - previous_ms
-                self._wait_times_ms[process_id] = wait_time_ms
+                threads = Path(f"/proc/{process_id}/task").iterdir()
+                durations_ms[name] = max(map(self._measure_wait_ms, threads), default=0)
         self._journal.write_record(
             "stalls",
             interval_s=round(time.monotonic() - start_time, 4),
             durations_ms={name: ms for name, ms in durations_ms.items() if ms >= MIN_STALL_MS},
         )
 
-
-def _read_run_queue_time_ms(process_id: int) -> float:
-    paths = Path(f"/proc/{process_id}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[1]) for path in paths) / 1e6
+    def _measure_wait_ms(self, thread_directory: Path) -> float:
+        """Return how long the thread waited for a CPU since the previous sample."""
+        wait_time_ms = int((thread_directory / "schedstat").read_text().split()[1]) / 1e6
+        previous_ms = self._wait_times_ms.get(thread_directory, wait_time_ms)
+        self._wait_times_ms[thread_directory] = wait_time_ms
+        return wait_time_ms - previous_ms
