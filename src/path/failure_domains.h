@@ -26,8 +26,6 @@ class FailureDomains {
     return common;
   }
 
-  [[nodiscard]] bool has_link() const { return local_generation_ || remote_link_; }
-
   /// Returns 0 for independent paths, and more the likelier they are to fail together. One tower
   /// often serves both ends, so the cellular network weighs most.
   [[nodiscard]] int get_overlap(const FailureDomains& other) const {

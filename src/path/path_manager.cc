@@ -14,6 +14,9 @@ constexpr Duration kRenewalLead = 700ms;
 // A challenge is returned with a response if the last one on that path is older than this.
 constexpr Duration kReturnChallengeAge = 2s;
 constexpr Duration kUrgentReturnChallengeAge = 500ms;
+// Doubted media carries a challenge if its lease would lapse this soon after the expected answer.
+constexpr Duration kRescueChallengeLead = 100ms;
+constexpr Duration kMinRescueChallengeAge = 30ms;
 
 }  // namespace
 
@@ -90,8 +93,11 @@ Path* PathManager::select_return_path(const Arrival& arrival, bool must_be_rever
         paths.push_back(&path);
       }
     }
-    if (paths.size() == 2 && paths[0]->is_overdue() != paths[1]->is_overdue()) {
-      reverse = paths[paths[0]->is_overdue() ? 1 : 0];
+    const auto get_doubt = [](const Path* path) {
+      return std::pair(path->is_overdue(), path->unanswered_challenge_count > 0);
+    };
+    if (paths.size() == 2 && get_doubt(paths[0]) != get_doubt(paths[1])) {
+      reverse = *std::ranges::min_element(paths, {}, get_doubt);
     } else if (!paths.empty()) {
       reverse = paths[return_count_++ % paths.size()];
     }
@@ -167,17 +173,30 @@ void PathManager::send_reply(const Arrival& arrival, const RealtimePayload& payl
   // A reply to a reply would only repeat what the announcement just carried.
   if (demand_.has_voice || !payload.acknowledgement) announcer_.attach_state(reply, now);
   send_on_route(path, arrival.link, reply, now);
+  if (path != nullptr && payload.is_urgent && payload.challenge) repeat_reply(*path, reply, now);
+}
+
+void PathManager::repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now) {
+  for (Path& other : table_.get_paths()) {
+    if (!path.is_relayed() || !other.is_relayed() || &other == &path || !other.has_same_links(path))
+      continue;
+    RealtimePayload copy{.responses = reply.responses, .feedback = reply.feedback};
+    sender_.send_realtime(other, copy, now);
+  }
 }
 
 void PathManager::send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now) {
   send_on_route(select_return_path(arrival, false), arrival.link, payload, now);
 }
 
-void PathManager::attach_renewal(Path& path, RealtimePayload& payload, TimePoint now) {
-  if (!path.is_relayed() && path.role != PathRole::kOther &&
-      now - path.challenge_time > kRenewalInterval - kRenewalLead) {
-    challenges_.attach_challenge(path, payload, now);
-  }
+void PathManager::attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
+                                 bool is_in_doubt) {
+  const bool is_due = !path.is_relayed() && path.role != PathRole::kOther &&
+                      now - path.challenge_time > kRenewalInterval - kRenewalLead;
+  const bool may_lapse =
+      is_in_doubt && now - path.challenge_time > kMinRescueChallengeAge &&
+      path.get_lease().get_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
+  if (is_due || may_lapse) challenges_.attach_challenge(path, payload, now);
 }
 
 void PathManager::record_answer(Path& path, TimePoint send_time, TimePoint now) {

@@ -71,8 +71,10 @@ class PathManager {
                   TimePoint now);
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
   void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
-  /// Adds a challenge to `payload` if the lease of `path` is nearly due for renewal.
-  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now);
+  /// Adds a challenge to `payload` if the lease of `path` is nearly due for renewal, or if
+  /// `is_in_doubt` and unanswered media may soon suspend it.
+  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
+                      bool is_in_doubt = false);
 
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);
@@ -100,6 +102,8 @@ class PathManager {
   [[nodiscard]] bool should_challenge_back(const Path& path, const RealtimePayload& payload,
                                            TimePoint now) const;
   void attach_deferred_responses(RealtimePayload& payload, TimePoint now);
+  /// Sends the answers in `reply` through the other relays of `path`, in case its relay is dead.
+  void repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now);
   void send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now);
   void revoke_stale_leases(TimePoint now);
 

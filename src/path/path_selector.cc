@@ -19,8 +19,6 @@ constexpr Duration kMaxAnswerAge = 5s;
 constexpr Duration kDelayLimitMargin = 3ms;
 // For this long after a failure, unconfirmed paths in its failure domains are avoided.
 constexpr Duration kFailureMemory = 10s;
-// A link that has failed is announced as silent within this time.
-constexpr Duration kSuspicionDuration = 1200ms;
 
 // Costs, as delays.
 constexpr Duration kRelayCost = 14ms;      // Server load, 16 more bytes and one more part to fail.
@@ -33,7 +31,6 @@ constexpr Duration kPeerChoiceBonus = 14ms;
 constexpr Duration kStandbyBonus = 6ms;
 constexpr Duration kFailureOverlapCost = 10ms;
 constexpr Duration kStandbyOverlapCost = 40ms;
-constexpr Duration kSuspectCost = 500ms;    // More than any overlap.
 constexpr Duration kDependentCost = 600ms;  // More than any overlap, less than being late.
 // Replaces it for a standby through a crewmate: less than the overlap of one shared link.
 constexpr Duration kNeighborStandbyCost = 60ms;
@@ -270,15 +267,6 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
   if (path != nullptr) active_id_ = path->id;
 }
 
-bool PathSelector::has_suspect_link(const Path& path, TimePoint now) const {
-  if (!last_failure_ || now - last_failure_->time > kSuspicionDuration ||
-      path.answered_send_time >= last_failure_->time) {
-    return false;
-  }
-  const FailureDomains common = last_failure_->domains.intersect(FailureDomains(path));
-  return common.has_link() && !common.intersect(FailureDomains(*active_)).has_link();
-}
-
 bool PathSelector::has_independent_standby() const {
   return !standbys_.empty() && !standbys_.front()->uses_neighbor() &&
          standbys_.front()->avoids_radio_link(*active_);
@@ -305,7 +293,6 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
   Duration cost = get_cost(path, now);
   if (path.role != PathRole::kOther) cost -= kStandbyBonus;
   if (path.uses_neighbor()) cost -= kDependentCost - kNeighborStandbyCost;
-  if (has_suspect_link(path, now)) cost += kSuspectCost;
   return cost + domains.get_overlap(uncovered) * kStandbyOverlapCost +
          (3 * active_overlap + standby_overlap) * kStandbyOverlapCost / 8;
 }

@@ -100,9 +100,6 @@ class PathSelector {
   void improve_active(TimePoint now);
   void switch_active(Path* path, TimePoint now);
   void select_standbys(TimePoint now);
-  /// Returns whether `path` uses a link of the path that has just failed, which nothing has
-  /// cleared.
-  [[nodiscard]] bool has_suspect_link(const Path& path, TimePoint now) const;
   [[nodiscard]] std::optional<Duration> get_standby_cost(const Path& path, TimePoint now) const;
 
   const PathTable& table_;

@@ -16,8 +16,8 @@ constexpr Duration kReleaseLead = 20ms;
 // When each report is sent, after the next frame is overdue. The second follows a loss burst, and
 // the third concludes that the paths have failed.
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
-// The second report covers both bindings of the two likeliest pairs of links.
-constexpr std::size_t kMaxReportCopyCount = 4;
+// The second report covers the active path and every pair of two links at each end.
+constexpr std::size_t kMaxReportCopyCount = 5;
 
 }  // namespace
 
@@ -107,8 +107,8 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   };
   PathSelector::Paths paths = selector.get_fallback_paths(now);
   if (selector.get_active() != nullptr) paths.insert(paths.begin(), selector.get_active());
-  std::ranges::stable_sort(paths, {}, count_shared_links);
   // The first report takes the path that is most independent of the frames' route.
+  if (report_count_ == 1) std::ranges::stable_sort(paths, {}, count_shared_links);
   paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));
   for (Path* path : paths) {
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};

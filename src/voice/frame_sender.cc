@@ -86,6 +86,7 @@ void FrameSender::add_copy(PendingFrame& frame, const FrameCopy& copy,
   }
   transmission->copy.requests_feedback |= copy.requests_feedback;
   transmission->copy.is_urgent |= copy.is_urgent;
+  transmission->copy.renews_lease |= copy.renews_lease;
   if (std::ranges::find(transmission->frames, &frame) == transmission->frames.end()) {
     transmission->frames.push_back(&frame);
   }
@@ -171,7 +172,7 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
     if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_overloaded())
       return false;
     const bool is_urgent = path != selector.get_active() || path->is_overdue();
-    add_copy(frame, {path, is_urgent, is_urgent}, transmissions);
+    add_copy(frame, {path, is_urgent, is_urgent, is_urgent}, transmissions);
     return true;
   };
   Path* active = selector.get_active();
@@ -199,7 +200,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   }
   if (payload.frames.empty()) return;
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
-  paths_.attach_renewal(*copy.path, payload, now);
+  paths_.attach_renewal(*copy.path, payload, now, copy.renews_lease);
   paths_.get_announcer().attach_call_list(payload);
   const std::optional<std::uint64_t> number =
       paths_.get_sender().send_realtime(*copy.path, payload, now);

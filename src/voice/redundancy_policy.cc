@@ -122,7 +122,8 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
     others.erase(unusable.begin(), unusable.end());
     if (!others.empty()) plan.copies.push_back({others[fan_out_count_++ % others.size()]});
   }
-  for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
+  for (FrameCopy& copy : plan.copies)
+    copy.requests_feedback = copy.is_urgent = copy.renews_lease = true;
 }
 
 void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now) {

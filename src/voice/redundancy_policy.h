@@ -14,6 +14,8 @@ struct FrameCopy {
   Path* path = nullptr;
   bool requests_feedback = false;
   bool is_urgent = false;
+  /// The lease may be about to lapse, and only the response to a challenge revives it.
+  bool renews_lease = false;
 };
 
 struct FramePlan {
