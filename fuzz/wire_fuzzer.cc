@@ -62,10 +62,18 @@ void decode_stream(ByteView input) {
   }
 }
 
+/// The input is the transaction id and the attributes of a Binding request.
 void answer_stun_request(ByteView input) {
+  constexpr std::size_t kTransactionIdSize = 12;
+  Bytes request(8 + input.size());
+  ByteWriter request_writer(request);
+  request_writer.write(0x0001, 2);
+  request_writer.write(input.size() - kTransactionIdSize, 2);
+  request_writer.write(0x2112a442, 4);
+  request_writer.write_bytes(input);
   std::array<std::uint8_t, kMaxStunResponseSize> response{};
   ByteWriter writer(response);
-  std::ignore = write_stun_response(input, SocketAddress(Bytes(16), 1), writer);
+  std::ignore = write_stun_response(request, SocketAddress(Bytes(16), 1), writer);
   check_invariant(writer.is_valid(), "a STUN response fits kMaxStunResponseSize");
 }
 

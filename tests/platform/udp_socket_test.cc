@@ -70,12 +70,14 @@ TEST_F(UdpSocketTest, KeepsRestOfBlockedBatch) {
 }
 
 TEST_F(UdpSocketTest, KeepsOptionsIfDatagramsFailWithoutThemToo) {
-  sender_.set_send_function(make_failing_send_function(
-      EINVAL, [](const msghdr& header) { return header.msg_iov->iov_len >= 1400; }));
-  queue_payloads({Bytes(1400), Bytes(1400), Bytes(100)});
-  EXPECT_EQ(sender_.send_batch(batch_).dropped_count, 2U);
-  EXPECT_THAT(receive_payloads(receiver_, 1), ElementsAre(Bytes(100)));
-  EXPECT_TRUE(sender_.uses_send_options());
+  for (const int error_number : {EINVAL, EMSGSIZE}) {
+    sender_.set_send_function(make_failing_send_function(
+        error_number, [](const msghdr& header) { return header.msg_iov->iov_len >= 1400; }));
+    queue_payloads({Bytes(1400), Bytes(1400), Bytes(100)});
+    EXPECT_EQ(sender_.send_batch(batch_).dropped_count, 2U);
+    EXPECT_THAT(receive_payloads(receiver_, 1), ElementsAre(Bytes(100)));
+    EXPECT_TRUE(sender_.uses_send_options());
+  }
 }
 
 TEST_F(UdpSocketTest, ReportsPortInUse) {
@@ -86,6 +88,13 @@ TEST_F(UdpSocketTest, ReportsPortInUse) {
 TEST_F(UdpSocketTest, RefusesToAdoptUnboundSocket) {
   EXPECT_THAT(UdpSocket::adopt(FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0))),
               IsError(ErrorCode::kInvalidArgument, "not a bound UDP socket"));
+}
+
+TEST_F(UdpSocketTest, RefusesToAdoptConnectedSocket) {
+  const NativeAddress peer = to_native_address(receiver_.get_local_address(), AddressFamily::kIpv4);
+  ASSERT_EQ(connect(sender_.get_descriptor(), &peer.generic, peer.get_size()), 0);
+  EXPECT_THAT(UdpSocket::adopt(FileDescriptor(dup(sender_.get_descriptor()))),
+              IsError(ErrorCode::kInvalidArgument, "is connected"));
 }
 
 class RejectedOptionTest : public UdpSocketTest,

@@ -51,8 +51,12 @@ void append_send_options(msghdr& header, const SendBatch::Message& message) {
   }
 }
 
-bool has_send_options(const SendBatch::Message& message) {
-  return message.segment_count > 1 || message.header.type_of_service != 0;
+/// A segment above the interface's MTU fails its whole message: with EINVAL before Linux 6.14, and
+/// with EMSGSIZE since.
+bool may_succeed_without_options(const SendBatch::Message& message, int error_number) {
+  const bool is_rejected = error_number == EIO || error_number == EINVAL;
+  if (message.segment_count > 1) return is_rejected || error_number == EMSGSIZE;
+  return is_rejected && message.header.type_of_service != 0;
 }
 
 void set_buffer_size(int descriptor, int privileged_option, int option, int size) {
@@ -119,13 +123,22 @@ Result<UdpSocket> UdpSocket::adopt(FileDescriptor descriptor) {
   if (protocol != IPPROTO_UDP || address->get_port() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the descriptor is not a bound UDP socket");
   }
+  NativeAddress peer{};
+  size = sizeof(peer);
+  if (getpeername(descriptor.get(), &peer.generic, &size) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the UDP socket is connected, so it would receive from only one address");
+  }
   set_socket_option(descriptor.get(), SOL_UDP, UDP_GRO, kEnabled);
   // The protocol probes each path's MTU, so the kernel must neither fragment nor trust ICMP.
   set_socket_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   if (address->get_family() == AddressFamily::kIpv6) {
     set_socket_option(descriptor.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
   }
-  return UdpSocket(std::move(descriptor), *address);
+  UdpSocket socket(std::move(descriptor), *address);
+  // Before Linux 4.18, a send ignores the segment size and joins the datagrams into one.
+  socket.uses_send_options_ = set_socket_option(socket.get_descriptor(), SOL_UDP, UDP_SEGMENT, 0);
+  return socket;
 }
 
 Result<void> UdpSocket::join_multicast_group(const SocketAddress& group,
@@ -176,8 +189,7 @@ SendReport UdpSocket::send_batch(SendBatch& batch, BlockedSendPolicy policy) {
       continue;
     }
     const SendBatch::Message& message = batch.get_messages()[index];
-    if ((error_number == EIO || error_number == EINVAL) && uses_options &&
-        has_send_options(message)) {
+    if (uses_options && may_succeed_without_options(message, error_number)) {
       uses_options = false;
       retried_index = index;
       batch.split_messages(index);
