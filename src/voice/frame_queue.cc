@@ -46,6 +46,8 @@ void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
     if (call != nullptr) ++call->stats.unsent_frame_count;
     return true;
   });
+  // The queue is empty only between talkspurts, and most connections are silent.
+  if (frames_.empty()) frames_.shrink_to_fit();
 }
 
 void FrameQueue::forget_transmissions() {
