@@ -59,18 +59,16 @@ bool ForwardingLimiter::queue_file_datagram(ByteView datagram, SendFunction send
   return true;
 }
 
-void ForwardingLimiter::advance(TimePoint now) {
-  for (; get_next_timeout(now) <= now; queue_.pop_front()) {
-    const QueuedDatagram& queued = queue_.front();
-    queued_byte_count_ -= queued.datagram.size();
-    charge_datagram(queued.datagram.size(), now);
-    queued.send(queued.datagram, now);
-  }
+void ForwardingLimiter::send_queued_datagram(TimePoint now) {
+  const QueuedDatagram& queued = queue_.front();
+  queued_byte_count_ -= queued.datagram.size();
+  charge_datagram(queued.datagram.size(), now);
+  queued.send(queued.datagram, now);
+  queue_.pop_front();
 }
 
-TimePoint ForwardingLimiter::get_next_timeout(TimePoint now) const {
-  return queue_.empty() ? kNever
-                        : get_admission_time(queue_.front().datagram.size(), kFileReserve, now);
+TimePoint ForwardingLimiter::get_queued_send_time(TimePoint now) const {
+  return get_admission_time(queue_.front().datagram.size(), kFileReserve, now);
 }
 
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {

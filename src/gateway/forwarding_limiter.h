@@ -22,8 +22,12 @@ class ForwardingLimiter {
   /// Calls `send` with a copy of `datagram` in a later `advance`. Returns false if the queue is
   /// full.
   [[nodiscard]] bool queue_file_datagram(ByteView datagram, SendFunction send);
-  void advance(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout(TimePoint now) const;
+  void advance(TimePoint now) {
+    while (get_next_timeout(now) <= now) send_queued_datagram(now);
+  }
+  [[nodiscard]] TimePoint get_next_timeout(TimePoint now) const {
+    return queue_.empty() ? kNever : get_queued_send_time(now);
+  }
   /// Lowers the limit below the recent rate if the uplink has a queue, and else raises it a little.
   void adapt_rate(Duration queueing_delay, TimePoint now);
   void restore_rate(TimePoint now);
@@ -36,6 +40,9 @@ class ForwardingLimiter {
 
   /// Returns when `size` bytes can be sent while `reserve`, a share of the burst, remains.
   [[nodiscard]] TimePoint get_admission_time(std::size_t size, double reserve, TimePoint now) const;
+  /// These concern the oldest queued datagram.
+  [[nodiscard]] TimePoint get_queued_send_time(TimePoint now) const;
+  void send_queued_datagram(TimePoint now);
   void charge_datagram(std::size_t size, TimePoint now);
   void set_rate(double bytes_per_second, TimePoint now);
 

@@ -130,6 +130,10 @@ class TransferManager::Implementation {
     context_.is_in_group = connector_.is_in_group();
     expiry_timer_->advance(now);
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
+    if (context_.aborts.empty() && timers_.empty() && context_.ready_peers.empty() &&
+        context_.ended_transfers.empty()) {
+      return;
+    }
     for (PendingAbort& abort : std::exchange(context_.aborts, {})) {
       obtain_session(abort.peer, now).get_sender().enqueue_abort(std::move(abort.event), now);
     }
