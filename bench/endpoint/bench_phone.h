@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <functional>
 #include <memory>
@@ -27,7 +29,8 @@ struct PhoneInput {
   Kind kind{};
   std::uint32_t index = 0;  ///< The peer for kOpenCall, and the phone's own call for kFrame.
   Route route;
-  Bytes datagram;
+  /// Inline, so that a replay reads memory in order, as a driver reads its receive buffer.
+  absl::InlinedVector<std::uint8_t, 128> datagram;
 };
 
 /// Returns the address of a phone on one of its two links. The port is the phone's index plus 1.

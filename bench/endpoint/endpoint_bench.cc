@@ -97,7 +97,7 @@ class Recording {
         PhoneInput{.time = now_ + delay_,
                    .kind = PhoneInput::Kind::kDatagram,
                    .route = {route.link, get_phone_address(sender_index, route.link)},
-                   .datagram = Bytes(datagram.begin(), datagram.end())});
+                   .datagram = {datagram.begin(), datagram.end()}});
   }
 
   void apply_input(std::size_t index, PhoneInput input) {

@@ -52,7 +52,7 @@ def connect_nodes(relay: Node, generator: Node, queue_count: int) -> None:
             ip address add {address}/24 dev {device}
             ip link set {device} up
             unshare --mount sh -ec 'mount -t sysfs sysfs /sys; cd /sys/class/net/{device}
-                echo 100000 > gro_flush_timeout; echo 1 > napi_defer_hard_irqs; echo 1 > threaded'
+                echo 250000 > gro_flush_timeout; echo 1 > napi_defer_hard_irqs; echo 1 > threaded'
         """)
 
 
