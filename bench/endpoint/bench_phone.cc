@@ -39,8 +39,8 @@ BenchPhone::BenchPhone(const Identities& identities, std::size_t index, SendFunc
 TimePoint BenchPhone::handle_input(const PhoneInput& input) {
   const TimePoint now = input.time;
   if (input.kind == PhoneInput::Kind::kDatagram) {
-    std::ranges::copy(input.datagram, buffer_.begin());
-    core_.handle_datagram(input.route, MutableByteView(buffer_).first(input.datagram.size()), now);
+    std::copy_n(input.datagram.begin(), input.datagram_size, buffer_.begin());
+    core_.handle_datagram(input.route, MutableByteView(buffer_).first(input.datagram_size), now);
   } else if (input.kind == PhoneInput::Kind::kFrame) {
     require_success(
         core_.send_frame(calls_.at(input.index), ByteView(buffer_).first(kFrameSize), {}, now));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
 #include <functional>
 #include <memory>
@@ -29,8 +27,8 @@ struct PhoneInput {
   Kind kind{};
   std::uint32_t index = 0;  ///< The peer for kOpenCall, and the phone's own call for kFrame.
   Route route;
-  /// Inline, so that a replay reads memory in order, as a driver reads its receive buffer.
-  absl::InlinedVector<std::uint8_t, 128> datagram;
+  std::uint32_t datagram_size = 0;
+  std::array<std::uint8_t, 448> datagram{};  ///< Holds a handshake message.
 };
 
 /// Returns the address of a phone on one of its two links. The port is the phone's index plus 1.

@@ -13,6 +13,7 @@
 #include "base/time_util.h"
 #include "bench_phone.h"
 #include "support/test_fleet.h"
+#include "wire/byte_io.h"
 
 namespace roamlink {
 namespace {
@@ -69,7 +70,13 @@ class Recording {
   [[gnu::noinline]] static Duration measure_inputs(BenchPhone& phone,
                                                    std::span<const PhoneInput> inputs) {
     const TimePoint start_time = std::chrono::steady_clock::now();
-    for (const PhoneInput& input : inputs) phone.handle_input(input);
+    for (const PhoneInput& input : inputs) {
+      // A driver's input is in the cache, since the kernel has just written it.
+      for (const std::size_t offset : {0, 64, 128}) {
+        __builtin_prefetch(reinterpret_cast<const char*>(&input + 1) + offset);
+      }
+      phone.handle_input(input);
+    }
     return std::chrono::steady_clock::now() - start_time;
   }
 
@@ -92,18 +99,18 @@ class Recording {
 
   void route_datagram(std::size_t sender_index, const Route& route, ByteView datagram) {
     ++packet_count_;
-    transits_.emplace_back(
-        route.remote.get_port() - 1U,
-        PhoneInput{.time = now_ + delay_,
-                   .kind = PhoneInput::Kind::kDatagram,
-                   .route = {route.link, get_phone_address(sender_index, route.link)},
-                   .datagram = {datagram.begin(), datagram.end()}});
+    PhoneInput input{.time = now_ + delay_,
+                     .kind = PhoneInput::Kind::kDatagram,
+                     .route = {route.link, get_phone_address(sender_index, route.link)},
+                     .datagram_size = static_cast<std::uint32_t>(datagram.size())};
+    ByteWriter(input.datagram).write_bytes(datagram);
+    transits_.emplace_back(route.remote.get_port() - 1U, input);
   }
 
-  void apply_input(std::size_t index, PhoneInput input) {
+  void apply_input(std::size_t index, const PhoneInput& input) {
     Log& log = logs_[index];
     timers_.erase({log.timeout, index});
-    log.timeout = phones_[index].handle_input(log.inputs.emplace_back(std::move(input)));
+    log.timeout = phones_[index].handle_input(log.inputs.emplace_back(input));
     timers_.emplace(log.timeout, index);
   }
 
@@ -114,7 +121,7 @@ class Recording {
       const auto [timeout, timer_index] = *timers_.begin();
       now_ = std::max(now_, std::min({arrival_time, timeout, end_time}));
       if (arrival_time <= now_) {
-        apply_input(transits_.front().first, std::move(transits_.front().second));
+        apply_input(transits_.front().first, transits_.front().second);
         transits_.pop_front();
       } else if (timeout <= now_) {
         apply_input(timer_index, {now_});
