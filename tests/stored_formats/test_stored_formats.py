@@ -2,12 +2,13 @@
 
 import pytest
 
-from lab import Lab
+from lab import Lab, wait_until
 from tests.stored_formats.scenario import (
     FIXTURE_DIRECTORY,
     RECEIVE_DIRECTORY,
     SOURCE_CONTENTS,
     SOURCE_PATH,
+    STREAM_CONTENTS,
     Scenario,
 )
 
@@ -53,3 +54,22 @@ def test_transfer_resumes_from_stored_offset(scenario, expected):
     assert scenario.alice.wifi.get_counters().sent_bytes < len(SOURCE_CONTENTS)
     received = scenario.bob.run_script(f"cat {RECEIVE_DIRECTORY / SOURCE_PATH.name}")
     assert received == SOURCE_CONTENTS
+
+
+def test_stream_continues_after_its_stored_bytes(scenario, expected):
+    assert scenario.run_stream_sender() == len(STREAM_CONTENTS)
+
+
+def test_cached_address_of_a_moved_server_is_used_without_dns(scenario, expected):
+    scenario.register_at_moved_server()
+
+
+def test_relay_asks_the_devices_of_its_journal_to_bind_again(scenario, expected):
+    server = scenario.moved_server
+    (server.state_directory / "data" / "relay-bindings").touch()  # An old journal is ignored.
+    server.wired.start_capture()
+    server.start()
+    wait_until(
+        lambda: any(packet.payload.startswith(b"\x6a") for packet in server.wired.read_capture()),
+        "a proof request",
+    )
