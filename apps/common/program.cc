@@ -55,11 +55,17 @@ void require_subcommands(CLI::App& command) {  // NOLINT(misc-no-recursion): dep
 
 int report_usage_error(const CLI::App& app, const std::string& message) {
   std::string command_line = app.get_name();
-  for (const CLI::App* command = &app; !command->get_subcommands().empty();) {
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) {
     command = command->get_subcommands().front();
     command_line += " " + command->get_name();
   }
   print_error(app.get_name(), message);
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+  }
+  if (!names.empty()) fmt::print(stderr, "The subcommands are: {}.\n", fmt::join(names, ", "));
   fmt::print(stderr, "Run '{} --help' for usage.\n", command_line);
   return kExitUsage;
 }

@@ -65,6 +65,12 @@ CLI::Option* allow_repetition(CLI::Option* option) {
   return option->expected(1)->allow_extra_args(false)->take_all();
 }
 
+CLI::Option* add_disabling_flag(CLI::App& command, const std::string& name, bool& is_enabled,
+                                const std::string& description) {
+  return command.add_flag_callback(
+      name, [&is_enabled] { is_enabled = false; }, description);
+}
+
 void add_endpoint_options(CLI::App& command, DeviceOptions& device) {
   DaemonOptions& options = device.daemon;
   NetworkOptions& network = options.endpoint.network;
@@ -91,12 +97,12 @@ void add_endpoint_options(CLI::App& command, DeviceOptions& device) {
           ->type_name("FILE.html")
           ->check(make_validator(validate_trace_path))
           ->transform(make_absolute_path_transformer()),
-      command.add_flag("!--no-tcp-fallback", network.uses_tcp_fallback,
-                       "Never reach the servers over TCP or TLS"),
-      command.add_flag("!--no-port-mapping", network.uses_port_mapping,
-                       "Never ask a router to forward a port"),
-      command.add_flag("!--no-gateway", gateway.forwards_for_neighbors,
-                       "Never forward for nearby phones of the fleet"),
+      add_disabling_flag(command, "--no-tcp-fallback", network.uses_tcp_fallback,
+                         "Never reach the servers over TCP or TLS"),
+      add_disabling_flag(command, "--no-port-mapping", network.uses_port_mapping,
+                         "Never ask a router to forward a port"),
+      add_disabling_flag(command, "--no-gateway", gateway.forwards_for_neighbors,
+                         "Never forward for nearby phones of the fleet"),
       command
           .add_option("--gateway-rate", gateway.rate_limit_bits_per_s,
                       "Forward at most this much for nearby phones (default: 4000000)")
