@@ -96,7 +96,7 @@ Result<void> ShardGroup::find_coordinator(BlockingRegistryClient& registry) {
     const std::string_view text = as_string_view(*record);
     const std::size_t separator = text.find(' ');
     const Result<SocketAddress> address = SocketAddress::parse(text.substr(0, separator));
-    if (!address) return tl::unexpected(address.error());
+    if (!address) continue;  // A device's first record after a start is empty.
     connect_client(*address, std::string(text.substr(separator + 1)));
     // The record may be that of an earlier run.
     if (take_body(client_->Get(fmt::format("/{}/clock", token_)))) return {};
