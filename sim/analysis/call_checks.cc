@@ -8,8 +8,8 @@ namespace roamlink::sim {
 namespace {
 
 constexpr Duration kMaxResumeTime = 300ms;
-/// The time that a call gets to find a path before P2 counts on that path.
-constexpr Duration kSettleTime = 5s;
+/// A device learns that its NAT mappings have changed from its next binding proof.
+constexpr Duration kProofInterval = 5s;
 constexpr Duration kHoldTime = 30s;
 /// A path that returns for less than this may go unnoticed by checks every 500 ms with loss.
 constexpr Duration kMinPathReturn = 2s;
@@ -50,20 +50,39 @@ class CallChecker {
       const RunTime start = history_.get_submit_times()[gap.first_frame];
       const RunTime due_time =
           history_.get_submit_times()[gap.first_frame + kMaxResumeTime / kFrameInterval];
-      const Interval interval{start - kSettleTime, due_time + scenario_.voice.deadline};
-      const std::vector<Interval> episodes = history_.list_episodes(interval.start);
-      const bool has_lasting_path = !episodes.empty() && episodes[0].start == interval.start &&
-                                    episodes[0].end >= interval.end;
-      if (!has_lasting_path || !is_connected(interval) ||
-          has_outage(PhoneFaultKind::kReaderStall, interval) ||
-          has_clock_step({start - kClockRecoveryTime, interval.end}) ||
-          history_.list_failures({start - scenario_.measurement.window, interval.end}).empty()) {
+      const RunTime end = due_time + scenario_.voice.deadline;
+      if (!has_settled_path({start, end}) || !is_undisturbed({start, end}) ||
+          !is_connected({start - scenario_.measurement.settle_time, end}) ||
+          history_.list_failures({start - scenario_.measurement.window, end}).empty()) {
         continue;
       }
       if (count_if_beyond_clock_margin(due_time)) continue;
       report(Check::kSlowResume, start,
              fmt::format("a gap of {:.0f} ms although a path remained",
                          to_milliseconds(gap.get_length())));
+    }
+  }
+
+  void check_recovery(Duration limit) {
+    for (const Gap& gap : history_.list_gaps({})) {
+      const auto times = history_.get_submit_times().subspan(gap.first_frame, gap.frame_count);
+      if (times.back() - times.front() <= limit) continue;
+      for (const Interval& episode : history_.list_episodes(times.front())) {
+        // Frames of the gap must span the limit, and more than a loss burst must be left of them.
+        const auto first = std::ranges::lower_bound(times, episode.start);
+        if (first == times.end()) break;
+        const auto due = std::ranges::lower_bound(times, *first + limit);
+        if (times.end() - due <= kMaxResumeTime / kFrameInterval) break;
+        const Interval interval{*first,
+                                due[kMaxResumeTime / kFrameInterval] + scenario_.voice.deadline};
+        if (interval.end > episode.end || !is_undisturbed(interval) ||
+            count_if_beyond_clock_margin(*due)) {
+          continue;
+        }
+        report(Check::kSlowRecovery, *first,
+               fmt::format("no audio for {:.0f} ms although a path existed",
+                           to_milliseconds(std::min(times.back(), episode.end) - *first)));
+      }
     }
   }
 
@@ -127,6 +146,45 @@ class CallChecker {
   void report(Check check, RunTime time, std::string detail) {
     context_.summary.violations.add(
         {check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
+  }
+
+  /// Returns whether one path lasts throughout `interval`, and the call has had time to find it.
+  [[nodiscard]] bool has_settled_path(const Interval& interval) const {
+    return std::ranges::any_of(
+        history_.get_period(interval.start).paths, [&](const TruePath& path) {
+          const bool is_rebound =
+              has_silent_rebind(history_.get_sender(), path.sender, interval.start) ||
+              has_silent_rebind(history_.get_receiver(), path.receiver, interval.start);
+          const Interval lifetime{interval.start - scenario_.measurement.settle_time, interval.end};
+          return !is_rebound &&
+                 std::ranges::all_of(history_.get_periods(), [&](const PathPeriod& period) {
+                   return !period.interval.overlaps(lifetime) || has_path(period.paths, path);
+                 });
+        });
+  }
+
+  /// Returns whether `end` got its NAT mappings with no link event, and no proof is due by `time`.
+  /// A proof passes only while the link works.
+  [[nodiscard]] bool has_silent_rebind(Index phone, const PathEnd& end, RunTime time) const {
+    const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
+    RunTime working_end = time;
+    for (const LinkEpoch* epoch = &link.get_epoch(time); epoch != link.epochs.data(); --epoch) {
+      const std::optional<LinkAddress>& after = epoch->get_address(AddressFamily::kIpv4);
+      const std::optional<LinkAddress>& before =
+          std::prev(epoch)->get_address(AddressFamily::kIpv4);
+      if (!after || !before || after->gateway != end.network || after->local != before->local)
+        break;
+      if (!epoch->is_working()) working_end = epoch->start;
+      if (working_end - epoch->start >= kProofInterval) break;
+      if (after != before) return true;
+    }
+    return false;
+  }
+
+  /// Returns whether the call is up throughout `interval`, and both applications can play it.
+  [[nodiscard]] bool is_undisturbed(const Interval& interval) const {
+    return is_connected(interval) && !has_outage(PhoneFaultKind::kReaderStall, interval) &&
+           !has_clock_step({interval.start - kClockRecoveryTime, interval.end});
   }
 
   [[nodiscard]] Duration find_max_asymmetry() const {
@@ -221,6 +279,7 @@ void check_stream(const AnalysisContext& context, const StreamHistory& history) 
   CallChecker checker(context, history);
   checker.check_deadlines();
   if (measurement.checks_resume) checker.check_resume();
+  if (measurement.max_recovery_time) checker.check_recovery(*measurement.max_recovery_time);
   checker.check_handshakes();
   checker.check_closures();
   if (measurement.liveness_start) checker.check_liveness(*measurement.liveness_start);

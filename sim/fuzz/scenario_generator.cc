@@ -13,6 +13,10 @@ constexpr double kFaultStartSeconds = 8;
 /// redialled, a transfer that backs off, a pool that recovers.
 constexpr double kRecoverySeconds = 20;
 constexpr double kLivenessSeconds = 5;
+/// Twice the target for a reattach. After that, P2 counts on a new path.
+constexpr double kSettleSeconds = 1;
+/// One proof interval, in which a device finds that a binding is lost, and the time to replace it.
+constexpr double kMaxRecoverySeconds = 5;
 
 class ScenarioGenerator {
  public:
@@ -30,6 +34,8 @@ class ScenarioGenerator {
     const std::size_t fault_count = sampler_.draw(Range<std::size_t>{1, 6});
     for (std::size_t index = 0; index < fault_count; ++index) write_fault(index);
     if (server_count_ >= 3 && sampler_.draw_bool(0.15)) write_update_during_partition();
+    if (sampler_.draw_bool(0.3)) write_successive_link_failures();
+    if (server_count_ >= 3 && sampler_.draw_bool(0.1)) write_successive_relay_failures();
 
     const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
     write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
@@ -42,6 +48,8 @@ class ScenarioGenerator {
         "[measurement]\nsteady_start_s = {0}\nfault_s = {0}\nliveness_start_s = "
         "{1:.3f}\nchecks_resume = {2}",
         kFaultStartSeconds, liveness_start, checks_resume);
+    write("settle_s = {}", kSettleSeconds);
+    if (!has_harsh_links_) write("max_recovery_s = {}", kMaxRecoverySeconds);
     return fmt::format("duration_s = {:.3f}\n{}", liveness_start + kLivenessSeconds, text_);
   }
 
@@ -208,6 +216,40 @@ class ScenarioGenerator {
     write("[lookups.split]\ncount = 20\nfrom = 'phone'\nstart_s = [{:.3f}, {:.3f}]", start + 2,
           start + kPartitionSeconds);
     fault_end_seconds_ = std::max(fault_end_seconds_, start + kPartitionSeconds);
+  }
+
+  /// Each link fails soon after the other has returned, so the remaining path is always a new one.
+  void write_successive_link_failures() {
+    const std::string victims = fmt::format("indexes = {}", choose({"[0]", "[1]", "[0, 1]"}));
+    const std::size_t first_link = sampler_.draw_index(2);
+    double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+    for (std::size_t index = 0; index < 3; ++index) {
+      const double duration = draw(0.1, choose({1.0, 6.0}));
+      write("[faults.successive{}]\ntype = 'link_failure'\npopulation = 'phone'\n{}", index,
+            victims);
+      write("links = ['{}']", (first_link + index) % 2 == 0 ? "wifi" : "lte");
+      write("start_s = {:.3f}\nduration_s = {:.3f}", start, duration);
+      if (sampler_.draw_bool(0.3)) write("signal_delay_s = [0, 1]");
+      write_flag("has_new_address", 0.3);
+      fault_end_seconds_ = std::max(fault_end_seconds_, start + duration);
+      start += duration + draw(0.5, choose({2.0, 6.0}));
+    }
+  }
+
+  /// Two servers die before devices have replaced the first, and stay down beyond any recovery.
+  void write_successive_relay_failures() {
+    constexpr double kOutageSeconds = 12;
+    server_fault_count_ += 2;
+    const std::size_t first_server = sampler_.draw_index(server_count_);
+    const std::size_t distance = 1 + sampler_.draw_index(server_count_ - 1);
+    double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+    for (std::size_t index = 0; index < 2; ++index) {
+      write("[faults.relay{}]\ntype = 'server_crash'\nindexes = [{}]", index,
+            (first_server + index * distance) % server_count_);
+      write("start_s = {:.3f}\nduration_s = {}", start, kOutageSeconds);
+      fault_end_seconds_ = std::max(fault_end_seconds_, start + kOutageSeconds);
+      start += draw(0, 3);
+    }
   }
 
   void write_fault(std::size_t index) {

@@ -25,6 +25,7 @@ enum class Check : std::uint8_t {
   kAgeUnderstated,
   kWrongRecord,
   kEarlyClose,
+  kSlowRecovery,
   kCallStuck,
   kTransferStuck,
   kRegistryStuck,
@@ -36,7 +37,7 @@ struct CheckInfo {
   std::string_view name;
 };
 
-inline constexpr std::array<CheckInfo, 20> kChecks = {{
+inline constexpr std::array<CheckInfo, 21> kChecks = {{
     {"P1", "wrong_receiver"},
     {"P1", "media_without_lease"},
     {"P1", "stray_media"},
@@ -53,6 +54,7 @@ inline constexpr std::array<CheckInfo, 20> kChecks = {{
     {"P4", "age_understated"},
     {"P4", "wrong_record"},
     {"P5", "early_close"},
+    {"P5", "slow_recovery"},
     {"liveness", "call_stuck"},
     {"liveness", "transfer_stuck"},
     {"liveness", "registry_stuck"},

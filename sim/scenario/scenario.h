@@ -224,6 +224,10 @@ struct MeasurementSettings {
   RunTime fault_time{};
   Duration window = 10s;
   bool checks_resume = true;
+  /// The time that a call gets to find a new path before P2 counts on that path.
+  Duration settle_time = 5s;
+  /// The longest time without audio while a feasible path exists, however new.
+  std::optional<Duration> max_recovery_time;
   std::optional<RunTime> liveness_start;
 };
 

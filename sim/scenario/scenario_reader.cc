@@ -207,6 +207,8 @@ void read_measurement(TableReader& reader, Duration duration, MeasurementSetting
   reader.read("steady_start_s", measurement.steady_start, {0, to_seconds(measurement.fault_time)});
   reader.read("window_s", measurement.window, {0.1, kMaxDurationSeconds});
   reader.read("checks_resume", measurement.checks_resume);
+  reader.read("settle_s", measurement.settle_time, {0, kMaxDurationSeconds});
+  reader.read("max_recovery_s", measurement.max_recovery_time, {0, kMaxDurationSeconds});
   reader.read("liveness_start_s", measurement.liveness_start, {0, to_seconds(duration)});
 }
 
