@@ -28,7 +28,8 @@ class DirectoryClient::Implementation {
     finish_input(now);
   }
 
-  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+  bool handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+    bool is_from_relay = false;
     switch (datagram.empty() ? DatagramProtocol::kStun : classify_datagram(datagram.front())) {
       case DatagramProtocol::kRegistry:
         registry_.handle_datagram(route, datagram, now);
@@ -36,7 +37,7 @@ class DirectoryClient::Implementation {
         if (!relays_.has_answering_relay(route.link)) relays_.refresh_bindings(route.link, now);
         break;
       case DatagramProtocol::kRelay:
-        relays_.handle_datagram(route, datagram, now);
+        is_from_relay = relays_.handle_datagram(route, datagram, now);
         report_link_health(route.link, now);
         registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
         break;
@@ -47,6 +48,7 @@ class DirectoryClient::Implementation {
         ++context_.get_drop_counters().malformed_count;
     }
     finish_input(now);
+    return is_from_relay;
   }
 
   void handle_local_datagram(const Route& route, ByteView datagram, TimePoint now) {
@@ -160,6 +162,10 @@ void DirectoryClient::refresh_bindings(LinkId link, TimePoint now) {
   implementation_->finish_input(now);
 }
 
+void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
+  implementation_->relays_.poll_relay(link, now);
+}
+
 const LinkReachability& DirectoryClient::get_reachability(LinkId link) const {
   return implementation_->relays_.get_reachability(link);
 }
@@ -225,8 +231,8 @@ const PoolMap& DirectoryClient::get_pool_map() const {
   return implementation_->registry_.get_pool_map();
 }
 
-void DirectoryClient::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
-  implementation_->handle_datagram(route, datagram, now);
+bool DirectoryClient::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+  return implementation_->handle_datagram(route, datagram, now);
 }
 
 void DirectoryClient::advance(TimePoint now) { implementation_->advance(now); }

@@ -94,6 +94,8 @@ class DirectoryClient {
   void set_has_sessions(bool has_sessions, TimePoint now);
   /// Proves the bindings of `link` at once, because a path on it is suspect. Rate-limited.
   void refresh_bindings(LinkId link, TimePoint now);
+  /// Sends one proof on `link`, without repetitions, because nothing has been heard on it.
+  void poll_relay(LinkId link, TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
 
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
@@ -132,8 +134,9 @@ class DirectoryClient {
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
   [[nodiscard]] const PoolMap& get_pool_map() const;
 
-  /// Processes a datagram of DatagramProtocol::kLocal, kRegistry or kRelay.
-  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
+  /// Processes a datagram of DatagramProtocol::kLocal, kRegistry or kRelay. Returns whether it was
+  /// an authentic message from a relay to this device.
+  bool handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   /// Runs due timers. Takes constant time if none is due.
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;

@@ -300,6 +300,13 @@ void LinkBindings::refresh_bindings(TimePoint now) {
   }
 }
 
+void LinkBindings::poll_relay(TimePoint now) {
+  if (slots_.empty() || is_isolated()) return;
+  send_request(*std::ranges::min_element(
+                   slots_, {}, [](const Slot& slot) { return slot.state.get_send_time(); }),
+               now);
+}
+
 void LinkBindings::handle_proof_request(BindingId id, TimePoint now) {
   Slot* slot = find_slot(id);
   if (slot == nullptr) {
@@ -323,9 +330,10 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   }
   Slot* slot = find_slot(response.binding);
   if (slot == nullptr) return false;
+  const std::optional<SocketAddress> old_address = slot->state.get_observed_address();
+  const bool was_unreachable = !has_answering_relay();
   const auto answer = slot->state.handle_response(response, context_.get_random(), now);
   if (!answer) return false;
-  const bool was_unreachable = !reachability_.server_rtt || !reachability_.is_responsive;
   record_rtt(answer->rtt);
   reachability_.queueing_delay = answer->queueing_delay;
   lone_probe_answer_count_ = 0;
@@ -336,10 +344,14 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   }
   if (needs_next_request(slot->state)) start_request(*slot, now);
 
+  const bool has_new_mapping =
+      old_address && old_address->get_family() == response.observed_address.get_family() &&
+      old_address != response.observed_address;
   for (Slot& other : slots_) {
     if (&other == slot) continue;
     // A NAT that changed one mapping, or a link that has just returned, affects every binding.
-    const bool is_affected = is_replaced && other.family == slot->family && other.state.is_proven();
+    const bool is_affected =
+        has_new_mapping && other.family == slot->family && other.state.is_proven();
     if (is_affected) other.state.invalidate_observation();
     if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
         now - other.state.get_send_time() > answer->rtt + kHedgeDelay) {
@@ -423,8 +435,10 @@ void LinkBindings::handle_failures(TimePoint now) {
 
 bool LinkBindings::is_advertised(const Slot& slot) const {
   const bool is_failing = slot.state.get_failure_count() >= kWithdrawalFailureCount;
-  // The bindings of a link that is down stay, since it may return with the same addresses.
-  if (slot.state.is_proven()) return !is_failing || !has_answering_relay();
+  // The bindings of a link that is down stay, since it may return with the same addresses. One
+  // whose NAT has changed another mapping is withdrawn, so that peers are told at once.
+  if (slot.state.is_proven())
+    return slot.state.get_observed_address() && (!is_failing || !has_answering_relay());
   return slot.is_speculative && !is_failing;
 }
 

@@ -43,6 +43,9 @@ class LinkBindings {
   void renew_spare(TimePoint now);
   /// Proves the bindings at once, within a rate limit.
   void refresh_bindings(TimePoint now);
+  /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
+  /// its NAT mappings have changed.
+  void poll_relay(TimePoint now);
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);

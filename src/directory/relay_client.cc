@@ -61,6 +61,10 @@ void RelayClient::refresh_bindings(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->refresh_bindings(now);
 }
 
+void RelayClient::poll_relay(LinkId link, TimePoint now) {
+  if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
+}
+
 const LinkReachability& RelayClient::get_reachability(LinkId link) const {
   static const LinkReachability kUnknown;
   const LinkBindings* bindings = find_link(link);
@@ -122,11 +126,11 @@ std::optional<SocketAddress> RelayClient::find_relay_address(LinkId link, Server
   return bindings != nullptr ? bindings->find_relay_address(server) : std::nullopt;
 }
 
-void RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoint now) {
+bool RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoint now) {
   const std::optional<RelayMessage> message = decode_relay_message(datagram);
   if (!message || find_link(route.link) == nullptr) {
     ++context_.get_drop_counters().malformed_count;
-    return;
+    return false;
   }
   const bool concerns_own_binding = std::holds_alternative<BindResponse>(*message) ||
                                     std::holds_alternative<ProofRequest>(*message);
@@ -134,9 +138,10 @@ void RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoi
       !verify_relay_tag(
           datagram, concerns_own_binding ? pool_.keys->binding_key : pool_.keys->forwarding_key)) {
     ++context_.get_drop_counters().unauthenticated_count;
-    return;
+    return false;
   }
   handle_message(*message, route, now);
+  return true;
 }
 
 void RelayClient::handle_message(const RelayMessage& message, const Route& route, TimePoint now) {

@@ -27,6 +27,7 @@ class RelayClient {
   void set_has_sessions(bool has_sessions, TimePoint now);
   void send_burst(TimePoint now);
   void refresh_bindings(LinkId link, TimePoint now);
+  void poll_relay(LinkId link, TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
   /// Returns whether some relay answered the last request that it was sent on `link`.
   [[nodiscard]] bool has_answering_relay(LinkId link) const;
@@ -38,8 +39,8 @@ class RelayClient {
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
 
-  /// Processes a datagram of DatagramProtocol::kRelay.
-  void handle_datagram(const Route& route, ByteView datagram, TimePoint now);
+  /// Processes a datagram of DatagramProtocol::kRelay. Returns whether it was authentic.
+  bool handle_datagram(const Route& route, ByteView datagram, TimePoint now);
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 

@@ -14,8 +14,6 @@ void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView dat
   }
   DirectoryClient& directory = context_.paths.directory;
   const Source source{*link, route, directory.find_relay(route.remote).has_value()};
-  // Even a datagram that turns out to be a copy shows that the link receives.
-  if (source.is_relayed) context_.paths.links.record_reception(*link, now);
   switch (classify_datagram(datagram.front())) {
     case DatagramProtocol::kConnection:
       return handle_packet(source, datagram, now);
@@ -25,7 +23,8 @@ void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView dat
       ++context_.drops.malformed_count;
       return;
     default:
-      return directory.handle_datagram(route, datagram, now);
+      if (directory.handle_datagram(route, datagram, now))
+        context_.paths.links.record_reception(*link, now);
   }
 }
 
@@ -114,13 +113,17 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
     protector = &handshake->protector;
   } else {
     send_reset(source, header->connection_id, now);
+    // A NAT may have given this device the address of another one's binding, and taken its own.
+    if (source.is_relayed && !source.claimed_sender)
+      context_.paths.links.probe_link(source.link, now);
   }
   const auto opened = protector == nullptr ? tl::unexpected(OpenError::kUnauthenticated)
                                            : protector->open_packet(*header, packet, now);
   if (!opened) {
     const bool is_replay = opened.error() == OpenError::kReplayed;
     // A relay copies an addressed packet to every link, which is no replay.
-    if (is_replay && source.claimed_sender) return;
+    if (is_replay && source.claimed_sender)
+      return context_.paths.links.record_reception(source.link, now);
     ++(is_replay ? context_.drops.replayed_count : context_.drops.unauthenticated_count);
     return;
   }

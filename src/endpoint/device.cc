@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink {
 
@@ -111,31 +112,38 @@ void Device::close_revoked_connections(TimePoint now) {
 
 bool Device::process_directory_events(TimePoint now) {
   using namespace directory_event;  // NOLINT(google-build-using-namespace)
-  const Overloaded visitor{
-      [&](const ReachabilityChanged&) {
-        links_.handle_reachability_change();
-        gateway_.request_review();
-      },
-      [&](const RecordAcknowledged& event) {
-        publisher_.handle_acknowledgement();
-        events_.emplace_back(RegisteredEvent{event.version});
-      },
-      [&](const LookupCompleted& event) {
-        peers_.handle_lookup(event);
-        update_connection(event.peer, [&](Connection& connection) {
-          connection.handle_record(event.record, now);
-        });
-      },
-      [&](const CertificateFound& event) {
-        gateway_.handle_beacon(event, now);
-        handle_certificate(event.certificate, event.local_route, now);
-      },
-      // The event does not name the peer, and the peer announces its new bindings anyway.
-      [&](const BindingEnded&) {},
-      [&](const PoolMapChanged&) {
-        close_revoked_connections(now);
-        gateway_.request_review();
-      }};
+  const Overloaded visitor{[&](const ReachabilityChanged&) {
+                             links_.handle_reachability_change();
+                             gateway_.request_review();
+                           },
+                           [&](const RecordAcknowledged& event) {
+                             publisher_.handle_acknowledgement();
+                             events_.emplace_back(RegisteredEvent{event.version});
+                           },
+                           [&](const LookupCompleted& event) {
+                             peers_.handle_lookup(event);
+                             update_connection(event.peer, [&](Connection& connection) {
+                               connection.handle_record(event.record, now);
+                             });
+                           },
+                           [&](const CertificateFound& event) {
+                             gateway_.handle_beacon(event, now);
+                             handle_certificate(event.certificate, event.local_route, now);
+                           },
+                           [&](const BindingEnded& event) {
+                             for (Connection* connection : connections_.list_connections()) {
+                               Channel* channel = connection->get_channel();
+                               if (channel != nullptr &&
+                                   may_own_binding(connection->get_peer(), event.binding.id) &&
+                                   channel->get_paths().end_binding(event.binding, now)) {
+                                 connections_.request_advance(*connection);
+                               }
+                             }
+                           },
+                           [&](const PoolMapChanged&) {
+                             close_revoked_connections(now);
+                             gateway_.request_review();
+                           }};
   bool has_event = false;
   while (const std::optional<DirectoryEvent> event = directory_.poll_event()) {
     std::visit(visitor, *event);

@@ -18,6 +18,10 @@ constexpr Duration kRecentReceptionAge = 50ms;
 constexpr Duration kHeardProbeInterval = 3s;
 // Covers jitter, a loss burst and one repetition of the proof.
 constexpr Duration kProbeMargin = 120ms;
+// A working standby is heard more often than this during a talkspurt, so it is never polled.
+constexpr Duration kUnheardDuration = 1700ms;
+// A link that returns silently is a standby again within a second, for 1.5% of one stream's bytes.
+constexpr Duration kPollInterval = 600ms;
 // A smaller change of the delay to the pool is not worth a new version of the candidate set.
 constexpr Duration kPoolDelayTolerance = 8ms;
 constexpr Duration kMaxPoolQueueDelay = 200ms;
@@ -28,6 +32,11 @@ template <typename List>
 bool has_addition(const List& before, const List& after) {
   return std::ranges::any_of(
       after, [&](const auto& item) { return std::ranges::find(before, item) == before.end(); });
+}
+
+/// Most wired interfaces on which no server has answered are bridges without a route.
+bool is_unrouted_bridge(const LocalLink& link, const LinkReachability& reachability) {
+  return link.config.kind == LinkKind::kWired && !reachability.server_rtt;
 }
 
 bool has_only_new_bindings(const LinkCandidates& before, const LinkCandidates& after) {
@@ -104,6 +113,16 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   }
 }
 
+void LocalLinks::poll_unheard_links(TimePoint now) {
+  if (now - poll_time_ < kPollInterval) return;
+  poll_time_ = now;
+  for (const LocalLink* link : links_) {
+    const bool is_unheard = link->is_silent() || now - link->receive_time > kUnheardDuration;
+    if (is_unheard && !is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
+      directory_.poll_relay(link->get_id(), now);
+  }
+}
+
 LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) const {
   const LinkReachability& reachability = directory_.get_reachability(link.get_id());
   const bool stays_silent = link.is_silent() && link.receive_time < link.probe_time;
@@ -117,9 +136,8 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
                             .has_symmetric_nat = reachability.has_symmetric_nat,
                             .pool_delay = reachability.server_rtt.value_or(Duration{}) / 2,
                             .bindings = reachability.bindings};
-  // Most wired interfaces on which no server has answered are bridges without a route. Peers would
-  // check all their bindings.
-  if (link.config.kind == LinkKind::kWired && !reachability.server_rtt) candidates.bindings.clear();
+  // Peers would check all the bindings of a bridge.
+  if (is_unrouted_bridge(link, reachability)) candidates.bindings.clear();
   if (!link.config.is_relay_only) {
     candidates.reflexive_addresses = reachability.reflexive_addresses;
     std::ranges::remove_copy_if(link.config.addresses,

@@ -107,6 +107,9 @@ class LocalLinks {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(LocalLink& link, TimePoint now);
+  /// Polls a relay on the links on which nothing is heard, because a call may need them as its
+  /// only path before the next periodic proof. Rate-limited.
+  void poll_unheard_links(TimePoint now);
 
   /// Applies timeouts and earlier changes to the candidate set, and returns how it changed.
   [[nodiscard]] CandidateChange advance(TimePoint now);
@@ -123,6 +126,7 @@ class LocalLinks {
   std::uint32_t last_generation_ = 0;
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
+  TimePoint poll_time_ = kDistantPast;
   TimePoint loss_time_ = kDistantPast;
   TimePoint disturbance_time_ = kDistantPast;
   TimePoint rebind_time_ = kDistantPast;

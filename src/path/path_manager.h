@@ -54,6 +54,9 @@ class PathManager {
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
+  bool end_binding(const RelayBinding& binding, TimePoint now) {
+    return table_.end_binding(binding, now);
+  }
   /// Checks the failed paths of `link` again, because the system reported a change of it.
   void handle_link_event(const LocalLink& link);
   /// Applies `set` unless a newer one is known.

@@ -184,6 +184,18 @@ void PathTable::remove_local_link(const LocalLink& link) {
   ++revision_;
 }
 
+bool PathTable::end_binding(const RelayBinding& binding, TimePoint now) {
+  bool is_known = false;
+  for (Path& path : get_paths()) {
+    if (!path.is_relayed() || path.remote->binding != binding) continue;
+    path.get_lease().revoke();
+    path.record_timeout(now, now);
+    is_known = true;
+  }
+  if (is_known) ++revision_;
+  return is_known;
+}
+
 void PathTable::restart_link_checks(const LocalLink& link) {
   for (Path& path : get_paths()) {
     if (path.local == &link && path.unanswered_challenge_count > 0) restart_checks(path);

@@ -35,6 +35,9 @@ class PathTable {
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);
+  /// Ends the lease of `binding`, which its relay no longer knows. Returns false if the peer has no
+  /// such binding.
+  bool end_binding(const RelayBinding& binding, TimePoint now);
   /// Forgets the unanswered challenges on `link`.
   void restart_link_checks(const LocalLink& link);
 

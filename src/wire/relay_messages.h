@@ -108,4 +108,9 @@ inline constexpr std::size_t kShardByteOffset = 1;
   return BindingId{(to_underlying(device) >> 56 << 40) | (random_bits >> 24)};
 }
 
+/// Returns false if `device` cannot have made `id`.
+[[nodiscard]] constexpr bool may_own_binding(DeviceId device, BindingId id) {
+  return make_binding_id(device, to_underlying(id) << 24) == id;
+}
+
 }  // namespace roamlink
