@@ -75,7 +75,7 @@ class CallChecker {
         if (times.end() - due <= kMaxResumeTime / kFrameInterval) break;
         const Interval interval{*first,
                                 due[kMaxResumeTime / kFrameInterval] + scenario_.voice.deadline};
-        if (interval.end > episode.end || !is_undisturbed(interval) ||
+        if (interval.end > episode.end || !is_undisturbed(interval) || !has_relay(interval) ||
             count_if_beyond_clock_margin(*due)) {
           continue;
         }
@@ -179,6 +179,13 @@ class CallChecker {
       if (after != before) return true;
     }
     return false;
+  }
+
+  /// Without a server, phones may not know the addresses of a path that the topology allows.
+  [[nodiscard]] bool has_relay(const Interval& interval) const {
+    return std::ranges::all_of(history_.get_periods(), [&](const PathPeriod& period) {
+      return period.has_relay || !period.interval.overlaps(interval);
+    });
   }
 
   /// Returns whether the call is up throughout `interval`, and both applications can play it.

@@ -108,10 +108,11 @@ std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Inde
     if (!world.phones[sender].is_running(time) || !world.phones[receiver].is_running(time)) {
       continue;
     }
-    const bool has_relay = is_relay_available(world, time);
+    period.has_relay = is_relay_available(world, time);
     for (const TruePath& path : list_paths(world, sender, receiver, time)) {
       // Without a server, the phones cannot learn a new address or punch a new hole.
-      if (!has_relay && path.kind != PathKind::kLocal && !has_path(previous_paths, path)) continue;
+      if (!period.has_relay && path.kind != PathKind::kLocal && !has_path(previous_paths, path))
+        continue;
       current_paths.push_back(path);
       if (path.delay <= max_delay) period.paths.push_back(path);
     }

@@ -51,6 +51,7 @@ struct PathPeriod {
   PathList paths;  ///< Only the feasible ones.
   /// Whether any path exists, at any delay. False while either phone is suspended or off.
   bool is_reachable = false;
+  bool has_relay = false;  ///< Whether every phone has a home server that works.
 };
 
 /// Returns every path from `sender` to `receiver` at `time`, at any delay. Of the direct and the

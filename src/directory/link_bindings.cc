@@ -296,7 +296,9 @@ void LinkBindings::refresh_bindings(TimePoint now) {
     return;
   }
   for (Slot& slot : slots_) {
-    if (needs_request(slot)) start_request(slot, now);
+    if (!needs_request(slot)) continue;
+    // A new timer would postpone the timeout after which another server is tried.
+    slot.state.get_next_timeout() == kNever ? start_request(slot, now) : send_request(slot, now);
   }
 }
 
@@ -417,10 +419,8 @@ void LinkBindings::handle_failures(TimePoint now) {
   for (const Slot& slot : slots_) {
     failure_count = std::max(failure_count, slot.state.get_failure_count());
   }
-  // If nothing answers, the link is more probably at fault than two servers are.
   const bool is_link_working = has_answering_relay();
-  if (pool_.keys &&
-      failure_count >= (is_link_working ? kUnresponsiveFailureCount : kWithdrawalFailureCount)) {
+  if (pool_.keys && failure_count >= kUnresponsiveFailureCount) {
     // Either the server or the family may have failed, so the replacement avoids both.
     family_ = select_working_family();
     if (!add_slot(family_, /*is_speculative=*/false, now) && is_link_working) {

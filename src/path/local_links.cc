@@ -127,7 +127,7 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
   const LinkReachability& reachability = directory_.get_reachability(link.get_id());
   const bool stays_silent = link.is_silent() && link.receive_time < link.probe_time;
   const bool is_unheard =
-      !reachability.is_responsive && now - link.receive_time > kPeerEvidenceDuration;
+      !reachability.is_responsive && now - link.receive_time >= kPeerEvidenceDuration;
   LinkCandidates candidates{.id = link.get_id(),
                             .kind = link.config.kind,
                             .is_metered = link.config.is_metered,
@@ -166,6 +166,7 @@ CandidateChange LocalLinks::advance(TimePoint now) {
   CandidateChange change = links_.size() == candidate_set_.links.size() ? CandidateChange::kNone
                                                                         : CandidateChange::kRemoval;
   candidate_set_.links.clear();
+  evidence_timeout_ = kNever;
   for (LocalLink* link : links_) {
     LinkCandidates candidates = describe_link(*link, now);
     change = std::max(change, classify_change(link->candidates, candidates));
@@ -175,6 +176,7 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     const bool was_bound = link->candidates.pool_delay != Duration{};
     if (was_bound && has_addition(link->candidates.bindings, candidates.bindings))
       rebind_time_ = now;
+    if (has_new_mapping(link->candidates, candidates)) loss_time_ = now;
     LinkCandidates previous = link->candidates;
     previous.is_silent = candidates.is_silent;
     if (previous != candidates || link->address_version == 0)
@@ -182,6 +184,9 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     if (candidates.is_silent && !link->is_silent()) {
       link->probe_time = loss_time_ = now;
       link->probe_timeout = kNever;
+    }
+    if (!candidates.is_silent && !directory_.get_reachability(link->get_id()).is_responsive) {
+      evidence_timeout_ = std::min(evidence_timeout_, link->receive_time + kPeerEvidenceDuration);
     }
     link->candidates = std::move(candidates);
     candidate_set_.links.push_back(link->candidates);
@@ -197,7 +202,7 @@ CandidateChange LocalLinks::advance(TimePoint now) {
 }
 
 TimePoint LocalLinks::get_next_timeout() const {
-  TimePoint timeout = kNever;
+  TimePoint timeout = evidence_timeout_;
   for (const LocalLink* link : links_) timeout = std::min(timeout, link->probe_timeout);
   return timeout;
 }

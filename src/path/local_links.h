@@ -67,7 +67,8 @@ class LocalLinks {
   [[nodiscard]] const CandidateSet& get_candidate_set() const { return candidate_set_; }
   [[nodiscard]] ByteView get_encoded_candidate_set() const { return encoded_candidate_set_; }
 
-  /// Returns when a link was last removed or fell silent, or replaced the last such link.
+  /// Returns when a link was last removed, fell silent or lost its NAT mappings, or replaced the
+  /// last silent link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
   /// Records that a connection saw a link fail at `time`, and returns the latest such time of all
@@ -127,6 +128,8 @@ class LocalLinks {
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
   TimePoint poll_time_ = kDistantPast;
+  /// When a link on which only peers were heard is examined again.
+  TimePoint evidence_timeout_ = kNever;
   TimePoint loss_time_ = kDistantPast;
   TimePoint disturbance_time_ = kDistantPast;
   TimePoint rebind_time_ = kDistantPast;

@@ -202,7 +202,7 @@ Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, Ti
   for (Path& path : table_.get_paths()) {
     const Duration idle_time = now - path.challenge_time;
     const bool is_promising = is_relayed || path.was_answered() || !link.reaches_pool() ||
-                              path.priority == PairPriority::kHigh;
+                              link.is_silent() || path.priority == PairPriority::kHigh;
     if (path.local != &link || path.is_relayed() != is_relayed || !is_promising ||
         idle_time < kMinChallengeSpacing) {
       continue;

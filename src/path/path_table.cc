@@ -82,7 +82,8 @@ bool PathTable::set_remote_candidates(CandidateSet set) {
                             const LinkCandidates* current = set.find_link(link.id);
                             return !link.is_silent &&
                                    (current == nullptr || current->is_silent ||
-                                    current->host_addresses != link.host_addresses);
+                                    current->host_addresses != link.host_addresses ||
+                                    has_new_mapping(link, *current));
                           }) ||
       std::ranges::all_of(remote_set_.links, &LinkCandidates::is_silent);
   remote_set_ = std::move(set);

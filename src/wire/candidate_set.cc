@@ -103,6 +103,17 @@ LinkCandidates decode_link(ByteReader& reader) {
 
 }  // namespace
 
+bool has_new_mapping(const LinkCandidates& before, const LinkCandidates& after) {
+  return std::ranges::any_of(before.reflexive_addresses, [&](const SocketAddress& old_address) {
+    const auto* address = std::ranges::find(after.reflexive_addresses, old_address.get_family(),
+                                            &SocketAddress::get_family);
+    // Each server observes another port of a symmetric NAT.
+    return address != after.reflexive_addresses.end() &&
+           (before.has_symmetric_nat ? !address->has_same_ip(old_address)
+                                     : *address != old_address);
+  });
+}
+
 const LinkCandidates* CandidateSet::find_link(LinkId id) const {
   const auto link = std::ranges::find(links, id, &LinkCandidates::id);
   return link == links.end() ? nullptr : &*link;

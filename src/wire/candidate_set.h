@@ -39,6 +39,9 @@ struct LinkCandidates {
   friend bool operator==(const LinkCandidates&, const LinkCandidates&) = default;
 };
 
+/// Returns whether a link has a different reflexive address in some family, as after a NAT rebind.
+[[nodiscard]] bool has_new_mapping(const LinkCandidates& before, const LinkCandidates& after);
+
 /// All candidates of a device. A set replaces any set with a lower version.
 struct CandidateSet {
   std::uint32_t version = 0;

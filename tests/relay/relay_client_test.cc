@@ -301,6 +301,17 @@ TEST_F(RelayClientTest, BindsToTheOnlyLiveHomeServer) {
   EXPECT_EQ(count_working_bindings(), 2);
 }
 
+TEST_F(RelayClientTest, RepeatedRefreshesDoNotDelayTheThirdHomeServer) {
+  relays_[homes_[0]].reset();
+  relays_[homes_[1]].reset();
+  add_link();
+  for (int count = 0; count < 5; ++count) {
+    run_for(300ms);
+    client_.refresh_bindings(kLink, now_);
+  }
+  EXPECT_EQ(count_working_bindings(), 1);
+}
+
 TEST_F(RelayClientTest, RebindsAndResendsItsCertificateAfterARelayRestart) {
   add_link();
   run_for(1s);
