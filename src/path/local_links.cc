@@ -20,6 +20,8 @@ constexpr Duration kHeardProbeInterval = 3s;
 constexpr Duration kProbeMargin = 120ms;
 // A working standby is heard more often than this during a talkspurt, so it is never polled.
 constexpr Duration kUnheardDuration = 1700ms;
+// A link that carries frames or their feedback is heard more often than this.
+constexpr Duration kUrgentUnheardDuration = 130ms;
 // A link that returns silently is a standby again within a second, for 1.5% of one stream's bytes.
 constexpr Duration kPollInterval = 600ms;
 // A smaller change of the delay to the pool is not worth a new version of the candidate set.
@@ -113,12 +115,14 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   }
 }
 
-void LocalLinks::poll_unheard_links(TimePoint now) {
-  if (now - poll_time_ < kPollInterval) return;
-  poll_time_ = now;
-  for (const LocalLink* link : links_) {
-    const bool is_unheard = link->is_silent() || now - link->receive_time > kUnheardDuration;
-    if (is_unheard && !is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
+void LocalLinks::poll_unheard_links(bool is_urgent, TimePoint now) {
+  for (LocalLink* link : links_) {
+    if (now - link->receive_time < (is_urgent ? kUrgentUnheardDuration : kUnheardDuration) ||
+        now - link->poll_time < kPollInterval) {
+      continue;
+    }
+    link->poll_time = now;
+    if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);
   }
 }

@@ -32,6 +32,7 @@ struct LocalLink {
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
+  TimePoint poll_time = kDistantPast;
   /// When a path of any connection on this link last measured a queue.
   TimePoint congestion_time = kDistantPast;
   /// Limits the bytes of all checks except renewals and those of connections that carry voice.
@@ -108,9 +109,9 @@ class LocalLinks {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(LocalLink& link, TimePoint now);
-  /// Polls a relay on the links on which nothing is heard, because a call may need them as its
-  /// only path before the next periodic proof. Rate-limited.
-  void poll_unheard_links(TimePoint now);
+  /// Polls a relay on the links on which nothing is heard, because a call may need one of them as
+  /// its only path before the next periodic proof. `is_urgent` says that frames are overdue.
+  void poll_unheard_links(bool is_urgent, TimePoint now);
 
   /// Applies timeouts and earlier changes to the candidate set, and returns how it changed.
   [[nodiscard]] CandidateChange advance(TimePoint now);
@@ -127,7 +128,6 @@ class LocalLinks {
   std::uint32_t last_generation_ = 0;
   std::size_t connection_count_ = 0;
   bool is_stale_ = false;
-  TimePoint poll_time_ = kDistantPast;
   /// When a link on which only peers were heard is examined again.
   TimePoint evidence_timeout_ = kNever;
   TimePoint loss_time_ = kDistantPast;
