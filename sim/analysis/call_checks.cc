@@ -227,11 +227,22 @@ class CallChecker {
            context_.world.phones[call_.target].has_outage(kind, interval);
   }
 
+  /// Returns the first time from `time` on at which the phones can exchange packets.
+  [[nodiscard]] RunTime find_next_contact(RunTime time) const {
+    for (const PathPeriod& period : history_.get_periods()) {
+      if (period.is_reachable && period.interval.end > time)
+        return std::max(time, period.interval.start);
+    }
+    return time;
+  }
+
+  /// A step that happens while no packet can reveal it counts from the next contact.
   [[nodiscard]] bool has_clock_step(const Interval& interval) const {
     return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
       return std::ranges::any_of(
-          context_.world.phones[phone].clock.steps,
-          [&](const LocalClock::Step& step) { return interval.contains(step.time); });
+          context_.world.phones[phone].clock.steps, [&](const LocalClock::Step& step) {
+            return step.time < interval.end && find_next_contact(step.time) >= interval.start;
+          });
     });
   }
 

@@ -89,6 +89,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     base_delay_ = baseline.pool_delay;
     explained_time_ = *update_time_;
   }
+  if (baseline.pool_delay) {
+    const bool has_faster_path = upper_bound_ - lower_bound_ < path_rtt_ - kMinJump;
+    excess_offset_ = has_faster_path ? get_offset() - (inbound_bound_ - path_rtt_ / 2) : Duration{};
+  }
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
@@ -102,11 +106,14 @@ Duration ClockOffset::get_deadline_margin() const {
   // An excess that outlasts every queue is a route that has become slower since it was measured.
   const bool may_be_queue = *update_time_ - handshake_time_ < kMaxQueueDuration;
   Duration base_delay = may_be_queue ? base_delay_.value_or(error) : error;
-  if (base_delay_ && *update_time_ - handshake_time_ < kSettlingDuration) {
+  const bool is_settling = *update_time_ - handshake_time_ < kSettlingDuration;
+  if (base_delay_ && is_settling) {
     base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
   }
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
-  const Duration queue_error = std::max(error - base_delay, Duration{});
+  // A local path has no base delay, so its queue shows only against a path through the pool.
+  const Duration queue_error = std::max(
+      {error - base_delay, is_settling ? excess_offset_ : Duration{}, Duration{}});
   return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 

@@ -76,6 +76,8 @@ class ClockOffset {
   Duration upper_bound_{};
   Duration inbound_bound_{};  ///< Of the last packet.
   Duration path_rtt_{};       ///< Of the last round trip, without queues.
+  /// How far the estimate exceeded that of the last round trip with a known base delay.
+  Duration excess_offset_{};
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime shift_time_{Duration::min()};
   bool suspects_step_ = false;

@@ -21,7 +21,7 @@ constexpr Duration kProbeMargin = 120ms;
 // A working standby is heard more often than this during a talkspurt, so it is never polled.
 constexpr Duration kUnheardDuration = 1700ms;
 // A link that carries frames or their feedback is heard more often than this.
-constexpr Duration kUrgentUnheardDuration = 130ms;
+constexpr Duration kSpareLinkSilence = 130ms;
 // A link that returns silently is a standby again within a second, for 1.5% of one stream's bytes.
 constexpr Duration kPollInterval = 600ms;
 // A smaller change of the delay to the pool is not worth a new version of the candidate set.
@@ -115,12 +115,15 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   }
 }
 
-void LocalLinks::poll_unheard_links(bool is_urgent, TimePoint now) {
+void LocalLinks::probe_spare_links(TimePoint now) {
   for (LocalLink* link : links_) {
-    if (now - link->receive_time < (is_urgent ? kUrgentUnheardDuration : kUnheardDuration) ||
-        now - link->poll_time < kPollInterval) {
-      continue;
-    }
+    if (!link->is_silent() && now - link->receive_time > kSpareLinkSilence) probe_link(*link, now);
+  }
+}
+
+void LocalLinks::poll_unheard_links(TimePoint now) {
+  for (LocalLink* link : links_) {
+    if (now - link->receive_time < kUnheardDuration || now - link->poll_time < kPollInterval) continue;
     link->poll_time = now;
     if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);

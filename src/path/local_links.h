@@ -109,9 +109,12 @@ class LocalLinks {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(LocalLink& link, TimePoint now);
+  /// Probes the links that could take over from one that has failed, because their NATs may have
+  /// changed their mappings unnoticed.
+  void probe_spare_links(TimePoint now);
   /// Polls a relay on the links on which nothing is heard, because a call may need one of them as
-  /// its only path before the next periodic proof. `is_urgent` says that frames are overdue.
-  void poll_unheard_links(bool is_urgent, TimePoint now);
+  /// its only path before the next periodic proof.
+  void poll_unheard_links(TimePoint now);
 
   /// Applies timeouts and earlier changes to the candidate set, and returns how it changed.
   [[nodiscard]] CandidateChange advance(TimePoint now);

@@ -47,7 +47,7 @@ void PathChecker::advance(const PathDemand& demand, TimePoint now) {
   if (now >= plan_time_) send_planned_checks(demand, now);
   advance_search(demand, now);
   if (demand.has_voice)
-    context_.links.poll_unheard_links(selector_.get_recovery_time() != kNever, now);
+    context_.links.poll_unheard_links(now);
 }
 
 PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path) const {

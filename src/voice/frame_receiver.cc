@@ -99,8 +99,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
     if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
     return;
   }
-  // The link that is about to take over may have lost its NAT mappings unnoticed.
-  paths_.get_sender().get_context().links.poll_unheard_links(/*is_urgent=*/true, now);
+  paths_.get_sender().get_context().links.probe_spare_links(now);
   // This device's own link may have failed, or its NAT may have changed its mappings.
   if (report_count_ == 2) paths_.probe_link(frame_arrival_.link, now);
   const auto count_shared_links = [this](const Path* path) {

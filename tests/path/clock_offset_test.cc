@@ -99,6 +99,13 @@ TEST(ClockOffsetTest, MarginCoversQueueThatDistortsEverySample) {
   EXPECT_GE(pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin(), 140ms);
 }
 
+TEST(ClockOffsetTest, MarginCoversStallOfTheFirstLocalPath) {
+  ClockPair pair;
+  pair.exchange_packets(6ms, 55ms);
+  const Duration error = pair.exchange_packets(45ms, 45ms, {.pool_delay = 45ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
