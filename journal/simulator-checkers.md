@@ -41,13 +41,25 @@ asked for it. The generator now also combines a partition, an address change and
 | A peer's handshakes are ignored for 2 minutes | An idle connection that was never confirmed still claimed precedence. | Fixed. |
 | The first call takes 7 s on a host with many bridges | The registry client tried links one by one, with backoff. | Fixed. |
 | A new call's frames arrive in 65 ms and are dropped for 3 s | The silent callee's only outbound clock sample was taken in a queue, and the next came with the renewal 4 s later. | Fixed: such a drop requests a check. 3,124 to 444 ms in the test; p99 of `call_setup_ms` 3,739 to 2,250 over 10 small peaks. |
-| Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but has no binding or lease. | Open. |
+| Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but had no binding or lease. | Fixed: one binding in each family. 62 failing seeds of 100,000 became 5. |
+| Late frames in 20 of 100,000 seeds | See [clock-offset.md](clock-offset.md). | Fixed. |
+| Both ends stay held after two relays die | Each refresh of the bindings restarted their timeout, so the failure count never reached the value at which the third home server is tried. | Fixed. |
+| Gaps of up to 1 s when Wi-Fi fails just after LTE returned or rebound | An unused link was proved only every 4 s, and 100 ms into a recovery. | Fixed: see [successive-faults.md](successive-faults.md). |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
 
 Four more findings were faults of the simulator: overlapping faults gave one address to two links;
 a symmetric NAT once gave two hosts one port, which only the full scale showed;
 a call that closed and reconnected at one instant counted as closed; and a callee whose caller had
 just given up counted as an established call.
+
+## Changes to the checkers
+
+| Check | Change | Reason |
+|---|---|---|
+| `slow_resume` | Stricter: in fuzzed scenarios a path counts after 1 s instead of 5 s. | P2 has no exception for a recent fault. The 5 s remain only after a silent NAT rebind, which the design finds with its proof interval. |
+| `slow_recovery` | New: no stream is without audio for 5 s while a path exists. | `slow_resume` is off when several servers fail, and liveness was checked only after they had returned. |
+| `stray_media` | Weaker: a stray packet does not start the 300 ms if a later packet reached the peer. | Seed 96277: a packet on a slow uplink met a paused relay, and the next one, 8 ms later on Wi-Fi, passed and was answered. The limit counts from the first unanswered media, and the sender had newer evidence. It stopped 288 ms after the next packet. |
+| `late_frame` | Weaker: the 10 s after a clock step count from the next contact. | Seed 2709: the step fell into an 11 s suspend of both phones, so no packet could reveal it. The design promises only to track drift. |
 
 ## `resume_ms`
 

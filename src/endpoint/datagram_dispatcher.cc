@@ -113,9 +113,6 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
     protector = &handshake->protector;
   } else {
     send_reset(source, header->connection_id, now);
-    // A NAT may have given this device the address of another one's binding, and taken its own.
-    if (source.is_relayed && !source.claimed_sender)
-      context_.paths.links.probe_link(source.link, now);
   }
   const auto opened = protector == nullptr ? tl::unexpected(OpenError::kUnauthenticated)
                                            : protector->open_packet(*header, packet, now);

@@ -47,6 +47,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   inbound_bound_ = now.time_since_epoch() - time.since_origin;
+  if (inbound_bound_ < upper_bound_ + kMinJump / 2) fast_packet_time_ = now;
   if (inbound_bound_ < upper_bound_) tighten_upper_bound(time);
   return time;
 }
@@ -77,7 +78,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
   path_rtt_ =
       std::min({rtt, baseline.lowest_rtt.value_or(rtt), 2 * baseline.pool_delay.value_or(rtt)});
-  const bool is_outdated = (baseline.lowest_rtt || baseline.pool_delay) &&
+  // A silent receiver gets frames over the fastest path, but few round trips.
+  const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
+                                   inbound_bound_ > upper_bound_ + kMinJump;
+  const bool is_outdated = !is_fast_path_in_use && (baseline.lowest_rtt || baseline.pool_delay) &&
                            *update_time_ - explained_time_ > kMaxUnexplainedDuration;
   if (upper_bound_ - lower_bound_ >= get_min_width()) {
     explained_time_ = *update_time_;
@@ -112,8 +116,8 @@ Duration ClockOffset::get_deadline_margin() const {
   }
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
   // A local path has no base delay, so its queue shows only against a path through the pool.
-  const Duration queue_error = std::max(
-      {error - base_delay, is_settling ? excess_offset_ : Duration{}, Duration{}});
+  const Duration queue_error =
+      std::max({error - base_delay, is_settling ? excess_offset_ : Duration{}, Duration{}});
   return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 

@@ -70,6 +70,7 @@ class ClockOffset {
 
   TimePoint handshake_time_;
   TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
+  TimePoint fast_packet_time_ = kDistantPast;  ///< When a packet last confirmed `upper_bound_`.
   std::optional<TimePoint> update_time_;
   std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
   Duration lower_bound_{};

@@ -46,8 +46,7 @@ void PathChecker::advance(const PathDemand& demand, TimePoint now) {
   }
   if (now >= plan_time_) send_planned_checks(demand, now);
   advance_search(demand, now);
-  if (demand.has_voice)
-    context_.links.poll_unheard_links(now);
+  if (demand.has_voice) context_.links.poll_unheard_links(now);
 }
 
 PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path) const {
@@ -126,9 +125,11 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
     search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
   // The proofs show whether a link has failed or its NAT mapping has changed.
   const TimePoint recovery_time = selector_.get_recovery_time();
-  if (recovery_time != kNever && !demand.needs_path &&
-      std::exchange(probed_recovery_time_, recovery_time) != recovery_time)
-    probe_links(demand.has_voice, now);
+  if (recovery_time != kNever &&
+      std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
+    if (!demand.needs_path) probe_links(demand.has_voice, now);
+    if (demand.is_talking) context_.links.probe_spare_links(now);
+  }
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))

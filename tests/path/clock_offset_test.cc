@@ -106,6 +106,18 @@ TEST(ClockOffsetTest, MarginCoversStallOfTheFirstLocalPath) {
   EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
 }
 
+TEST(ClockOffsetTest, KeepsBoundsWhileFramesArriveOverTheFastPath) {
+  ClockPair pair;
+  pair.exchange_packets(8ms, 8ms);
+  const auto receive_frame = [&pair] {
+    return pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 8ms), pair.now);
+  };
+  pair.now += 6s;
+  receive_frame();
+  pair.exchange_packets(73ms, 73ms, {.pool_delay = 73ms});
+  EXPECT_LT(pair.now - pair.clock.to_local_time(receive_frame()), 10ms);
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);

@@ -94,6 +94,27 @@ TEST(CheckerTest, P2FiresIfTheProductIgnoresTheRemainingPath) {
   EXPECT_EQ(count_violations(world_with_lte, run.record, Check::kSlowResume), 2U);
 }
 
+TEST(CheckerTest, P2CountsOnAPathOnceItHasSettled) {
+  const std::string lte_outage =
+      make_fault("b", "link_failure", "links=['lte'], start_s=6, duration_s=2");
+  const TestRun run({lte_outage, make_fault("a", "link_failure", "start_s=10, duration_s=1")});
+  for (const auto& [settle_s, expected_count] : {std::pair{"1", 2U}, std::pair{"3", 0U}}) {
+    const World world =
+        build_pair_world({lte_outage, make_fault("a", "link_failure", "links=['wifi'], start_s=10"),
+                          std::string("measurement.settle_s=") + settle_s});
+    EXPECT_EQ(count_violations(world, run.record, Check::kSlowResume), expected_count);
+  }
+}
+
+TEST(CheckerTest, P5FiresIfTheProductIgnoresAPathThatReturned) {
+  const std::string limit = "measurement.max_recovery_s=2";
+  const TestRun run({limit, make_fault("a", "link_failure", "start_s=10, duration_s=5")});
+  EXPECT_EQ(run.summary.violations.get_total_count(), 0U);
+  const World world =
+      build_pair_world({limit, make_fault("a", "link_failure", "start_s=10, duration_s=1")});
+  EXPECT_EQ(count_violations(world, run.record, Check::kSlowRecovery), 2U);
+}
+
 TEST(CheckerTest, P2FiresOnANewConnectionIdWithinACall) {
   TestRun run(Overrides{});
   run.record.phones[1].sightings.push_back({.time = 12s, .sender = 0, .has_media = true});
