@@ -9,6 +9,7 @@
 #include "command.h"
 #include "common/output.h"
 #include "crypto/random_sources.h"
+#include "map_distribution.h"
 #include "platform/fleet/fleet_directory.h"
 #include "platform/fleet/server_spec.h"
 
@@ -19,7 +20,7 @@ struct InitOptions : FleetOptions {
   std::vector<std::string> servers;
 };
 
-struct RevokeOptions : FleetOptions {
+struct RevokeOptions : RevocationOptions {
   std::vector<std::string> names;
 };
 
@@ -55,16 +56,19 @@ Result<void> run_init(const InitOptions& options) {
   return {};
 }
 
-Result<void> run_revoke(const RevokeOptions& options) {
+Result<void> sign_revocation(const RevokeOptions& options) {
   auto fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
   return fleet->revoke_devices(options.names).map([&] {
     const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
-    print_record(options.is_json,
-                 {{"event", "devices_revoked"}, {"names", options.names}, {"epoch", epoch}},
-                 fmt::format("Pool map epoch {} revokes {}. {}", epoch,
-                             fmt::join(options.names, ", "), kPoolMapDistributionHint));
+    print_record(
+        options.is_json, {{"event", "devices_revoked"}, {"names", options.names}, {"epoch", epoch}},
+        fmt::format("Pool map epoch {} revokes {}.", epoch, fmt::join(options.names, ", ")));
   });
+}
+
+Result<void> run_revoke(const RevokeOptions& options) {
+  return sign_revocation(options).and_then([&] { return publish_revocation(options); });
 }
 
 Result<void> run_list(const FleetOptions& options) {
@@ -97,15 +101,26 @@ void add_init_command(CLI::App& fleet) {
 
 void add_revoke_command(CLI::App& fleet) {
   const auto options = std::make_shared<RevokeOptions>();
-  add_fleet_subcommand(fleet,
-                       {"revoke", "Sign a new pool map that excludes devices from the fleet.",
-                        "roamlink fleet revoke --fleet-dir fleet alice"},
-                       options, run_revoke)
-      .add_option("NAME", options->names, "Device names")
-      ->required();
+  CLI::App& command = add_fleet_subcommand(
+      fleet,
+      {"revoke", "Exclude devices from the fleet, and give the pool the new map.",
+       "roamlink fleet revoke --fleet-dir fleet alice"},
+      options, run_revoke);
+  command.add_option("NAME", options->names, "Device names")->required();
+  add_publication_flag(command, *options);
 }
 
 }  // namespace
+
+void add_publication_flag(CLI::App& command, RevocationOptions& options) {
+  command.add_flag("--no-publish", options.skips_publication,
+                   "Only sign the revocation; it takes effect with 'roamlink pool publish'");
+}
+
+Result<void> publish_revocation(const RevocationOptions& options) {
+  if (options.skips_publication) return {};
+  return deliver_revocation(options.fleet_directory, options.is_json);
+}
 
 void add_fleet_command(CLI::App& app) {
   CLI::App& fleet =

@@ -2,20 +2,26 @@
 
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "common/program.h"
 
 namespace roamlink {
-
-inline constexpr std::string_view kPoolMapDistributionHint =
-    "Run 'roamlink pool publish' to put it into effect.";
 
 /// The options of every subcommand that works on a fleet directory.
 struct FleetOptions {
   std::string fleet_directory;
   bool is_json = false;
 };
+
+/// The options of a subcommand that can revoke a certificate.
+struct RevocationOptions : FleetOptions {
+  bool skips_publication = false;
+};
+
+/// Adds `--no-publish`.
+void add_publication_flag(CLI::App& command, RevocationOptions& options);
+/// Gives the pool the map that was just signed, unless `--no-publish` was given.
+[[nodiscard]] Result<void> publish_revocation(const RevocationOptions& options);
 
 /// Adds a subcommand with `--fleet-dir` and `--json`. `Options` derives from `FleetOptions`.
 template <typename Options, typename Action>

@@ -19,7 +19,7 @@ namespace {
 // A longer enrollment prints only its summary, unless the output is JSON.
 constexpr std::size_t kMaxPrintedDeviceCount = 50;
 
-struct EnrollOptions : FleetOptions {
+struct EnrollOptions : RevocationOptions {
   std::vector<std::string> names;
   std::optional<std::string> roster_path;
   std::string name_column = "name";
@@ -71,8 +71,7 @@ void print_enrollment(const EnrollOptions& options, const std::vector<std::strin
     summary += " Copy each 'identity' file into the state directory on its phone.";
   }
   if (options.is_replacement) {
-    summary +=
-        fmt::format(" Pool map epoch {} revokes the old keys. {}", epoch, kPoolMapDistributionHint);
+    summary += fmt::format(" Pool map epoch {} revokes the old keys.", epoch);
   }
   print_record(options.is_json,
                {{"event", "enrollment_completed"},
@@ -82,7 +81,7 @@ void print_enrollment(const EnrollOptions& options, const std::vector<std::strin
                summary);
 }
 
-Result<void> run_enroll(const EnrollOptions& options) {
+Result<void> issue_certificates(const EnrollOptions& options) {
   const auto enrollments = collect_enrollments(options);
   if (!enrollments) return tl::unexpected(enrollments.error());
   ExistingNamePolicy policy = ExistingNamePolicy::kFail;
@@ -96,6 +95,11 @@ Result<void> run_enroll(const EnrollOptions& options) {
     print_enrollment(options, names, *enrollments,
                      fleet->get_authority().get_pool_map()->get_epoch());
   });
+}
+
+Result<void> run_enroll(const EnrollOptions& options) {
+  return issue_certificates(options).and_then(
+      [&] { return options.is_replacement ? publish_revocation(options) : Result<void>(); });
 }
 
 void add_enroll_command(CLI::App& fleet) {
@@ -130,6 +134,7 @@ void add_enroll_command(CLI::App& fleet) {
       .add_flag("--replace", options->is_replacement,
                 "Revoke each name's certificate and issue a new one, for a replacement phone")
       ->excludes(skip);
+  add_publication_flag(command, *options);
 }
 
 void add_keygen_command(CLI::App& fleet) {

@@ -1,15 +1,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
+#include <utility>
 
 #include "base/time_util.h"
 #include "common/output.h"
 #include "common/termination_signal.h"
+#include "map_distribution.h"
 #include "platform/fleet/fleet_directory.h"
 #include "platform/fleet/server_spec.h"
 #include "platform/io/clock.h"
-#include "platform/registry_service/pool_query.h"
 #include "pool_command.h"
 #include "registry/membership.h"
 
@@ -17,8 +17,6 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kQueryTimeout = 500ms;
-/// A server downloads a new map within a few round trips.
-constexpr Duration kPublishTimeout = 5s;
 constexpr auto kPollInterval = 100ms;
 
 struct MembershipOptions {
@@ -28,15 +26,9 @@ struct MembershipOptions {
   unsigned timeout_s = 600;
 };
 
-/// Gives the current map to every server that answers.
-Result<std::vector<std::optional<RegistryStatus>>> distribute_map(const FleetAuthority& authority) {
-  const ServerId any_server = authority.get_pool_map()->get_servers().front().id;
-  return query_pool_status(authority.get_server_identity(any_server), kQueryTimeout);
-}
-
 /// Returns the names of the servers that keep the change from completing.
 Result<std::vector<std::string>> list_pending_servers(const FleetAuthority& authority) {
-  const auto statuses = distribute_map(authority);
+  const auto statuses = distribute_map(authority, kQueryTimeout);
   if (!statuses) return tl::unexpected(statuses.error());
   const PoolMap& map = *authority.get_pool_map();
   std::vector<std::string> silent_names;
@@ -61,7 +53,7 @@ Result<void> publish_final_map(const PoolOptions& options, std::uint64_t checked
   const PoolMapContents contents = fleet->get_authority().get_pool_map()->get_contents();
   if (contents.epoch != checked_epoch) return {};
   return fleet->publish_pool_map(complete_membership_change(contents))
-      .and_then([&] { return distribute_map(fleet->get_authority()); })
+      .and_then([&] { return distribute_map(fleet->get_authority(), kQueryTimeout); })
       .map([](const auto& /*statuses*/) {});
 }
 
@@ -153,31 +145,19 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
 }
 
 Result<void> run_pool_publish(const PoolOptions& options) {
-  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
-  if (!authority) return tl::unexpected(authority.error());
-  const PoolMap& map = *authority->get_pool_map();
-  std::vector<std::string> names;  // Of the servers that do not have the map.
-  for (const TimePoint deadline = read_clock() + kPublishTimeout; read_clock() < deadline;
-       std::this_thread::sleep_for(kPollInterval)) {
-    const auto statuses = distribute_map(*authority);
-    if (!statuses) return tl::unexpected(statuses.error());
-    names.clear();
-    for (std::size_t index = 0; index < statuses->size(); ++index) {
-      const ServerInfo& server = map.get_servers()[index];
-      const std::optional<RegistryStatus>& status = (*statuses)[index];
-      const bool has_map = status && status->epoch == map.get_epoch();
-      if (!has_map && server.state != ServerState::kLost) names.push_back(server.name);
-    }
-    if (!names.empty()) continue;
-    print_record(options.is_json, {{"event", "map_published"}, {"epoch", map.get_epoch()}},
-                 fmt::format("Every server has pool map epoch {}.", map.get_epoch()));
-    return {};
+  const Result<MapDelivery> delivery = deliver_map(options.fleet_directory);
+  if (!delivery) return tl::unexpected(delivery.error());
+  if (!delivery->unconfirmed_names.empty()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        fmt::format(
+            "pool map epoch {} was not confirmed by {}; 'roamlink pool status' shows why. A "
+            "stopped server gets the map from the others when it starts",
+            delivery->epoch, fmt::join(delivery->unconfirmed_names, ", ")));
   }
-  return make_error(
-      ErrorCode::kUnavailable,
-      fmt::format("pool map epoch {} was not confirmed by {}; 'roamlink pool status' shows why. A "
-                  "stopped server gets the map from the others when it starts",
-                  map.get_epoch(), fmt::join(names, ", ")));
+  print_record(options.is_json, {{"event", "map_published"}, {"epoch", delivery->epoch}},
+               fmt::format("Every server has pool map epoch {}.", delivery->epoch));
+  return {};
 }
 
 }  // namespace

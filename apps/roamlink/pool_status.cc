@@ -4,8 +4,8 @@
 
 #include "base/time_util.h"
 #include "common/output.h"
+#include "map_distribution.h"
 #include "platform/fleet/fleet_directory.h"
-#include "platform/registry_service/pool_query.h"
 #include "pool_command.h"
 
 namespace roamlink {
@@ -91,8 +91,7 @@ Result<void> run_pool_status(const PoolOptions& options) {
   if (!authority) return tl::unexpected(authority.error());
   const PoolMap& pool_map = *authority->get_pool_map();
   const std::vector<ServerInfo>& servers = pool_map.get_servers();
-  const auto statuses =
-      query_pool_status(authority->get_server_identity(servers.front().id), kQueryTimeout);
+  const auto statuses = distribute_map(*authority, kQueryTimeout);
   if (!statuses) return tl::unexpected(statuses.error());
 
   Json descriptions = Json::array();

@@ -29,7 +29,7 @@ def main() -> None:
         for arguments in (
             ["enroll", "--roster", "roster.csv"],
             ["enroll", "one-more"],
-            ["enroll", "--replace", "phone-1"],
+            ["enroll", "--replace", "--no-publish", "phone-1"],
         ):
             print(f"{run_fleet_command(directory, *arguments):6.2f} s  fleet {' '.join(arguments)}")
 

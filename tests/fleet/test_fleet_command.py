@@ -129,11 +129,13 @@ def test_revoked_name_returns_only_by_replacement(run_fleet):
     old_certificates = list_certificates(run_fleet)
     run_fleet("revoke", "bob", "carol", expected_status=1)
     for _ in range(2):
-        assert json.loads(run_fleet("revoke", "alice", "--json").stdout)["epoch"] == 2
+        assert (
+            json.loads(run_fleet("revoke", "alice", "--no-publish", "--json").stdout)["epoch"] == 2
+        )
     run_fleet("enroll", "--skip-enrolled", "alice")
     assert list_certificates(run_fleet)["alice"]["revoked"]
 
-    run_fleet("enroll", "--replace", "alice")
+    run_fleet("enroll", "--replace", "--no-publish", "alice")
     certificates = list_certificates(run_fleet)
     assert not certificates["alice"]["revoked"]
     assert certificates["alice"]["public_key"] != old_certificates["alice"]["public_key"]

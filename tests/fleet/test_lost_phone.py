@@ -25,7 +25,6 @@ def test_revocation_ends_a_call_and_refuses_the_phone(alice, bob, run_operator):
     bob.start_up()
     call = alice.start_call("bob", "--silent")
     run_operator("fleet", "revoke", "bob")
-    run_operator("pool", "publish")
 
     assert call.wait_for_event("call_closed", timeout_s=60)["reason"] == "revoked"
     assert "revoked" in alice.run_command("lookup", "bob", expected_status=1).read_stderr()
@@ -46,7 +45,6 @@ def test_calls_reach_the_replacement_and_not_the_lost_phone(
     replacement = Device(loopback_pool, "bob")
     key = run_roamlink("fleet", "keygen", "--state-dir", tmp_path / "new").stdout.strip()
     run_operator("fleet", "enroll", "--replace", "bob", "--public-key", key)
-    run_operator("pool", "publish")
     shutil.copy(replacement.state_directory / "identity", tmp_path / "new")
     replacement.state_directory = tmp_path / "new"
     replacement.start_up(new_bridge.option)
@@ -58,7 +56,15 @@ def test_calls_reach_the_replacement_and_not_the_lost_phone(
     assert lost_bridge.receive_frames() == []
 
 
-def test_publish_names_a_stopped_server(loopback_pool, run_operator):
+def test_revocation_fails_if_no_server_confirms_it(loopback_pool, bob, run_operator):
+    for server in loopback_pool.servers:
+        server.kill()
+    errors = run_operator("fleet", "revoke", "bob", expected_status=1).stderr
+    assert "signed but not in effect" in errors
+
+
+def test_revoke_and_publish_name_a_stopped_server(loopback_pool, bob, run_operator):
     loopback_pool.servers[1].kill()
+    assert "except server1," in run_operator("fleet", "revoke", "bob").stdout
     errors = run_operator("pool", "publish", expected_status=1).stderr
     assert "not confirmed by server1;" in errors

@@ -225,7 +225,4 @@ def test_revocation_spreads_over_a_mesh_to_phones_with_no_uplink(lab, fleet):
     carol.start_call(bob, is_talking=False)  # A phone with a session hears of a new map within 4 s.
 
     fleet.run_command("revoke", "lost")
-    fleet.servers[0].start_program(
-        "roamlink", "pool", "status", "--fleet-dir", fleet.directory
-    ).wait_for_success()
     assert call.process.wait_for_event("call_closed")["reason"] == "revoked"
