@@ -22,6 +22,9 @@ constexpr Duration kNaiveRetryInterval = 100ms;
 /// Three retries of two datagrams each try every pair of three servers and two links.
 constexpr double kFastRetryCount = 6;
 constexpr double kFastRetriesPerSecond = 0.2;
+/// What an acknowledgement earns. With a whole retry each, an overload would sustain its own
+/// duplicates.
+constexpr double kFastRetriesPerUpdate = 0.25;
 /// Enough for the lookups of a crew at once, and full again within seconds of an outage.
 constexpr double kFastLookupRetryCount = 24;
 constexpr double kFastLookupRetriesPerSecond = 4;
@@ -170,7 +173,7 @@ std::optional<RequestAttempt> RetryScheduler::select_attempt(
 
 void RetryScheduler::record_success(const RetryState& state, const RequestAttempt& attempt,
                                     TimePoint now) {
-  get_budget(state).consume(-1, now);
+  get_budget(state).consume(state.is_lookup ? -1 : -kFastRetriesPerUpdate, now);
   if (attempt.server->id == avoided_server_) avoidance_end_ = kDistantPast;
   Link* link = find_link(attempt.route.link);
   if (link == nullptr) return;

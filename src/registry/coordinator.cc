@@ -28,7 +28,7 @@ void Coordinator::start_update(const Requester& requester, const RecordEntry& en
                                bool omits_certificate, TimePoint now) {
   start_operation({.requester = requester,
                    .kind = RegistryRequestKind::kUpdate,
-                   .device = entry.device,
+                   .device = entry.record->get_device(),
                    .placement = entry.placement,
                    .record = entry.record,
                    .omits_certificate = omits_certificate},
@@ -88,8 +88,9 @@ void Coordinator::send_forwards(std::uint64_t request_id, const Operation& opera
                                 TimePoint now) {
   replication::Forward forward{request_id, operation.record->get_view()};
   const RecordEntry* entry = context_.table.find_entry(operation.device);
-  if (entry != nullptr && entry->record == operation.record)
+  if (entry != nullptr && entry->record->get_version() == forward.record.version) {
     forward.record.age = entry->get_age(now);
+  }
   if (operation.omits_certificate && operation.tick_count == 0) forward.record.certificate = {};
   for (const ServerId replica : operation.placement.get_replicas()) {
     if (absl::c_linear_search(operation.durable_voters, replica)) continue;
@@ -107,7 +108,7 @@ void Coordinator::handle_message(ServerId voter, const replication::Confirmation
   if (found == operations_.end() || !found->second.record) return;
   Operation& operation = found->second;
   if (operation.kind == RegistryRequestKind::kUpdate &&
-      confirmation.version > operation.record->get_view().version) {
+      confirmation.version > operation.record->get_version()) {
     return finish_operation(found->first, operation, {.status = RegistryReplyStatus::kSuperseded});
   }
   insert_server(operation.durable_voters, voter);
@@ -137,7 +138,7 @@ void Coordinator::evaluate_reads(std::uint64_t request_id, Operation& operation,
     operation.record = entry->record;
     // A vote counts only for a version that was applied here before the vote was requested: a
     // voter that loses its disk recovers that version from this server.
-    if (entry->version != operation.known_version) operation.durable_voters.clear();
+    if (entry->record->get_version() != operation.known_version) operation.durable_voters.clear();
     if (!is_durable(operation)) {
       return send_forwards(request_id, operation, now);
     }
@@ -193,7 +194,7 @@ RegistryReply Coordinator::build_timeout_reply(const Operation& operation) {
   const std::optional<TimePoint> complete_time =
       synchronizer_.find_complete_time(operation.placement);
   if (operation.kind != RegistryRequestKind::kLookup || entry == nullptr || !entry->arrival_time ||
-      !complete_time || context_.pool.get_map()->is_revoked(entry->record->get_view().serial)) {
+      !complete_time || context_.pool.get_map()->is_revoked(entry->record->get_serial())) {
     ++context_.counters.refused_count;
     return {.status = RegistryReplyStatus::kUnavailable};
   }

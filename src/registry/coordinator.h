@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <memory>
+#include <optional>
 
 #include "registry/reply_sender.h"
 #include "registry/voter.h"
@@ -43,8 +43,8 @@ class Coordinator {
     RegistryRequestKind kind{};
     DeviceId device{};
     Placement placement;
-    /// The record that a quorum must store. Null during the read phase.
-    std::shared_ptr<const StoredRecord> record;
+    /// The record that a quorum must store. Absent during the read phase.
+    std::optional<StoredRecord> record;
     bool omits_certificate = false;
     TimePoint start_time;             ///< Of a read.
     std::uint64_t known_version = 0;  ///< The version in the table when the read phase began.

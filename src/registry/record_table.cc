@@ -17,13 +17,15 @@ std::size_t estimate_size(const RecordView& record) {
 
 }  // namespace
 
-StoredRecord::StoredRecord(const RecordView& record) : view_(record) {
-  bytes_.reserve(record.certificate.size() + record.content.size());
-  bytes_.assign(record.certificate.begin(), record.certificate.end());
-  bytes_.insert(bytes_.end(), record.content.begin(), record.content.end());
-  view_.age.reset();
-  view_.certificate = ByteView(bytes_).first(record.certificate.size());
-  view_.content = ByteView(bytes_).last(record.content.size());
+StoredRecord::StoredRecord(const RecordView& record)
+    : device_(record.device),
+      version_(record.version),
+      serial_(record.serial),
+      certificate_size_(record.certificate.size()),
+      content_size_(record.content.size()),
+      // NOLINTNEXTLINE(*-avoid-c-arrays)
+      bytes_(std::make_shared_for_overwrite<std::uint8_t[]>(certificate_size_ + content_size_)) {
+  std::ranges::copy(record.content, std::ranges::copy(record.certificate, bytes_.get()).out);
 }
 
 std::optional<Duration> RecordEntry::get_age(TimePoint now) const {
@@ -40,18 +42,18 @@ RecordView RecordEntry::get_view(TimePoint now) const {
 const RecordEntry* RecordTable::apply_record(RecordView record, TimePoint now) {
   const auto index = indices_.find(record.device);
   const bool is_new_device = index == indices_.end();
-  RecordEntry entry{.device = record.device, .version = record.version};
+  RecordEntry entry;
   if (is_new_device) {
     entry.placement = pool_.compute_placement(record.device);
     if (!entry.placement.has_replica(pool_.get_own_id())) return nullptr;
   } else if (const RecordEntry& stored = entries_[index->second];
-             stored.version >= record.version) {
+             stored.record->get_version() >= record.version) {
     return &stored;
-  } else if (record.certificate.empty() && stored.record->get_view().serial == record.serial) {
+  } else if (record.certificate.empty() && stored.record->get_serial() == record.serial) {
     record.certificate = stored.record->get_view().certificate;
   }
   if (record.certificate.empty()) return nullptr;
-  entry.record = std::make_shared<const StoredRecord>(record);
+  entry.record.emplace(record);
   entry.sequence = ++last_sequence_;
   if (record.age) entry.arrival_time = now - *record.age;
   live_size_ += estimate_size(record);
@@ -71,18 +73,18 @@ bool RecordTable::merge_listed_version(const replication::ListEntry& listed, Tim
   const auto index = indices_.find(listed.device);
   if (index == indices_.end()) return false;
   RecordEntry& entry = entries_[index->second];
-  if (!entry.arrival_time && listed.age && entry.version == listed.version) {
+  if (!entry.arrival_time && listed.age && entry.record->get_version() == listed.version) {
     entry.arrival_time = now - *listed.age;
   }
-  return entry.version >= listed.version;
+  return entry.record->get_version() >= listed.version;
 }
 
 void RecordTable::update_placements() {
   for (RecordEntry& entry : entries_) {
     if (!entry.record) continue;
-    entry.placement = pool_.compute_placement(entry.device);
+    entry.placement = pool_.compute_placement(entry.record->get_device());
     if (entry.placement.has_replica(pool_.get_own_id())) continue;
-    indices_.erase(entry.device);
+    indices_.erase(entry.record->get_device());
     release_record(entry);
   }
   remove_replaced_entries();
@@ -95,7 +97,7 @@ const RecordEntry* RecordTable::find_entry(DeviceId device) const {
 
 std::uint64_t RecordTable::get_version(DeviceId device) const {
   const RecordEntry* entry = find_entry(device);
-  return entry == nullptr ? 0 : entry->version;
+  return entry == nullptr ? 0 : entry->record->get_version();
 }
 
 std::span<const RecordEntry> RecordTable::get_changes(std::uint64_t cursor) const {
@@ -110,7 +112,7 @@ void RecordTable::release_record(RecordEntry& entry) {
 void RecordTable::remove_replaced_entries() {
   std::erase_if(entries_, [](const RecordEntry& entry) { return !entry.record; });
   for (std::size_t index = 0; index < entries_.size(); ++index) {
-    indices_[entries_[index].device] = index;
+    indices_[entries_[index].record->get_device()] = index;
   }
 }
 

@@ -14,29 +14,39 @@
 
 namespace roamlink {
 
-/// One immutable version of a device's record.
+/// One immutable version of a device's record. Copies share its bytes.
 class StoredRecord {
  public:
   explicit StoredRecord(const RecordView& record);
-  StoredRecord(const StoredRecord&) = delete;
-  StoredRecord& operator=(const StoredRecord&) = delete;
 
   /// The age of the result is absent.
-  [[nodiscard]] const RecordView& get_view() const { return view_; }
+  [[nodiscard]] RecordView get_view() const {
+    const ByteView bytes(bytes_.get(), certificate_size_ + content_size_);
+    return {device_,
+            serial_,
+            version_,
+            std::nullopt,
+            bytes.first(certificate_size_),
+            bytes.last(content_size_)};
+  }
+  [[nodiscard]] DeviceId get_device() const { return device_; }
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  [[nodiscard]] std::uint32_t get_serial() const { return serial_; }
 
  private:
-  Bytes bytes_;
-  RecordView view_;  ///< Points into `bytes_`.
+  DeviceId device_;
+  std::uint64_t version_;
+  std::uint32_t serial_;
+  std::uint16_t certificate_size_;
+  std::uint16_t content_size_;
+  std::shared_ptr<std::uint8_t[]> bytes_;  // NOLINT(*-avoid-c-arrays): one allocation.
 };
 
 struct RecordEntry {
   /// The position of this change among all changes since the server's start, from 1.
   std::uint64_t sequence = 0;
-  /// Copied from `record`, which a scan would otherwise fetch from memory.
-  DeviceId device{};
-  std::uint64_t version = 0;
-  std::shared_ptr<const StoredRecord> record;  ///< Null after a later entry replaced this one.
-  std::optional<TimePoint> arrival_time;       ///< When the pool first received this version.
+  std::optional<StoredRecord> record;     ///< Absent after a later entry replaced this one.
+  std::optional<TimePoint> arrival_time;  ///< When the pool first received this version.
   Placement placement;
 
   [[nodiscard]] std::optional<Duration> get_age(TimePoint now) const;

@@ -69,6 +69,8 @@ class RegistryServer::Implementation {
     }
   }
 
+  void record_dropped_requests(std::uint64_t count) { counters_.shed_count += count; }
+
   void advance(TimePoint now) {
     input_time_ = kNever;
     log_.poll_commit(now);
@@ -86,8 +88,8 @@ class RegistryServer::Implementation {
                      coordinator_.get_next_timeout(), epoch_notices_.get_next_timeout()});
   }
 
-  [[nodiscard]] double get_admitted_share(TimePoint now) const {
-    return requests_.get_admitted_share(now);
+  [[nodiscard]] std::size_t get_queue_limit(TimePoint now) const {
+    return requests_.get_queue_limit(now);
   }
 
   void adopt_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
@@ -204,12 +206,16 @@ void RegistryServer::handle_replication_datagram(const Route& route, MutableByte
   implementation_->handle_replication_datagram(route, datagram, now);
 }
 
+void RegistryServer::record_dropped_requests(std::uint64_t count) {
+  implementation_->record_dropped_requests(count);
+}
+
 void RegistryServer::advance(TimePoint now) { implementation_->advance(now); }
 
 TimePoint RegistryServer::get_next_timeout() const { return implementation_->get_next_timeout(); }
 
-double RegistryServer::get_admitted_share(TimePoint now) const {
-  return implementation_->get_admitted_share(now);
+std::size_t RegistryServer::get_queue_limit(TimePoint now) const {
+  return implementation_->get_queue_limit(now);
 }
 
 void RegistryServer::adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {

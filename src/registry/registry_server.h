@@ -12,7 +12,7 @@ namespace roamlink {
 
 struct RegistryOptions {
   /// The minimum time between the starts of two commits. An idle server commits at once.
-  Duration commit_interval = 8ms;
+  Duration commit_interval = 12ms;
   /// Turn off only to reproduce a collapse under overload; see journal/registry-overload.md.
   bool is_shedding_enabled = true;
 };
@@ -37,13 +37,14 @@ class RegistryServer {
                               TimePoint now);
   /// Processes a datagram that arrived at ServerPort::kReplication.
   void handle_replication_datagram(const Route& route, MutableByteView datagram, TimePoint now);
+  /// Counts client datagrams that the driver dropped because their queue was full.
+  void record_dropped_requests(std::uint64_t count);
   /// Runs due timers, handles a completed commit, starts the next, and sends pending messages.
   void advance(TimePoint now);
   /// Returns when `advance` must be called next, including for the storage's completion time.
   [[nodiscard]] TimePoint get_next_timeout() const;
-  /// Returns the share of the client datagrams, other than urgent requests, that the driver should
-  /// read. It may drop the rest at random if it can do so more cheaply. 1 unless overloaded.
-  [[nodiscard]] double get_admitted_share(TimePoint now) const;
+  /// Returns how many client datagrams the driver should let wait, which is few under overload.
+  [[nodiscard]] std::size_t get_queue_limit(TimePoint now) const;
 
   /// Adopts `pool_map` if it is newer, and spreads it to the other servers.
   void adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now);

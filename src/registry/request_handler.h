@@ -15,8 +15,8 @@ class RequestHandler {
 
   void handle_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                        TimePoint now);
-  [[nodiscard]] double get_admitted_share(TimePoint now) const {
-    return shedder_.get_admitted_share(now);
+  [[nodiscard]] std::size_t get_queue_limit(TimePoint now) const {
+    return shedder_.get_queue_limit(now);
   }
 
  private:

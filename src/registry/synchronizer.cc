@@ -40,7 +40,8 @@ void Synchronizer::handle_message(ServerId peer, const replication::ListRequest&
   std::size_t page_count = 0;
   for (const RecordEntry& entry : context_.table.get_changes(page.begin_cursor)) {
     if (!entry.record || !entry.placement.has_replica(peer)) continue;
-    page.entries.push_back({entry.device, entry.version, entry.get_age(now)});
+    page.entries.push_back(
+        {entry.record->get_device(), entry.record->get_version(), entry.get_age(now)});
     if (page.entries.size() < kMaxListEntryCount) continue;
     page.end_cursor = entry.sequence;
     page.end = ++page_count == kMaxPageCountPerRequest ? PageEnd::kBurst : PageEnd::kMore;

@@ -12,7 +12,8 @@ void Voter::handle_forward(ServerId coordinator, const replication::Forward& for
                            TimePoint now) {
   const RecordEntry* entry = context_.table.apply_record(forward.record, now);
   if (entry == nullptr || !synchronizer_.is_caught_up(entry->placement)) return;
-  const PendingVote pending{entry->sequence, {coordinator, {forward.request_id, entry->version}}};
+  const PendingVote pending{entry->sequence,
+                            {coordinator, {forward.request_id, entry->record->get_version()}}};
   if (context_.log.is_durable(entry->sequence)) {
     pending_votes_.push_front(pending);
   } else if (pending_votes_.size() < kMaxPendingVoteCount && context_.log.get_error().empty()) {
@@ -29,9 +30,9 @@ std::optional<replication::ReadReply> Voter::answer_read(const replication::Read
   }
   replication::ReadReply reply{.request_id = read.request_id};
   if (entry == nullptr) return reply;
-  reply.is_known_version_durable =
-      entry->version == read.known_version && context_.log.is_durable(entry->sequence);
-  if (entry->version > read.known_version) reply.newer_record = entry->get_view(now);
+  reply.is_known_version_durable = entry->record->get_version() == read.known_version &&
+                                   context_.log.is_durable(entry->sequence);
+  if (entry->record->get_version() > read.known_version) reply.newer_record = entry->get_view(now);
   return reply;
 }
 

@@ -141,6 +141,10 @@ Result<UdpSocket> UdpSocket::adopt(FileDescriptor descriptor) {
   return socket;
 }
 
+void UdpSocket::set_receive_buffer_size(int size) {
+  set_buffer_size(descriptor_.get(), SO_RCVBUFFORCE, SO_RCVBUF, size);
+}
+
 Result<void> UdpSocket::join_multicast_group(const SocketAddress& group,
                                              const MulticastInterface& interface) {
   const NativeAddress native = to_native_address(group, group.get_family());

@@ -1,20 +1,21 @@
 #include "platform/registry_service/port_sockets.h"
 
-#include <linux/filter.h>
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
-#include <netinet/udp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 
 #include "base/ids.h"
+#include "platform/io/socket_group.h"
 
 namespace roamlink {
 namespace {
 
-/// Holds over 100 ms of requests at the highest rate that the thread serves, so that the
-/// LoadShedder, and not the kernel, chooses which ones to drop.
+/// Absorbs the replies to a merge from many peers at once.
 constexpr int kSocketBufferSize = 16 << 20;
+/// The kernel charges about twice this for a small datagram, and doubles the size that it is given.
+constexpr std::size_t kBufferSizePerDatagram = 640;
 
 /// Returns how long ago the kernel received the datagram that was last read from `socket`. The
 /// first call turns the timestamps on.
@@ -28,17 +29,25 @@ Duration measure_queueing_delay(const UdpSocket& socket) {
 
 }  // namespace
 
-Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses,
-                                      std::uint16_t port) {
+Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses, std::uint16_t port,
+                                      std::optional<std::uint8_t> urgent_type) {
+  std::array<sock_filter, 4> program = {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, urgent_type.value_or(0), 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, to_underlying(Queue::kNormal)),
+      BPF_STMT(BPF_RET | BPF_K, to_underlying(Queue::kUrgent)),
+  }};
   PortSockets sockets;
   for (const SocketAddress& address : addresses) {
-    Result<UdpSocket> socket =
-        UdpSocket::open({.address = address.with_port(port),
-                         .reports_local_address = is_wildcard_address(address),
-                         .buffer_size = kSocketBufferSize});
-    if (!socket) return tl::unexpected(socket.error());
-    measure_queueing_delay(*socket);
-    sockets.sockets_.push_back({*std::move(socket)});
+    auto group = open_socket_group({.address = address.with_port(port),
+                                    .reports_local_address = is_wildcard_address(address),
+                                    .buffer_size = kSocketBufferSize},
+                                   urgent_type ? 2 : 1, program);
+    if (!group) return tl::unexpected(group.error());
+    for (std::size_t index = 0; index < group->size(); ++index) {
+      measure_queueing_delay((*group)[index]);
+      sockets.sockets_.push_back({std::move((*group)[index]), static_cast<Queue>(index)});
+    }
   }
   return sockets;
 }
@@ -50,9 +59,11 @@ std::vector<int> PortSockets::get_descriptors() const {
   return descriptors;
 }
 
-bool PortSockets::receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_datagram) {
+bool PortSockets::receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_datagram,
+                                    Queue queue) {
   bool has_more = false;
   for (const Socket& each : sockets_) {
+    if (each.queue != queue) continue;
     const std::span<const ReceivedDatagram> datagrams = each.socket.receive_batch(batch);
     has_more |= batch.is_full();
     // A socket that one read drains has no standing queue.
@@ -71,7 +82,8 @@ void PortSockets::send_datagram(const Route& route, TrafficClass /*traffic_class
   DatagramHeader header{.remote = route.remote};
   if (route.link != LinkId{0}) header.source = local_addresses_[to_underlying(route.link) - 1];
   for (Socket& each : sockets_) {
-    if (each.socket.get_local_address().get_family() == route.remote.get_family()) {
+    if (each.queue == Queue::kNormal &&
+        each.socket.get_local_address().get_family() == route.remote.get_family()) {
       each.pending.add_datagram(header, payload);
     }
   }
@@ -81,22 +93,22 @@ void PortSockets::flush_datagrams() {
   for (Socket& each : sockets_) each.socket.send_batch(each.pending);
 }
 
-void PortSockets::set_admitted_share(double share, std::uint8_t exempt_type) {
-  if (std::exchange(admitted_share_, share) == share) return;
-  const auto random_offset = static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM);
-  const auto threshold = static_cast<std::uint32_t>(share * UINT32_MAX);
-  std::array<sock_filter, 6> instructions = {{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(udphdr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, exempt_type, 2, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, random_offset),
-      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, threshold, 1, 0),
-      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
-      BPF_STMT(BPF_RET | BPF_K, 0),
-  }};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  for (const Socket& each : sockets_) {
-    set_socket_option(each.socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, program);
+void PortSockets::set_queue_limit(std::size_t datagram_count) {
+  if (std::exchange(queue_limit_, datagram_count) == datagram_count) return;
+  for (Socket& each : sockets_) {
+    each.socket.set_receive_buffer_size(static_cast<int>(datagram_count * kBufferSizePerDatagram));
   }
+}
+
+std::uint32_t PortSockets::take_drop_count() {
+  std::uint32_t count = 0;
+  for (const Socket& each : sockets_) {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+    socklen_t size = sizeof(counters);
+    getsockopt(each.socket.get_descriptor(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
+    count += counters[SK_MEMINFO_DROPS];
+  }
+  return count - std::exchange(total_drop_count_, count);
 }
 
 LinkId PortSockets::find_or_add_link(const SocketAddress& local_address) {

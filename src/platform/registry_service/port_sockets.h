@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,28 +18,37 @@ class PortSockets final : public DatagramSink {
   using DatagramHandler =
       absl::FunctionRef<void(const Route&, MutableByteView payload, Duration queueing_delay)>;
 
+  enum class Queue : std::uint8_t { kNormal, kUrgent };
+
+  /// Datagrams whose first byte is `urgent_type` get a socket of their own, so that the others can
+  /// neither delay nor displace them.
   [[nodiscard]] static Result<PortSockets> open(std::span<const SocketAddress> addresses,
-                                                std::uint16_t port);
+                                                std::uint16_t port,
+                                                std::optional<std::uint8_t> urgent_type = {});
 
   [[nodiscard]] std::vector<int> get_descriptors() const;
-  /// Reads one batch from each socket. Returns whether more datagrams may be queued.
-  bool receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_datagram);
+  /// Reads one batch from each socket of `queue`. Returns whether more datagrams may be queued.
+  bool receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_datagram,
+                         Queue queue = Queue::kNormal);
   void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
   void flush_datagrams();
-  /// Makes the kernel drop all but a random `share` of the datagrams, except those whose first byte
-  /// is `exempt_type`.
-  void set_admitted_share(double share, std::uint8_t exempt_type);
+  /// Makes the kernel drop what arrives at a socket while about `datagram_count` are queued there.
+  void set_queue_limit(std::size_t datagram_count);
+  /// Returns how many datagrams the kernel has dropped at a full queue since the last call.
+  [[nodiscard]] std::uint32_t take_drop_count();
 
  private:
   struct Socket {
     UdpSocket socket;
+    Queue queue{};
     SendBatch pending;
   };
 
   [[nodiscard]] LinkId find_or_add_link(const SocketAddress& local_address);
 
   std::vector<Socket> sockets_;
-  double admitted_share_ = 1;
+  std::uint32_t total_drop_count_ = 0;          ///< Wraps, as the counters of the kernel do.
+  std::size_t queue_limit_ = 0;                 ///< 0 until it is set.
   std::vector<SocketAddress> local_addresses_;  ///< Of the links from 1. Link 0 has no address.
 };
 

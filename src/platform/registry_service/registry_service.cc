@@ -15,6 +15,8 @@
 namespace roamlink {
 namespace {
 
+using Queue = PortSockets::Queue;
+
 constexpr Duration kStatusInterval = 100ms;
 constexpr std::size_t kReceiveBatchSize = 64;
 /// Limits on the reads between two calls of `advance`. Replication completes work that was already
@@ -57,8 +59,7 @@ class ThreadedRegistryService final : public RegistryService {
       server_.advance(read_clock());
       replication_sockets_.flush_datagrams();
       client_sockets_.flush_datagrams();
-      client_sockets_.set_admitted_share(server_.get_admitted_share(start_time),
-                                         to_underlying(RegistryDatagramType::kUrgentRequest));
+      client_sockets_.set_queue_limit(server_.get_queue_limit(start_time));
       publish_state(start_time);
       if (has_more) continue;
       std::this_thread::sleep_for(start_time + config_.poll_interval - read_clock());
@@ -78,16 +79,22 @@ class ThreadedRegistryService final : public RegistryService {
       if (!now) now = read_clock();
       server_.handle_client_datagram(route, payload, delay, *now);
     };
-    const auto drain_sockets = [&](PortSockets& sockets, int max_read_count, const auto& handle) {
+    const auto drain_sockets = [&](PortSockets& sockets, Queue queue, int max_read_count,
+                                   const auto& handle) {
       for (int count = 0; count < max_read_count; ++count) {
         now.reset();
-        if (!sockets.receive_datagrams(batch_, handle)) return false;
+        if (!sockets.receive_datagrams(batch_, handle, queue)) return false;
       }
       return true;
     };
-    const bool has_more =
-        drain_sockets(replication_sockets_, kMaxReplicationReadCount, handle_replication);
-    return drain_sockets(client_sockets_, kMaxClientReadCount, handle_client) || has_more;
+    const bool has_replication = drain_sockets(replication_sockets_, Queue::kNormal,
+                                               kMaxReplicationReadCount, handle_replication);
+    const bool has_urgent =
+        drain_sockets(client_sockets_, Queue::kUrgent, kMaxClientReadCount, handle_client);
+    // One read keeps lookups from starving.
+    const bool has_normal = drain_sockets(client_sockets_, Queue::kNormal,
+                                          has_urgent ? 1 : kMaxClientReadCount, handle_client);
+    return has_replication || has_urgent || has_normal;
   }
 
   void publish_state(TimePoint now) {
@@ -97,6 +104,7 @@ class ThreadedRegistryService final : public RegistryService {
     }
     if (now < next_status_time_) return;
     next_status_time_ = now + kStatusInterval;
+    server_.record_dropped_requests(client_sockets_.take_drop_count());
     RegistryStatus status = server_.get_status();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
@@ -121,7 +129,8 @@ class ThreadedRegistryService final : public RegistryService {
 Result<std::unique_ptr<RegistryService>> RegistryService::start(RegistryServiceConfig config) {
   const ServerInfo& server = *config.identity->pool_map->find_server(config.identity->server_id);
   auto client_sockets =
-      PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kRegistry));
+      PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kRegistry),
+                        to_underlying(RegistryDatagramType::kUrgentRequest));
   if (!client_sockets) return tl::unexpected(client_sockets.error());
   auto replication_sockets =
       PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kReplication));

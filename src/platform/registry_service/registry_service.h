@@ -19,7 +19,7 @@ struct RegistryServiceConfig {
   RegistryOptions options;
   /// The minimum time between two reads of drained sockets. A wakeup costs more than a request, so
   /// this trades latency under load for CPU. An idle server answers at once.
-  Duration poll_interval = 4ms;
+  Duration poll_interval = 6ms;
   /// Called on the registry thread with each map that is newer than the one in `identity`.
   std::function<void(std::shared_ptr<const PoolMap>)> handle_pool_map;
 };

@@ -1,9 +1,9 @@
 #include "platform/relay_service/relay_service.h"
 
-#include <linux/filter.h>
-
 #include <array>
 
+#include "base/ids.h"
+#include "platform/io/socket_group.h"
 #include "platform/relay_service/xdp_interface.h"
 #include "wire/relay_messages.h"
 
@@ -13,38 +13,23 @@ namespace {
 // About 40 ms of voice packets at the rate of one core, with the kernel's overhead per packet.
 constexpr int kSocketBufferSize = 4 << 20;
 
-/// Makes the kernel choose among the sockets of a port as `get_shard_byte` does. The workers pass
-/// on whatever it misdirects: gateway envelopes, and datagrams that arrive coalesced.
-Result<void> attach_steering_program(const UdpSocket& socket, std::size_t socket_count) {
-  std::array<sock_filter, 3> instructions{
-      {{BPF_LD | BPF_B | BPF_ABS, 0, 0, kShardByteOffset},
-       {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<std::uint32_t>(socket_count)},
-       {BPF_RET | BPF_A, 0, 0, 0}}};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  if (set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program))
-    return {};
-  return make_system_error("cannot steer the relay port to its threads (try --relay-threads 1)");
-}
-
-/// Appends one socket on `address` to the list of each thread.
+/// Appends one socket on `address` to the list of each thread. The kernel chooses among them as
+/// `get_shard_byte` does. The workers pass on whatever it misdirects: gateway envelopes, and
+/// datagrams that arrive coalesced.
 Result<void> open_sockets(const SocketAddress& address,
                           std::vector<std::vector<UdpSocket>>& sockets) {
-  const bool shares_port = sockets.size() > 1;
-  // Sockets that share a port would not notice those of another instance.
-  if (const auto exclusive = UdpSocket::open({address}); !exclusive)
-    return tl::unexpected(exclusive.error());
-  for (std::vector<UdpSocket>& thread_sockets : sockets) {
-    Result<UdpSocket> socket =
-        UdpSocket::open({.address = address,
-                         .shares_port = shares_port,
-                         .reports_local_address = std::ranges::count(address.get_ip(), 0) ==
-                                                  std::ssize(address.get_ip()),
-                         .buffer_size = kSocketBufferSize});
-    if (!socket) return tl::unexpected(socket.error());
-    thread_sockets.push_back(*std::move(socket));
-  }
-  return shares_port ? attach_steering_program(sockets.front().back(), sockets.size())
-                     : Result<void>();
+  std::array<sock_filter, 3> program{
+      {{BPF_LD | BPF_B | BPF_ABS, 0, 0, kShardByteOffset},
+       {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<std::uint32_t>(sockets.size())},
+       {BPF_RET | BPF_A, 0, 0, 0}}};
+  const UdpSocketOptions options{.address = address,
+                                 .reports_local_address = is_wildcard_address(address),
+                                 .buffer_size = kSocketBufferSize};
+  return open_socket_group(options, sockets.size(), program).map([&](std::vector<UdpSocket> group) {
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      sockets[index].push_back(std::move(group[index]));
+    }
+  });
 }
 
 /// Leaves out the addresses of a family that the relay no longer listens on.
