@@ -72,7 +72,7 @@ class Scenario:
     def enroll_devices(self):
         """Enrolls alice, bob with a key of its own, and carol, who is then revoked."""
         self.fleet.run_command("enroll", "alice", "carol")
-        self.fleet.run_command("revoke", "carol")
+        self.fleet.run_command("revoke", "--no-publish", "carol")
         phone_directory = self.state / "phone"
         keygen = self.bob.run_process(
             find_program("roamlink"), "fleet", "keygen", "--state-dir", phone_directory, "--json"

@@ -70,6 +70,9 @@ class UdpSocket {
   /// Makes datagrams to a group leave through `interface`.
   Result<void> set_multicast_interface(const MulticastInterface& interface);
 
+  /// Datagrams that are already queued stay, even if they exceed `size`.
+  void set_receive_buffer_size(int size);
+
   /// Returns queued datagrams, or none. They are valid until the next use of `batch`.
   std::span<const ReceivedDatagram> receive_batch(ReceiveBatch& batch) const {
     return batch.read_socket(descriptor_.get(), local_address_);
