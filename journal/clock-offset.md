@@ -24,7 +24,11 @@ The rules now only ever err toward dropping a frame:
 | Observation | Reaction |
 |---|---|
 | An inbound packet brings the bounds closer than the path's RTT | The lower bound moves down with the upper one, so frames look older until the next round trip. Reports of earlier arrivals are discarded. |
-| After a jump, or for 5 s, the bounds are closer than the RTT of every round trip | They are widened to that RTT without queues. The estimate moves only as far as this round trip requires, so a queue does not move it. |
+| After a jump, or for 5 s (15 s if that would raise the estimate), the bounds are closer than the RTT of every round trip | They are widened to that RTT without queues. The estimate moves only as far as this round trip requires, so a queue does not move it. |
+
+The first version of the second rule had two faults at the peak. It fired for a silent receiver on a LAN, whose round trips are
+4.4 s apart, and the next frame then looked like a step; it now waits while packets confirm the upper bound. And a new link whose
+every sample met a queue raised the estimate, which made one frame late.
 
 Rejected on paper: a second estimate from the last 10 s only, and the more conservative of the two. When Wi-Fi fails in one
 direction and then in both, a round trip that came back over Wi-Fi would drop every frame on LTE for 10 s.

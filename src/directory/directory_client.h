@@ -135,7 +135,7 @@ class DirectoryClient {
   [[nodiscard]] const PoolMap& get_pool_map() const;
 
   /// Processes a datagram of DatagramProtocol::kLocal, kRegistry or kRelay. Returns whether it was
-  /// an authentic message from a relay to this device.
+  /// an authentic message about one of this device's bindings.
   bool handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   /// Runs due timers. Takes constant time if none is due.
   void advance(TimePoint now);

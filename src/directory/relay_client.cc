@@ -141,7 +141,7 @@ bool RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoi
     return false;
   }
   handle_message(*message, route, now);
-  return true;
+  return concerns_own_binding;
 }
 
 void RelayClient::handle_message(const RelayMessage& message, const Route& route, TimePoint now) {

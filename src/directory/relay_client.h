@@ -39,7 +39,8 @@ class RelayClient {
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
 
-  /// Processes a datagram of DatagramProtocol::kRelay. Returns whether it was authentic.
+  /// Processes a datagram of DatagramProtocol::kRelay. Returns whether it was an authentic
+  /// message about a binding of this device.
   bool handle_datagram(const Route& route, ByteView datagram, TimePoint now);
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;

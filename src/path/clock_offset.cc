@@ -81,8 +81,12 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   // A silent receiver gets frames over the fastest path, but few round trips.
   const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
                                    inbound_bound_ > upper_bound_ + kMinJump;
-  const bool is_outdated = !is_fast_path_in_use && (baseline.lowest_rtt || baseline.pool_delay) &&
-                           *update_time_ - explained_time_ > kMaxUnexplainedDuration;
+  // A queue that has lasted since the path was first measured must not raise the estimate.
+  const Duration excess_offset = get_offset() - (inbound_bound_ - path_rtt_ / 2);
+  const bool is_outdated =
+      !is_fast_path_in_use && (baseline.lowest_rtt || baseline.pool_delay) &&
+      *update_time_ - explained_time_ >
+          (excess_offset > kMinJump / 4 ? kMaxUnexplainedDuration : kMaxQueueDuration);
   if (upper_bound_ - lower_bound_ >= get_min_width()) {
     explained_time_ = *update_time_;
   } else if (has_jumped || is_outdated || lower_bound_ > upper_bound_) {

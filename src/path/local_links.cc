@@ -117,13 +117,20 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
 
 void LocalLinks::probe_spare_links(TimePoint now) {
   for (LocalLink* link : links_) {
-    if (!link->is_silent() && now - link->receive_time > kSpareLinkSilence) probe_link(*link, now);
+    if (link->is_silent() || !link->reaches_pool() ||
+        now - link->receive_time < kSpareLinkSilence ||
+        now - link->spare_probe_time < kPollInterval) {
+      continue;
+    }
+    link->spare_probe_time = link->poll_time = now;
+    directory_.refresh_bindings(link->get_id(), now);
   }
 }
 
 void LocalLinks::poll_unheard_links(TimePoint now) {
   for (LocalLink* link : links_) {
-    if (now - link->receive_time < kUnheardDuration || now - link->poll_time < kPollInterval) continue;
+    if (now - link->receive_time < kUnheardDuration || now - link->poll_time < kPollInterval)
+      continue;
     link->poll_time = now;
     if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);

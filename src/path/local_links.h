@@ -33,6 +33,7 @@ struct LocalLink {
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
   TimePoint poll_time = kDistantPast;
+  TimePoint spare_probe_time = kDistantPast;
   /// When a path of any connection on this link last measured a queue.
   TimePoint congestion_time = kDistantPast;
   /// Limits the bytes of all checks except renewals and those of connections that carry voice.
@@ -109,8 +110,8 @@ class LocalLinks {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(LocalLink& link, TimePoint now);
-  /// Probes the links that could take over from one that has failed, because their NATs may have
-  /// changed their mappings unnoticed.
+  /// Proves the bindings of the links that could take over from one that has failed, because their
+  /// NATs may have changed their mappings unnoticed.
   void probe_spare_links(TimePoint now);
   /// Polls a relay on the links on which nothing is heard, because a call may need one of them as
   /// its only path before the next periodic proof.

@@ -101,7 +101,11 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   }
   paths_.get_sender().get_context().links.probe_spare_links(now);
   // This device's own link may have failed, or its NAT may have changed its mappings.
-  if (report_count_ == 2) paths_.probe_link(frame_arrival_.link, now);
+  if (report_count_ == 2) {
+    paths_.probe_link(frame_arrival_.link, now);
+    if (!selector.get_standbys().empty())
+      paths_.probe_link(selector.get_standbys().front()->local->get_id(), now);
+  }
   const auto count_shared_links = [this](const Path* path) {
     return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
            (path->remote->link == frame_arrival_.sender_link ? 1 : 0);

@@ -118,6 +118,15 @@ TEST(ClockOffsetTest, KeepsBoundsWhileFramesArriveOverTheFastPath) {
   EXPECT_LT(pair.now - pair.clock.to_local_time(receive_frame()), 10ms);
 }
 
+TEST(ClockOffsetTest, NewPathThatWasOnlyMeasuredInAQueueDoesNotMoveOffset) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms);
+  pair.now += 6s;
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(65ms, 120ms, {.lowest_rtt = 185ms})), 2ms);
+  }
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
@@ -157,11 +166,12 @@ TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotMoveOffset) {
 }
 
 TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
-  for (const Duration step : {Duration(-50ms), Duration(50ms)}) {
+  // Only a forward step of the peer's clock makes frames late, so the other may take longer.
+  for (const auto& [step, duration] : {std::pair{-50ms, 16s}, std::pair{50ms, 6s}}) {
     ClockPair pair;
     pair.exchange_packets(5ms, 5ms);
     pair.offset += step;
-    pair.now += 6s;
+    pair.now += duration;
     EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, {.lowest_rtt = 140ms})), 2ms);
   }
 }

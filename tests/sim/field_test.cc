@@ -67,6 +67,44 @@ TEST(FieldTest, MissingFeedbackOverridesTheLowerRtt) {
   }
 }
 
+/// Runs 10 seeds, and returns the longest gap after the call has connected.
+Duration find_longest_gap(const Overrides& overrides) {
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 10; ++seed)
+    longest = std::max(longest, FieldRun(overrides, seed).find_longest_gap({4s}));
+  return longest;
+}
+
+TEST(FieldTest, LinkThatReturnedSilentlyASecondAgoTakesOver) {
+  EXPECT_LE(
+      find_longest_gap({"calls.pair.start_s=[0, 3]",
+                        make_fault("a", "link_failure", "links=['lte'], start_s=5, duration_s=8"),
+                        make_fault("b", "link_failure", "links=['wifi'], start_s=[14, 15]")}),
+      kMaxGap);
+}
+
+TEST(FieldTest, StandbyWhoseNatJustReboundTakesOver) {
+  EXPECT_LE(find_longest_gap({make_fault("a", "nat_rebind", "links=['lte'], start_s=[10, 12]"),
+                              make_fault("b", "link_failure", "links=['wifi'], start_s=12")}),
+            kMaxGap);
+}
+
+TEST(FieldTest, DualStackLinkSurvivesASilentRebindOverIpv6) {
+  EXPECT_LE(find_longest_gap({"populations.phone.links=['lte']", "links.lte.ipv6_share=1",
+                              "links.lte.delay_ms=35", "voice.talk_share=0.3",
+                              "voice.talkspurt_median_s=0.5",
+                              make_fault("a", "nat_rebind", "start_s=[10, 12]")}),
+            kMaxGap);
+}
+
+TEST(FieldTest, RelayedCallMovesToTheThirdServerWhenTwoDieInARow) {
+  EXPECT_LE(find_longest_gap({"populations.phone.links=['lte']",
+                              "links.lte.nat={port_restricted=0, symmetric=1}",
+                              "faults.a={type='server_crash', indexes=[0], start_s=10}",
+                              "faults.b={type='server_crash', indexes=[1], start_s=[10, 11]}"}),
+            2s);
+}
+
 TEST(FieldTest, BothEndsGetNewAddressesAfterALongOutage) {
   const FieldRun run(
       {"duration_s=40",
