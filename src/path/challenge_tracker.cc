@@ -61,6 +61,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   const TimePoint expiry_time =
       path->is_relayed() ? kNever : challenge.send_time + kDirectLeaseDuration;
   path->get_lease().grant(challenge.send_time, expiry_time, estimate.get_base_rtt());
+  if (path->get_lease().is_slowness_in_doubt()) path->is_check_requested = true;
   path->record_answer(challenge.send_time, now);
   path->answered_challenge_time = std::max(path->answered_challenge_time, challenge.send_time);
   path->unanswered_challenge_count = path->remote->unanswered_challenge_count = 0;

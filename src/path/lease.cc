@@ -9,6 +9,11 @@ namespace {
 constexpr std::int64_t kLastSlot = 63;
 // Twice the longest one-way delay with which a frame meets the default deadline.
 constexpr Duration kMaxVoiceRtt = 220ms;
+// One answer that comes through a short queue shows that a path is fast. A satellite path needs
+// about this long for these challenges, which delays its first file; see
+// journal/real-socket-peak.md.
+constexpr Duration kMinSlowDuration = 1s;
+constexpr std::uint8_t kMinSlowGrantCount = 3;
 
 }  // namespace
 
@@ -18,12 +23,26 @@ std::uint64_t Lease::get_slot_bit(Duration offset) {
 
 void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt) {
   expiry_time_ = std::max(expiry_time_, expiry_time);
-  unanswered_limit_ = rtt > kMaxVoiceRtt ? kUnansweredMediaLimit + 2 * rtt : kUnansweredMediaLimit;
+  update_limit(challenge_time, rtt);
   clear_media_until(challenge_time);
 }
 
-void Lease::record_media(TimePoint now, bool is_voice) {
-  has_unanswered_voice_ = is_voice || (has_unanswered_voice_ && has_unanswered_media());
+void Lease::update_limit(TimePoint challenge_time, Duration rtt) {
+  if (rtt <= kMaxVoiceRtt) {
+    slow_grant_count_ = 0;
+    unanswered_limit_ = kUnansweredMediaLimit;
+    return;
+  }
+  if (slow_grant_count_ == 0) first_slow_time_ = challenge_time;
+  if (slow_grant_count_ < kMinSlowGrantCount) ++slow_grant_count_;
+  const bool is_lasting = slow_grant_count_ == kMinSlowGrantCount &&
+                          challenge_time - first_slow_time_ >= kMinSlowDuration;
+  min_extended_kind_ = is_lasting ? MediaKind::kFile : MediaKind::kLongDeadlineVoice;
+  unanswered_limit_ = kUnansweredMediaLimit + 2 * rtt;
+}
+
+void Lease::record_media(TimePoint now, MediaKind kind) {
+  unanswered_kind_ = has_unanswered_media() ? std::min(unanswered_kind_, kind) : kind;
   if (unanswered_slots_ == 0) first_slot_time_ = now;
   const std::uint64_t slot_bit = get_slot_bit(now - first_slot_time_);
   // An answer clears a whole slot, so a later packet of the same slot is also noted in the next.

@@ -12,6 +12,14 @@ inline constexpr Duration kDirectLeaseDuration = 5s;
 /// How long media may go unanswered on a path that is fast enough for voice.
 inline constexpr Duration kUnansweredMediaLimit = 300ms;
 
+/// Decides when the limit for unanswered media grows on a path that seems too slow for voice. A
+/// queue can make any path seem so. In ascending order of tolerance.
+enum class MediaKind : std::uint8_t {
+  kVoice,              ///< Never.
+  kFile,               ///< When the path has stayed slow over several challenges.
+  kLongDeadlineVoice,  ///< At once, since the application expects a slow path.
+};
+
 /// Permission to send media to one destination. It is granted by an answered challenge, and
 /// suspended when media goes unanswered.
 class Lease {
@@ -20,18 +28,22 @@ class Lease {
   /// Returns when the lease ends if nothing more is answered.
   [[nodiscard]] TimePoint get_end_time() const {
     if (unanswered_slots_ == 0) return expiry_time_;
-    const Duration limit = has_unanswered_voice_ ? kUnansweredMediaLimit : unanswered_limit_;
+    const Duration limit =
+        unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
     return std::min(expiry_time_, first_slot_time_ + limit - kSlotDuration);
   }
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
+  /// Returns whether the path seems too slow for voice, and further challenges must confirm that.
+  [[nodiscard]] bool is_slowness_in_doubt() const {
+    return slow_grant_count_ > 0 && min_extended_kind_ != MediaKind::kFile;
+  }
 
-  /// Records the answer to a challenge that was sent at `challenge_time`. `rtt` extends the limit
-  /// for unanswered media if the path is too slow for voice.
+  /// Records the answer to a challenge that was sent at `challenge_time`. `rtt` may extend the
+  /// limit for unanswered media; see MediaKind.
   void grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt);
   void revoke() { expiry_time_ = kDistantPast; }
 
-  /// `is_voice` keeps the limit for unanswered media at 300 ms, however slow the path seems.
-  void record_media(TimePoint now, bool is_voice = false);
+  void record_media(TimePoint now, MediaKind kind);
   /// Records that media sent at `send_time` was answered. Never revives an ended lease.
   void record_answer(TimePoint send_time, TimePoint now);
 
@@ -40,11 +52,17 @@ class Lease {
   static constexpr Duration kSlotDuration = 8ms;
 
   [[nodiscard]] static std::uint64_t get_slot_bit(Duration offset);
+  void update_limit(TimePoint challenge_time, Duration rtt);
   void clear_media_until(TimePoint send_time);
 
   TimePoint expiry_time_ = kDistantPast;
   Duration unanswered_limit_ = kUnansweredMediaLimit;
-  bool has_unanswered_voice_ = false;
+  /// The first of `slow_grant_count_` consecutive challenges that found the path too slow for
+  /// voice.
+  TimePoint first_slow_time_;
+  std::uint8_t slow_grant_count_ = 0;
+  MediaKind min_extended_kind_ = MediaKind::kLongDeadlineVoice;
+  MediaKind unanswered_kind_{};  ///< The least tolerant kind among the unanswered media.
   TimePoint last_media_time_ = kDistantPast;
   /// Bit i is set if unanswered media was sent in slot i after `first_slot_time_`. Bit 63 also
   /// stands for all later slots. If any bit is set, bit 0 is.

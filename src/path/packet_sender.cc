@@ -92,8 +92,10 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
   if (!packet.get_writer().is_valid()) return std::nullopt;
   if (packet.has_media()) {
     if (!path.has_lease(now)) return std::nullopt;
+    const MediaKind voice_kind =
+        has_long_deadline_ ? MediaKind::kLongDeadlineVoice : MediaKind::kVoice;
     path.get_lease().record_media(
-        now, packet.get_traffic_class() == TrafficClass::kVoice && !has_long_deadline_);
+        now, packet.get_traffic_class() == TrafficClass::kVoice ? voice_kind : MediaKind::kFile);
   }
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);

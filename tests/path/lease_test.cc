@@ -25,7 +25,7 @@ TEST(LeaseTest, IsValidOnlyBetweenGrantAndExpiry) {
 
 TEST(LeaseTest, LateAnswerDoesNotReviveSuspendedLease) {
   Lease lease = make_granted_lease();
-  lease.record_media(kStart + 1s);
+  lease.record_media(kStart + 1s, MediaKind::kFile);
   EXPECT_FALSE(lease.is_valid(kStart + 1300ms));
   lease.record_answer(kStart + 1s, kStart + 1310ms);
   EXPECT_FALSE(lease.is_valid(kStart + 1310ms));
@@ -36,15 +36,15 @@ TEST(LeaseTest, LateAnswerDoesNotReviveSuspendedLease) {
 
 TEST(LeaseTest, ChallengeOlderThanUnansweredMediaDoesNotReviveLease) {
   Lease lease = make_granted_lease();
-  lease.record_media(kStart + 1s);
+  lease.record_media(kStart + 1s, MediaKind::kFile);
   lease.grant(kStart + 990ms, kStart + 6s, 100ms);
   EXPECT_FALSE(lease.is_valid(kStart + 1300ms));
 }
 
 TEST(LeaseTest, LimitCountsFromFirstMediaAfterAnsweredOne) {
   Lease lease = make_granted_lease();
-  lease.record_media(kStart + 1s);
-  lease.record_media(kStart + 1080ms);
+  lease.record_media(kStart + 1s, MediaKind::kFile);
+  lease.record_media(kStart + 1080ms, MediaKind::kFile);
   lease.record_answer(kStart + 1s, kStart + 1200ms);
   EXPECT_TRUE(lease.is_valid(kStart + 1360ms));
   EXPECT_FALSE(lease.is_valid(kStart + 1380ms));
@@ -53,8 +53,8 @@ TEST(LeaseTest, LimitCountsFromFirstMediaAfterAnsweredOne) {
 TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
   Lease slow_lease = make_granted_lease(1200ms);
   Lease voice_lease = make_granted_lease(220ms);
-  slow_lease.record_media(kStart + 2s);
-  voice_lease.record_media(kStart + 2s);
+  slow_lease.record_media(kStart + 2s, MediaKind::kLongDeadlineVoice);
+  voice_lease.record_media(kStart + 2s, MediaKind::kLongDeadlineVoice);
   EXPECT_TRUE(slow_lease.is_valid(kStart + 3500ms));
   EXPECT_FALSE(slow_lease.is_valid(kStart + 2s + 300ms + 2 * 1200ms));
   EXPECT_FALSE(voice_lease.is_valid(kStart + 2300ms));
@@ -62,8 +62,23 @@ TEST(LeaseTest, LimitGrowsOnlyOnPathTooSlowForVoice) {
 
 TEST(LeaseTest, VoiceKeepsLimitWhenQueueMakesPathSeemSlow) {
   Lease lease = make_granted_lease(400ms);
-  lease.record_media(kStart + 2s, /*is_voice=*/true);
+  lease.record_media(kStart + 2s, MediaKind::kVoice);
   EXPECT_FALSE(lease.is_valid(kStart + 2300ms));
+}
+
+TEST(LeaseTest, FileLimitGrowsOnlyWhenPathStaysSlow) {
+  const auto is_extended = [](std::initializer_list<std::pair<Duration, Duration>> grants) {
+    Lease lease;
+    for (const auto& [time, rtt] : grants) lease.grant(kStart + time, kNever, rtt);
+    lease.record_media(kStart + 10s, MediaKind::kFile);
+    return lease.is_valid(kStart + 10s + 300ms);
+  };
+  EXPECT_TRUE(is_extended({{0s, 600ms}, {500ms, 600ms}, {1000ms, 600ms}}));
+  EXPECT_FALSE(is_extended({{0s, 600ms}}));
+  EXPECT_FALSE(is_extended({{0s, 600ms}, {4s, 600ms}}));
+  EXPECT_FALSE(is_extended({{0s, 600ms}, {100ms, 600ms}, {900ms, 600ms}}));
+  EXPECT_FALSE(is_extended({{0s, 600ms}, {1s, 600ms}, {2s, 600ms}, {3s, 150ms}}));
+  EXPECT_FALSE(is_extended({{0s, 600ms}, {1s, 600ms}, {2s, 600ms}, {3s, 150ms}, {4s, 600ms}}));
 }
 
 TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
@@ -75,7 +90,7 @@ TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
     TimePoint answered_time = kStart;
     for (TimePoint now = kStart; lease.is_valid(now); now += 1ms * (1 + random() % 25)) {
       if (random() % 4 != 0 || unanswered_times.empty()) {
-        lease.record_media(now);
+        lease.record_media(now, MediaKind::kFile);
         unanswered_times.push_back(now);
       } else {
         const auto answered = unanswered_times.begin() +
