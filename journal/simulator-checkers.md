@@ -59,6 +59,7 @@ just given up counted as an established call.
 | `slow_resume` | Stricter: in fuzzed scenarios a path counts after 1 s instead of 5 s. | P2 has no exception for a recent fault. The 5 s remain only after a silent NAT rebind, which the design finds with its proof interval. |
 | `slow_recovery` | New: no stream is without audio for 5 s while a path exists. | `slow_resume` is off when several servers fail, and liveness was checked only after they had returned. |
 | `stray_media` | Weaker: a stray packet does not start the 300 ms if a later packet reached the peer. | Seed 96277: a packet on a slow uplink met a paused relay, and the next one, 8 ms later on Wi-Fi, passed and was answered. The limit counts from the first unanswered media, and the sender had newer evidence. It stopped 288 ms after the next packet. |
+| `call_stuck` | Weaker: frames that stalls and radio wake-ups can delay do not count. | Seed 23075: both radios take up to 250 ms to wake, so the first 350 ms of each short talkspurt are late on the only path. |
 | `late_frame` | Weaker: the 10 s after a clock step count from the next contact. | Seed 2709: the step fell into an 11 s suspend of both phones, so no packet could reveal it. The design promises only to track drift. |
 
 ## `resume_ms`

@@ -135,7 +135,8 @@ class CallChecker {
     const std::size_t frame_count = history_.find_frame(interval.end) - history_.find_frame(start);
     std::size_t lost_count = 0;
     for (const Gap& gap : history_.list_gaps(interval)) lost_count += gap.frame_count;
-    if (frame_count >= kMinLivenessFrameCount && 2 * lost_count > frame_count &&
+    if (frame_count >= kMinLivenessFrameCount &&
+        2 * lost_count > frame_count + count_delayed_frames(interval) &&
         !count_if_beyond_clock_margin(start)) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
@@ -186,6 +187,29 @@ class CallChecker {
     return std::ranges::all_of(history_.get_periods(), [&](const PathPeriod& period) {
       return period.has_relay || !period.interval.overlaps(interval);
     });
+  }
+
+  /// Returns how many frames of `interval` the stalls and wake-ups of links can make late.
+  [[nodiscard]] std::size_t count_delayed_frames(const Interval& interval) const {
+    std::int64_t talkspurt_count = 0;
+    for (std::size_t frame = history_.find_frame(interval.start);
+         frame < history_.find_frame(interval.end); frame = history_.find_talkspurt_end(frame)) {
+      ++talkspurt_count;
+    }
+    Duration total{};
+    for (const Index phone : {call_.source, call_.target}) {
+      Duration longest{};
+      for (const Link& link : context_.world.phones[phone].links) {
+        const LinkProfile& profile = context_.world.get_profile(link.get_epoch(interval.start));
+        const std::int64_t stall_count = profile.stall_interval == Duration{}
+                                             ? 0
+                                             : interval.get_length() / profile.stall_interval + 1;
+        longest = std::max(
+            longest, stall_count * profile.max_stall + talkspurt_count * profile.wake_delay.high);
+      }
+      total += longest;
+    }
+    return static_cast<std::size_t>(total / kFrameInterval);
   }
 
   /// Returns whether the call is up throughout `interval`, and both applications can play it.

@@ -22,6 +22,10 @@ constexpr Duration kMinJump = 15ms;
 // A link that came up during an overload has measured the pool through the same queue as the
 // connection's first samples. At first, a base delay is therefore trusted only up to a usual value.
 constexpr Duration kSettlingDuration = 6s;
+// The queue of an overload grows or drains, so a delay that stays within jitter ends that early.
+constexpr Duration kMaxStableJitter = 10ms;
+constexpr Duration kMinStableDuration = 600ms;
+constexpr std::uint16_t kMinStablePacketCount = 4;
 constexpr Duration kMaxQueueDuration = 15s;
 constexpr Duration kUsualBaseDelay = 70ms;
 constexpr Duration kMaxSettlingMargin = 30ms;
@@ -48,6 +52,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   inbound_bound_ = now.time_since_epoch() - time.since_origin;
   if (inbound_bound_ < upper_bound_ + kMinJump / 2) fast_packet_time_ = now;
+  if (!is_settled_) track_stability(now);
   if (inbound_bound_ < upper_bound_) tighten_upper_bound(time);
   return time;
 }
@@ -66,30 +71,37 @@ void ClockOffset::tighten_upper_bound(PeerTime send_time) {
 
 Duration ClockOffset::get_min_width() const { return path_rtt_ - path_rtt_ / kJitterDivisor; }
 
+void ClockOffset::track_stability(TimePoint now) {
+  if (inbound_bound_ < upper_bound_ - kMinJump / 4 ||
+      inbound_bound_ > upper_bound_ + kMaxStableJitter) {
+    stable_time_ = now;
+    stable_packet_count_ = 0;
+  }
+  is_settled_ |=
+      now - handshake_time_ >= kSettlingDuration ||
+      (++stable_packet_count_ >= kMinStablePacketCount && now - stable_time_ >= kMinStableDuration);
+}
+
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                                      const PathBaseline& baseline) {
   if (arrival_time < shift_time_) return std::nullopt;
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  const bool has_jumped = std::exchange(suspects_step_, false) || bound > lower_bound_ + kMinJump;
+  // The packet that reported the arrival completes a round trip.
+  const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
+  // A step of the local clock leaves the RTT as it was, unlike a new or faster route.
+  const bool is_same_route =
+      baseline.lowest_rtt ? rtt > *baseline.lowest_rtt - kMinJump : !baseline.pool_delay;
+  const bool has_jumped =
+      std::exchange(suspects_step_, false) || (is_same_route && bound > lower_bound_ + kMinJump);
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
 
-  // The packet that reported the arrival completes a round trip.
-  const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
   path_rtt_ =
       std::min({rtt, baseline.lowest_rtt.value_or(rtt), 2 * baseline.pool_delay.value_or(rtt)});
-  // A silent receiver gets frames over the fastest path, but few round trips.
-  const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
-                                   inbound_bound_ > upper_bound_ + kMinJump;
-  // A queue that has lasted since the path was first measured must not raise the estimate.
-  const Duration excess_offset = get_offset() - (inbound_bound_ - path_rtt_ / 2);
-  const bool is_outdated =
-      !is_fast_path_in_use && (baseline.lowest_rtt || baseline.pool_delay) &&
-      *update_time_ - explained_time_ >
-          (excess_offset > kMinJump / 4 ? kMaxUnexplainedDuration : kMaxQueueDuration);
   if (upper_bound_ - lower_bound_ >= get_min_width()) {
     explained_time_ = *update_time_;
-  } else if (has_jumped || is_outdated || lower_bound_ > upper_bound_) {
+  } else if (has_jumped || lower_bound_ > upper_bound_ ||
+             ((baseline.lowest_rtt || baseline.pool_delay) && are_bounds_outdated())) {
     // A queue in this round trip may be in either direction, so the estimate moves no further than
     // it must.
     lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
@@ -99,9 +111,23 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   }
   if (baseline.pool_delay) {
     const bool has_faster_path = upper_bound_ - lower_bound_ < path_rtt_ - kMinJump;
-    excess_offset_ = has_faster_path ? get_offset() - (inbound_bound_ - path_rtt_ / 2) : Duration{};
+    excess_offset_ = has_faster_path ? get_excess_offset() : Duration{};
   }
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+Duration ClockOffset::get_excess_offset() const {
+  return get_offset() - (inbound_bound_ - path_rtt_ / 2);
+}
+
+bool ClockOffset::are_bounds_outdated() const {
+  // A silent receiver gets frames over the fastest path, but few round trips.
+  const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
+                                   inbound_bound_ > upper_bound_ + kMinJump;
+  // A queue that has lasted since the path was first measured must not raise the estimate.
+  const Duration limit =
+      get_excess_offset() > kMinJump / 4 ? kMaxUnexplainedDuration : kMaxQueueDuration;
+  return !is_fast_path_in_use && *update_time_ - explained_time_ > limit;
 }
 
 bool ClockOffset::is_distorted_by_queue() const {
@@ -114,14 +140,15 @@ Duration ClockOffset::get_deadline_margin() const {
   // An excess that outlasts every queue is a route that has become slower since it was measured.
   const bool may_be_queue = *update_time_ - handshake_time_ < kMaxQueueDuration;
   Duration base_delay = may_be_queue ? base_delay_.value_or(error) : error;
-  const bool is_settling = *update_time_ - handshake_time_ < kSettlingDuration;
-  if (base_delay_ && is_settling) {
+  if (base_delay_ && !is_settled_) {
     base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
   }
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
   // A local path has no base delay, so its queue shows only against a path through the pool.
   const Duration queue_error =
-      std::max({error - base_delay, is_settling ? excess_offset_ : Duration{}, Duration{}});
+      std::max({error - base_delay,
+                *update_time_ - handshake_time_ < kSettlingDuration ? excess_offset_ : Duration{},
+                Duration{}});
   return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
 }
 

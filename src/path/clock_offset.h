@@ -34,7 +34,9 @@ class ClockOffset {
   /// `handshake_time` is when this device first sent its handshake message. The peer sent all its
   /// packets after that, which gives the first lower bound.
   explicit ClockOffset(TimePoint handshake_time)
-      : handshake_time_(handshake_time), explained_time_(handshake_time) {}
+      : handshake_time_(handshake_time),
+        explained_time_(handshake_time),
+        stable_time_(handshake_time) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -67,9 +69,16 @@ class ClockOffset {
   [[nodiscard]] Duration get_min_width() const;
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
   void tighten_upper_bound(PeerTime send_time);
+  /// Updates `is_settled_` with `inbound_bound_`, before that is applied.
+  void track_stability(TimePoint now);
+  /// Returns how far the estimate exceeds that of the last round trip, were its path symmetric.
+  [[nodiscard]] Duration get_excess_offset() const;
+  /// Returns whether the path that set the bounds seems to be gone, so that a step may be hidden.
+  [[nodiscard]] bool are_bounds_outdated() const;
 
   TimePoint handshake_time_;
   TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
+  TimePoint stable_time_;     ///< Since when inbound packets have had the same delay.
   TimePoint fast_packet_time_ = kDistantPast;  ///< When a packet last confirmed `upper_bound_`.
   std::optional<TimePoint> update_time_;
   std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
@@ -82,6 +91,8 @@ class ClockOffset {
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime shift_time_{Duration::min()};
   bool suspects_step_ = false;
+  bool is_settled_ = false;  ///< The base delay is known not to include a queue.
+  std::uint16_t stable_packet_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -123,7 +123,7 @@ void LocalLinks::probe_spare_links(TimePoint now) {
       continue;
     }
     link->spare_probe_time = link->poll_time = now;
-    directory_.refresh_bindings(link->get_id(), now);
+    directory_.poll_relay(link->get_id(), now);
   }
 }
 

@@ -110,7 +110,7 @@ class LocalLinks {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(LocalLink& link, TimePoint now);
-  /// Proves the bindings of the links that could take over from one that has failed, because their
+  /// Polls a relay on the links that could take over from one that has failed, because their
   /// NATs may have changed their mappings unnoticed.
   void probe_spare_links(TimePoint now);
   /// Polls a relay on the links on which nothing is heard, because a call may need one of them as

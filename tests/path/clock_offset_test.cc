@@ -127,6 +127,22 @@ TEST(ClockOffsetTest, NewPathThatWasOnlyMeasuredInAQueueDoesNotMoveOffset) {
   }
 }
 
+TEST(ClockOffsetTest, NewFastPathWithSlowReturnDoesNotLookLikeAStep) {
+  ClockPair pair;
+  pair.exchange_packets(65ms, 60ms);
+  const Duration error = pair.exchange_packets(40ms, 120ms, {.pool_delay = 120ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+}
+
+TEST(ClockOffsetTest, TrustsALongBaseDelayOnceItIsStable) {
+  for (const Duration growth : {0ms, 6ms}) {
+    ClockPair pair;
+    for (int round = 0; round < 6; ++round)
+      pair.exchange_packets(80ms, 80ms + round * growth, {.pool_delay = 82ms});
+    EXPECT_EQ(pair.clock.is_distorted_by_queue(), growth > 0ms);
+  }
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
