@@ -2,13 +2,15 @@
 
 from collections import defaultdict
 
-from promise_check.history import History, StrayPacket
+from promise_check.history import FaultKind, History, StrayPacket
 from promise_check.verdict import Verdict
 
 UNANSWERED_LIMIT_MS = 300
 LEASE_LIMIT_MS = 5000
 PATH_DELAY_SPREAD_MS = 25
 """The limits apply at the sender, and the capture is behind one of its links, Wi-Fi or LTE."""
+PAUSE_END_S = 0.05
+"""A relay has emptied its socket buffer this long after a pause."""
 
 
 def check_leases(history: History, verdict: Verdict) -> None:
@@ -29,6 +31,10 @@ def check_leases(history: History, verdict: Verdict) -> None:
 def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) -> None:
     first, last = packets[0], packets[-1]
     change_time = history.takeover_times[first.destination]
+    # What a paused relay has in its socket buffer is in flight, and no sender can recall it.
+    relay = history.servers_by_address.get(first.source, "")
+    pauses = history.find_faults([relay], last.time - PAUSE_END_S, last.time, FaultKind.PAUSE)
+    pause_ms = sum(pause.end_time - pause.start_time for pause in pauses) * 1000
     for check, start_time, limit_ms in (
         ("p1.stop_after_unanswered", first.time, UNANSWERED_LIMIT_MS),
         ("p1.stop_after_change", change_time, LEASE_LIMIT_MS),
@@ -44,5 +50,5 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
                 f"{len(packets)} media packets of connection {first.connection_id.hex()} from "
                 f"{first.source} to {first.destination} for {duration_ms:.0f} ms",
                 excess_ms=excess_ms,
-                stall_ms=history.get_path_stall_ms(devices, last.time, last.time),
+                stall_ms=pause_ms + history.get_path_stall_ms(devices, last.time, last.time),
             )

@@ -10,7 +10,6 @@ from lab import Direction, Link, Network, Server
 from lab.fleet import Device
 from promise_check.deployment import Deployment
 from promise_check.history import FaultKind
-from promise_check.plan import INTERNET_SUBNET
 from promise_check.schedule import DISK_LOSS_ACTIONS, NAT_ACTIONS, Action, ScheduledFault
 
 FLAP_COUNT = 3
@@ -144,7 +143,7 @@ class FaultInjector:
     def _partition_server(self, server: Server, fault: ScheduledFault) -> None:
         """Phones still reach the server. In a one-way partition, the other servers hear it."""
         plan = self._deployment.plan
-        peers = ", ".join(str(INTERNET_SUBNET[plan.get_host_number(name)]) for name in plan.servers)
+        peers = ", ".join(map(plan.get_server_address, plan.servers))
         output_verdict = "drop" if fault.action is Action.PARTITION else "accept"
         server.run_script(f"""nft -f - <<END
             table ip partition {{

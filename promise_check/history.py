@@ -142,6 +142,7 @@ class History:
     """The largest error of a difference between the times of two machines."""
     recorder_errors: list[tuple[float, str]] = field(default_factory=list)
     server_names: list[str] = field(default_factory=list)
+    servers_by_address: dict[str, str] = field(default_factory=dict)
     link_names: dict[str, list[str]] = field(default_factory=dict)
     """The links of each phone that reach the Internet, each as PHONE/LINK."""
     mesh_pairs: list[tuple[str, ...]] = field(default_factory=list)

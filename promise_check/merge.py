@@ -54,6 +54,7 @@ class _Merger:
         self._plan = plan
         self._history = History(
             server_names=plan.servers,
+            servers_by_address={plan.get_server_address(name): name for name in plan.servers},
             link_names={phone: [f"{phone}/wlan0", f"{phone}/lte0"] for phone in PHONES},
             calls=[CallRecord(*pair) for pair in CALL_PAIRS],
         )

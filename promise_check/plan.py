@@ -64,7 +64,7 @@ class Plan:
     def create_fleet(self, fleet_directory: Path) -> None:
         """Create the keys of all devices, and store this plan beside them."""
         servers = [
-            f"--server={name}={INTERNET_SUBNET[self.get_host_number(name)]}:{SERVER_PORT}"
+            f"--server={name}={self.get_server_address(name)}:{SERVER_PORT}"
             f",zone=zone{index % ZONE_COUNT}"
             for index, name in enumerate(self.servers)
         ]
@@ -106,6 +106,9 @@ class Plan:
 
     def get_host_number(self, server: str) -> int:
         return FIRST_SERVER_HOST_NUMBER + self.servers.index(server)
+
+    def get_server_address(self, server: str) -> str:
+        return str(INTERNET_SUBNET[self.get_host_number(server)])
 
     def get_public_subnet(self, machine_index: int) -> IPv4Network:
         """Return the addresses of a machine's NATs. Each address takeover uses up one."""

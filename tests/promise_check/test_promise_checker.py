@@ -247,6 +247,14 @@ def test_permitted_behavior_is_no_violation(history, behavior):
     assert get_violated_checks(history) == set()
 
 
+@pytest.mark.parametrize(("paused_server", "is_violation"), [("server1", False), ("server2", True)])
+def test_pause_explains_late_media_only_from_that_relay(history, paused_server, is_violation):
+    history.servers_by_address = {"198.18.0.2": "server1"}
+    history.add_fault(Fault(FaultKind.PAUSE, paused_server, 20.2, 20.39))
+    history.stray_packets.append(make_stray_packet(20.4))
+    assert bool(get_violated_checks(history)) == is_violation
+
+
 @pytest.mark.parametrize(("stall_ms", "is_violation"), [(19, True), (21, False)])
 def test_stall_explains_only_an_excess_of_its_own_length(history, stall_ms, is_violation):
     drop_frames(history, 20.3, 20.32)
