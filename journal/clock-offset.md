@@ -30,6 +30,13 @@ The first version of the second rule had two faults at the peak. It fired for a 
 4.4 s apart, and the next frame then looked like a step; it now waits while packets confirm the upper bound. And a new link whose
 every sample met a queue raised the estimate, which made one frame late.
 
+Round trips that leave over one path and return over another caused three more failures in 200,000 seeds. They look like an
+asymmetric path, and lower the recorded RTT of the slower path for good. Only a round trip that matches both links' delays to the
+pool may now replace outdated bounds, and a faster outbound sample counts as a step only if its path's RTT is unchanged.
+
+The 6 s in which a base delay over 70 ms is distrusted silenced new calls on 80 ms paths. They now end once the inbound delay
+has stayed within 10 ms for 600 ms, which the queue of an overload does not do.
+
 Rejected on paper: a second estimate from the last 10 s only, and the more conservative of the two. When Wi-Fi fails in one
 direction and then in both, a round trip that came back over Wi-Fi would drop every frame on LTE for 10 s.
 

@@ -227,11 +227,24 @@ class CallChecker {
     return asymmetry;
   }
 
+  /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
+  [[nodiscard]] Duration find_max_gateway_asymmetry() const {
+    const auto has_mesh = [&](Index phone) {
+      return std::ranges::any_of(context_.world.phones[phone].links, [&](const Link& link) {
+        return context_.world.get_profile(link.epochs.front()).kind == LinkKind::kMesh;
+      });
+    };
+    if (!has_mesh(call_.source) && !has_mesh(call_.target)) return {};
+    return std::ranges::max(scenario_.link_profiles, {}, &LinkProfile::uplink_extra_delay)
+        .uplink_extra_delay;
+  }
+
   /// An asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also
   /// subtracts a margin. If that makes every path at `time` look late, the loss is the price of
   /// never playing a frame late. It is counted instead of reported.
   bool count_if_beyond_clock_margin(RunTime time) {
-    const Duration budget = scenario_.voice.deadline - kClockMargin - find_max_asymmetry() / 2;
+    const Duration budget = scenario_.voice.deadline - kClockMargin -
+                            std::max(find_max_asymmetry(), find_max_gateway_asymmetry()) / 2;
     const auto get_jitter = [&](Index phone, const PathEnd& end) {
       const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
       return context_.world.get_profile(link.get_epoch(time)).jitter;

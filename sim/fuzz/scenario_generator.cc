@@ -13,6 +13,9 @@ constexpr double kFaultStartSeconds = 8;
 /// redialled, a transfer that backs off, a pool that recovers.
 constexpr double kRecoverySeconds = 20;
 constexpr double kLivenessSeconds = 5;
+/// An idle phone notices a silent rebind at its next keepalive, up to 25 s later, which exceeds
+/// `kRecoverySeconds` by this much once the call has been redialled.
+constexpr double kIdleRebindSeconds = 7;
 /// Twice the target for a reattach. After that, P2 counts on a new path.
 constexpr double kSettleSeconds = 1;
 /// One proof interval, in which a device finds that a binding is lost, and the time to replace it.
@@ -261,6 +264,8 @@ class ScenarioGenerator {
       write_phone_fault("nat_rebind");
       write_flag("reassigns_addresses", 0.7);
       write_times(0, 0);
+      fault_end_seconds_ = std::max(fault_end_seconds_,
+                                    kFaultStartSeconds + fault_span_seconds_ + kIdleRebindSeconds);
     } else if (kind < 0.57 && has_harsh_links_) {
       write_phone_fault("link_change");
       write("links = {}\nprofile = 'degraded'", choose({"['lte']", "['lte', 'wifi']"}));

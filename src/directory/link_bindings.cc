@@ -360,10 +360,11 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
       start_request(other, now);
     }
   }
+  const std::size_t slot_count = slots_.size();
   remove_surplus_slot();
   update_reachability();
   // A link that appears during a call is often a crowded one, so its probe waits for a burst.
-  if (probe_count_ == 0 && !pool_.has_sessions) send_probe(now);
+  if (probe_count_ == 0 && (!pool_.has_sessions || slots_.size() < slot_count)) send_probe(now);
   return true;
 }
 

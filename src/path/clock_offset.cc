@@ -96,12 +96,18 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
 
-  path_rtt_ =
-      std::min({rtt, baseline.lowest_rtt.value_or(rtt), 2 * baseline.pool_delay.value_or(rtt)});
+  // A round trip that matches the delays to the pool met no queue, and did not return over a faster
+  // path. The lowest RTT may be from one that did.
+  const Duration pool_rtt = 2 * baseline.pool_delay.value_or(rtt);
+  const bool matches_pool = baseline.pool_delay && std::chrono::abs(rtt - pool_rtt) <= kMinJump;
+  path_rtt_ = std::min({rtt, pool_rtt, matches_pool ? rtt : baseline.lowest_rtt.value_or(rtt)});
+  // Without a pool delay, the estimate is only ever lowered.
+  const bool may_replace_bounds =
+      baseline.pool_delay ? matches_pool : baseline.lowest_rtt && get_excess_offset() > Duration{};
   if (upper_bound_ - lower_bound_ >= get_min_width()) {
     explained_time_ = *update_time_;
   } else if (has_jumped || lower_bound_ > upper_bound_ ||
-             ((baseline.lowest_rtt || baseline.pool_delay) && are_bounds_outdated())) {
+             (may_replace_bounds && are_bounds_outdated())) {
     // A queue in this round trip may be in either direction, so the estimate moves no further than
     // it must.
     lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);

@@ -95,7 +95,8 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
                              TimePoint now) {
   if (has_deferred_addition_ && (demand.has_voice || demand.has_transfers)) {
     has_deferred_addition_ = false;
-    announce_time_ = std::min(announce_time_, now + kAdditionDelay);
+    const bool is_recovering = demand.has_voice && selector.get_recovery_time() != kNever;
+    announce_time_ = std::min(announce_time_, is_recovering ? now : now + kAdditionDelay);
   }
   if (now < announce_time_) return;
   const bool is_busy = demand.has_voice || demand.has_transfers;

@@ -143,6 +143,17 @@ TEST(ClockOffsetTest, TrustsALongBaseDelayOnceItIsStable) {
   }
 }
 
+TEST(ClockOffsetTest, RoundTripsOverTwoDifferentPathsLeaveNoLastingError) {
+  const PathBaseline baseline{.pool_delay = 70ms, .lowest_rtt = 80ms};
+  ClockPair pair;
+  pair.exchange_packets(70ms, 10ms, baseline);
+  pair.now += 16s;
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, baseline)), 2ms);
+  pair.now += 16s;
+  pair.exchange_packets(68ms, 160ms, {.pool_delay = 160ms});
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, baseline)), 4ms);
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
@@ -188,7 +199,7 @@ TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
     pair.exchange_packets(5ms, 5ms);
     pair.offset += step;
     pair.now += duration;
-    EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, {.lowest_rtt = 140ms})), 2ms);
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, {.pool_delay = 70ms})), 2ms);
   }
 }
 
