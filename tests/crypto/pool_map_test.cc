@@ -1,6 +1,7 @@
 #include "crypto/pool_map.h"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/random.h"
@@ -50,6 +51,26 @@ TEST_F(PoolMapTest, RejectsConflictingServers) {
   EXPECT_THAT(FleetAuthority::create(specs, random), IsOk());
   specs[1].name = specs[0].name;
   EXPECT_THAT(FleetAuthority::create(specs, random), IsError(ErrorCode::kInvalidArgument, "twice"));
+}
+
+TEST_F(PoolMapTest, HoldsAtMost1024Servers) {
+  std::vector<ServerSpec> specs(1025, make_server_specs(1).front());
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    specs[index].name = fmt::format("server{}", index);
+    specs[index].addresses = {specs[index].addresses.front().with_port(1000 + 4 * index)};
+  }
+  EXPECT_THAT(FleetAuthority::create(specs, random), IsError(ErrorCode::kInvalidArgument, "1024"));
+  specs.pop_back();
+  EXPECT_THAT(FleetAuthority::create(specs, random), IsOk());
+}
+
+TEST_F(PoolMapTest, HoldsAtMost100000Revocations) {
+  FleetAuthority authority = create_fleet(3, 3);
+  std::vector<std::uint32_t> serials(100'000);
+  std::iota(serials.begin(), serials.end(), 1000);
+  EXPECT_THAT(authority.revoke_serials(serials), IsOk());
+  EXPECT_THAT(authority.revoke_serials(std::array{999U}),
+              IsError(ErrorCode::kLimitExceeded, "100000"));
 }
 
 TEST_F(PoolMapTest, HomeServersAreDistinctAndSpanZones) {

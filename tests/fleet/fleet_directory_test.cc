@@ -63,6 +63,11 @@ TEST_F(FleetDirectoryTest, RepeatedCommandsKeepKeys) {
   EXPECT_EQ(load_device("bob").authority_key, alice.authority_key);
 }
 
+TEST_F(FleetDirectoryTest, RefusesMoreThanOneMillionDevices) {
+  EXPECT_THAT(enroll(std::vector<Enrollment>(1'000'000, {"bob"})),
+              IsError(ErrorCode::kLimitExceeded, "at most 1000000 devices"));
+}
+
 TEST_F(FleetDirectoryTest, RemembersDeviceWhoseDirectoryWasMoved) {
   fs::remove_all(get_device_directory(path, "alice"));
   EXPECT_THAT(enroll({{"alice"}}), IsError(ErrorCode::kAlreadyExists, "'alice'"));

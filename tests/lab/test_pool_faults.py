@@ -233,6 +233,32 @@ def test_servers_are_added_removed_and_declared_lost(pool):
     pool.finish_load()
 
 
+def test_calls_continue_and_connect_while_every_server_is_replaced(lab, fleet):
+    alice, bob, carol = (
+        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob", "carol")
+    )
+    call = alice.start_call(bob)
+    operator = lab.add_host("operator", wired=lab.internet)
+
+    def run_pool_command(command, *arguments):
+        operator.start_process(
+            find_program("roamlink"), "pool", command, "--fleet-dir", fleet.directory, *arguments
+        ).wait_for_success(TIMEOUT_S)
+
+    for index, old_server in enumerate(fleet.servers):
+        server = Server(lab.sandbox, f"new{index}", fleet.directory / "servers" / f"new{index}")
+        server.add_link("eth0", lab.internet)
+        run_pool_command("add", f"{server.name}={server.wired.ipv4}:{SERVER_PORT}", "--no-wait")
+        server.start()
+        run_pool_command("finish")
+        run_pool_command("remove", old_server.name)
+        old_server.process.kill()
+        call.wait_for_audio()
+    alice.start_call(carol).wait_for_audio()
+    assert call.get_violations() == {}
+    assert alice.get_peer_status(bob)["handshake_count"] == 1
+
+
 def test_rolling_restart_drops_no_call_and_calls_connect_without_quorum(lab, fleet):
     alice, bob, carol = (
         fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob", "carol")
