@@ -1,5 +1,7 @@
 #include "sim/engine/partition.h"
 
+#include "base/prefetch.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -8,16 +10,6 @@ constexpr int kEventCountBits = 44;
 constexpr auto kIsLater = [](const SimulationEvent& first, const SimulationEvent& second) {
   return first.time != second.time ? first.time > second.time : first.order > second.order;
 };
-
-/// Another core usually wrote the datagram.
-void prefetch_datagram(const SimulationEvent& event) {
-  constexpr std::size_t kCacheLineSize = 64;
-  if (!event.datagram) return;
-  const auto* bytes = reinterpret_cast<const char*>(event.datagram.get());
-  for (std::size_t offset = 0; offset < sizeof(Datagram); offset += kCacheLineSize) {
-    __builtin_prefetch(bytes + offset, 1);
-  }
-}
 
 }  // namespace
 
@@ -56,7 +48,8 @@ SimulationEvent Partition::pop_event() {
   std::pop_heap(heap_.begin(), heap_.end(), kIsLater);
   SimulationEvent event = std::move(heap_.back());
   heap_.pop_back();
-  if (!heap_.empty()) prefetch_datagram(heap_.front());
+  // Another core usually wrote the datagram.
+  if (!heap_.empty() && heap_.front().datagram) prefetch_object(heap_.front().datagram.get());
   return event;
 }
 

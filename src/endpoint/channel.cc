@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace roamlink {
 namespace {
 
@@ -31,6 +33,14 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
     paths_.add_hint(handshake.direct_route->remote,
                     context.links.find_link(handshake.direct_route->link));
   }
+}
+
+void Channel::prefetch_state() const {
+  prefetch_object(this);
+  for (const CallState& call : calls_.get_calls()) prefetch_object(&call);
+  const PathSelector& selector = paths_.get_selector();
+  prefetch_object(selector.get_active());
+  for (const Path* standby : selector.get_standbys()) prefetch_object(standby);
 }
 
 void Channel::record_voice_activity(TimePoint now) {

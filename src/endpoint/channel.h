@@ -49,6 +49,9 @@ class Channel {
   /// Returns when the current recovery counts as a hold, or `kNever`.
   [[nodiscard]] TimePoint get_hold_time() const;
 
+  /// Starts to load the state that a frame or a packet needs. With thousands of connections, it has
+  /// usually left the cache.
+  void prefetch_state() const;
   /// Precondition: `packet` is in PacketSpace::kRealtime.
   [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
   /// Notes that a frame was submitted or received, which speeds up checks for a while.

@@ -55,7 +55,10 @@ Result<CallId> Connection::open_call(const CallOptions& options, TimePoint now) 
 
 Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOptions options,
                                     TimePoint now) {
-  if (channel_) channel_->record_voice_activity(now);
+  if (channel_) {
+    channel_->prefetch_state();
+    channel_->record_voice_activity(now);
+  }
   frames_.drop_expired_frames(calls_, now);
   return frames_.submit_frame(call, payload, options, now);
 }

@@ -108,7 +108,11 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
   Connection* connection = context_.table.find_by_id(header->connection_id);
   PacketProtector* protector = nullptr;
   if (connection != nullptr) {
-    if (Channel* channel = connection->get_channel()) protector = &channel->get_protector();
+    if (Channel* channel = connection->get_channel()) {
+      // The state arrives while the packet is decrypted.
+      if (header->space == PacketSpace::kRealtime) channel->prefetch_state();
+      protector = &channel->get_protector();
+    }
   } else if (CompletedHandshake* handshake = responder_.find_handshake(header->connection_id)) {
     protector = &handshake->protector;
   } else {
