@@ -15,7 +15,7 @@ SCENARIO = "peak_tower_failure"
 PEAK_PHONE_COUNT = 40_000
 # Leaves the generator and the 30 servers about half of the CPU time idle.
 PHONES_PER_CORE = 100
-# At 3.5 descriptors per phone, within the usual hard limit of a container.
+# At 3.2 descriptors per phone, within the usual hard limit of a container.
 MAX_PHONE_COUNT = 5_000
 MIN_CORE_COUNT = 4
 GENERATOR_ROWS = (
@@ -45,16 +45,12 @@ def main() -> int:
     RESULTS_DIRECTORY.mkdir(parents=True, exist_ok=True)
     rows = (*ROWS, *GENERATOR_ROWS)
     columns = {}
-    for heading, program, thread_count in (
-        ("Real sockets", "roamlink-load", core_count * 3 // 4),
-        ("Simulated", "roamlink-sim", core_count),
-    ):
+    for heading, program in (("Real sockets", "roamlink-load"), ("Simulated", "roamlink-sim")):
         summary = run_scenario(
             BUILD_DIRECTORY / "bin" / program,
             SCENARIO,
             f"--scale={arguments.scale}",
             f"--seed={arguments.seed}",
-            f"--threads={thread_count}",
             f"--report={RESULTS_DIRECTORY / program}-peak.svg",
         )
         columns[heading] = list_values(summary, rows)

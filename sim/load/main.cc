@@ -23,6 +23,7 @@ struct RunArguments {
   std::uint64_t seed = 1;
   sim::LoadOptions load_options;
   std::string shard = "0/1";
+  std::optional<int> thread_count;
   RunOptions options;
 };
 
@@ -44,6 +45,16 @@ Result<void> parse_shard(const std::string& text, RunOptions& options) {
   return {};
 }
 
+/// Returns a hint if the generator's lag coincides with long gaps, and otherwise an empty string.
+std::string describe_lag(const Json& summary) {
+  const Json& counts = summary["counts"];
+  if (counts.value("long_gaps_during_lag", 0) == 0) return {};
+  return fmt::format(
+      "; the generator was overloaded during {} of {} long gaps, so lower --scale or use more "
+      "shards",
+      counts["long_gaps_during_lag"].dump(), counts["long_gaps"].dump());
+}
+
 Result<void> report_summary(const Json& summary, bool is_json) {
   if (is_json) {
     print_line(format_json(summary));
@@ -52,7 +63,8 @@ Result<void> report_summary(const Json& summary, bool is_json) {
   }
   for (const auto& [invariant, count] : summary["violations"].items()) {
     if (count == 0) continue;
-    return make_error(ErrorCode::kCorruptData, fmt::format("promise {} was violated", invariant));
+    return make_error(ErrorCode::kCorruptData,
+                      fmt::format("promise {} was violated{}", invariant, describe_lag(summary)));
   }
   if (summary["counts"]["acknowledged_updates"] == 0) {
     return make_error(ErrorCode::kUnavailable,
@@ -64,6 +76,10 @@ Result<void> report_summary(const Json& summary, bool is_json) {
 Result<Json> run_world(RunArguments& arguments, sim::World world) {
   RunOptions& options = arguments.options;
   const bool is_pool_load = world.calls.empty() && world.transfers.empty();
+  // The rest of the cores is for the servers, which take a larger part of a registry load.
+  const auto core_count = static_cast<int>(std::thread::hardware_concurrency());
+  options.thread_count = arguments.thread_count.value_or(
+      std::max(1, is_pool_load ? core_count / 2 : core_count * 3 / 4));
   if (is_pool_load && !options.report_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--report needs a scenario with calls or transfers");
@@ -114,10 +130,9 @@ void add_run_command(CLI::App& program, RunArguments& arguments) {
       .add_option("--set", arguments.load_options.overrides,
                   "Overrides a key of the scenario, such as pool.server_count=30")
       ->allow_extra_args(false);
-  options.thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
   command
-      .add_option("--threads", options.thread_count,
-                  "Threads for the phones (default: half of the cores)")
+      .add_option("--threads", arguments.thread_count,
+                  "Threads for the phones (default: 3/4 of the cores; 1/2 without sessions)")
       ->check(CLI::Range(1, kMaxThreadCount));
   command.add_flag("--end-with-stdin", options.ends_with_input,
                    "End the scenario early, and report as usual, when the pipe on stdin is closed");
