@@ -14,6 +14,8 @@ constexpr Duration kMaxVoiceRtt = 220ms;
 // journal/real-socket-peak.md.
 constexpr Duration kMinSlowDuration = 1s;
 constexpr std::uint8_t kMinSlowGrantCount = 3;
+// How much sooner one link of a device reaches a relay than another that is fast enough for voice.
+constexpr Duration kMaxOvertakingTime = 60ms;
 
 }  // namespace
 
@@ -55,7 +57,14 @@ void Lease::record_answer(TimePoint send_time, TimePoint now) {
   if (is_valid(now)) clear_media_until(send_time);
 }
 
+void Lease::record_loss(TimePoint send_time) {
+  if (answered_time_ < send_time || answered_time_ >= send_time + kMaxOvertakingTime) return;
+  loss_end_time_ = std::min(loss_end_time_, send_time + get_limit());
+}
+
 void Lease::clear_media_until(TimePoint send_time) {
+  answered_time_ = std::max(answered_time_, send_time);
+  if (send_time - kMaxOvertakingTime + get_limit() >= loss_end_time_) loss_end_time_ = kNever;
   if (send_time >= last_media_time_) unanswered_slots_ = 0;
   if (unanswered_slots_ == 0 || send_time < first_slot_time_) return;
   const std::int64_t answered_count = (send_time - first_slot_time_) / kSlotDuration + 1;

@@ -27,10 +27,9 @@ class Lease {
   [[nodiscard]] bool is_valid(TimePoint now) const { return now < get_end_time(); }
   /// Returns when the lease ends if nothing more is answered.
   [[nodiscard]] TimePoint get_end_time() const {
-    if (unanswered_slots_ == 0) return expiry_time_;
-    const Duration limit =
-        unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
-    return std::min(expiry_time_, first_slot_time_ + limit - kSlotDuration);
+    const TimePoint end_time = std::min(expiry_time_, loss_end_time_);
+    if (unanswered_slots_ == 0) return end_time;
+    return std::min(end_time, first_slot_time_ + get_limit() - kSlotDuration);
   }
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
   /// Returns whether the path seems too slow for voice, and further challenges must confirm that.
@@ -46,12 +45,18 @@ class Lease {
   void record_media(TimePoint now, MediaKind kind);
   /// Records that media sent at `send_time` was answered. Never revives an ended lease.
   void record_answer(TimePoint send_time, TimePoint now);
+  /// Records that media sent at `send_time` was lost, and nothing later on its path was answered.
+  /// An answered packet from another link may have overtaken it, and then proves nothing.
+  void record_loss(TimePoint send_time);
 
  private:
   /// Media may be noted up to one slot after its send time, so the limit is shortened by one slot.
   static constexpr Duration kSlotDuration = 8ms;
 
   [[nodiscard]] static std::uint64_t get_slot_bit(Duration offset);
+  [[nodiscard]] Duration get_limit() const {
+    return unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
+  }
   void update_limit(TimePoint challenge_time, Duration rtt);
   void clear_media_until(TimePoint send_time);
 
@@ -62,7 +67,9 @@ class Lease {
   TimePoint first_slow_time_;
   std::uint8_t slow_grant_count_ = 0;
   MediaKind min_extended_kind_ = MediaKind::kLongDeadlineVoice;
-  MediaKind unanswered_kind_{};  ///< The least tolerant kind among the unanswered media.
+  MediaKind unanswered_kind_{};             ///< The least tolerant kind among the unanswered media.
+  TimePoint answered_time_ = kDistantPast;  ///< The send time of the newest answered packet.
+  TimePoint loss_end_time_ = kNever;  ///< When overtaken media has gone unanswered for the limit.
   TimePoint last_media_time_ = kDistantPast;
   /// Bit i is set if unanswered media was sent in slot i after `first_slot_time_`. Bit 63 also
   /// stands for all later slots. If any bit is set, bit 0 is.

@@ -85,6 +85,8 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
     packet.is_lost = has_loss = true;
     packet.feedback_timeout = kNever;
     path->estimate.add_loss_sample(true);
+    if (path->answered_send_time <= packet.send_time)
+      path->get_lease().record_loss(packet.send_time);
     paths_.record_timeout(*path, packet.send_time, now);
   }
   update_timeout();

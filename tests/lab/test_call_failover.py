@@ -85,6 +85,18 @@ def test_better_link_that_appears_or_returns_is_used(lab, fleet):
     assert_call_continues(call)
 
 
+def test_paths_slower_than_the_deadline_are_reported_until_one_is_fast_again(fleet):
+    alice, bob = add_pair(fleet)
+    call = alice.start_call(bob)
+    call.wait_for_audio()
+    for link in (alice.wifi, alice.lte):
+        link.set_profile(LinkProfile(delay_ms=300))
+    event = call.process.wait_for_event("deadline_unreachable")
+    assert event["required_deadline_ms"] > 300
+    alice.wifi.set_profile(LinkProfile(delay_ms=5))
+    assert_call_continues(call)
+
+
 def test_talkspurt_after_a_failure_during_silence(lab, fleet):
     alice, bob = add_pair(fleet, lte_nat=Nat.SYMMETRIC)
     call = alice.start_call(bob)

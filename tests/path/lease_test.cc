@@ -34,6 +34,21 @@ TEST(LeaseTest, LateAnswerDoesNotReviveSuspendedLease) {
   EXPECT_TRUE(lease.is_valid(kStart + 1420ms));
 }
 
+TEST(LeaseTest, AnswerThatOvertookLostMediaDoesNotExtendLease) {
+  for (const Duration lead : {0ms, 20ms}) {
+    Lease lease = make_granted_lease();
+    lease.record_media(kStart + 1s, MediaKind::kVoice);
+    lease.record_media(kStart + 1s + lead, MediaKind::kVoice);
+    lease.record_answer(kStart + 1s + lead, kStart + 1100ms);
+    lease.record_loss(kStart + 1s);
+    EXPECT_EQ(lease.get_end_time(), kStart + 1300ms);
+
+    lease.record_media(kStart + 1120ms, MediaKind::kVoice);
+    lease.record_answer(kStart + 1120ms, kStart + 1200ms);
+    EXPECT_TRUE(lease.is_valid(kStart + 2s));
+  }
+}
+
 TEST(LeaseTest, ChallengeOlderThanUnansweredMediaDoesNotReviveLease) {
   Lease lease = make_granted_lease();
   lease.record_media(kStart + 1s, MediaKind::kFile);

@@ -105,6 +105,27 @@ TEST(FieldTest, RelayedCallMovesToTheThirdServerWhenTwoDieInARow) {
             2s);
 }
 
+TEST(FieldTest, BudgetKeepsChecksOf36PairsFarBelowCheckingAll) {
+  Overrides overrides{"duration_s=60",
+                      "measurement={steady_start_s=30, fault_s=59}",
+                      "voice.talk_share=0",
+                      "links.wifi.ipv6_share=1",
+                      "links.lte.ipv6_share=1",
+                      "links.mesh={kind='mesh', ipv6_share=1}",
+                      "populations.phone.count=7",
+                      "populations.phone.crew_size=7",
+                      "populations.phone.links=['wifi', 'lte', 'mesh']",
+                      "calls.pair={count=21, pairing='crew'}"};
+  const auto measure_check_bits = [&] {
+    return format_summary_json(build_pair_world(overrides), FieldRun(overrides).summary)
+        .at("check_bits_per_s")
+        .get<double>();
+  };
+  EXPECT_LE(measure_check_bits(), 700);
+  overrides.emplace_back("tuning.checks_all_pairs=true");
+  EXPECT_GT(measure_check_bits(), 5000);
+}
+
 TEST(FieldTest, BothEndsGetNewAddressesAfterALongOutage) {
   const FieldRun run(
       {"duration_s=40",
