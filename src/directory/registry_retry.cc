@@ -25,8 +25,9 @@ constexpr double kFastRetriesPerSecond = 0.2;
 /// What an acknowledgement earns. With a whole retry each, an overload would sustain its own
 /// duplicates.
 constexpr double kFastRetriesPerUpdate = 0.25;
-/// Enough for the lookups of a crew at once, and full again within seconds of an outage.
-constexpr double kFastLookupRetryCount = 24;
+/// Tries every pair three times, so that a loss on the only pair that works needs no backoff. The
+/// budget is full again within seconds of an outage.
+constexpr double kFastLookupRetryCount = 3 * kFastRetryCount;
 constexpr double kFastLookupRetriesPerSecond = 4;
 /// An RTT estimate that exceeds the minimum by more than this comes from a server that was paused
 /// or waited for a quorum, or from a queue that a retry on another link avoids.
@@ -122,9 +123,9 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
 }
 
 std::size_t RetryScheduler::take_fast_retries(const RetryState& state, TimePoint now) {
-  // A request that has failed for long would take every token from the new ones.
-  if (state.backoff_count > 0 || state.datagram_count > kFastRetryCount) return 0;
   TokenBucket& budget = get_budget(state);
+  // A request that has failed for long would take every token from the new ones.
+  if (state.backoff_count > 0 || state.datagram_count > budget.get_capacity()) return 0;
   if (!budget.try_consume(1, now)) return 0;
   return budget.try_consume(1, now) ? 2 : 1;
 }
