@@ -22,3 +22,9 @@ the CLI missed the 1 ms target in every run under load, and met it on the idle m
 wait for a core at each extra wakeup, but no profile has confirmed it. No file byte crosses any of these
 interfaces, and the C ABI's ratio moved from 0.99 to 0.87 with no change to it, so three rounds
 under this load cannot resolve 10%.
+
+**Five missing frames.** The idle run delivered 5,995 of 6,000 frames, and none of the five belonged to the
+CLI. The three probes close their Endpoint right after the last `send_frame`; the CLI does not. The peer
+dropped a closed connection at once, with the frames that its application had not yet taken. In calls of
+20 frames, 37 of 75 had 19. A closed connection now lasts until its last frame expires, as a closed call
+already did, and 75 of 75 calls had all 20.

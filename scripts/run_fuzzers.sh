@@ -13,8 +13,9 @@ for program in bin/*_fuzzer; do
   for size in 16 64 256 1024 4096; do
     head --bytes="$size" /dev/urandom >"$directory/corpus/random-$size"
   done
+  # Leaks are reported at exit. A check after each input would take most of a threaded program's time.
   UBSAN_OPTIONS=print_stacktrace=1 "$program" -max_total_time="$1" -timeout=30 -len_control=0 \
-    -artifact_prefix="$directory/" "$directory/corpus" &>"$directory/log" &
+    -detect_leaks=0 -artifact_prefix="$directory/" "$directory/corpus" &>"$directory/log" &
   process_ids[$directory]=$!
 done
 
