@@ -57,6 +57,8 @@ class SocketAddress {
   AddressFamily family_ = AddressFamily::kIpv4;
 };
 
+/// Returns 0.0.0.0 or [::] with `port`.
+[[nodiscard]] SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port);
 /// Returns whether the IP address is 0.0.0.0 or [::].
 [[nodiscard]] bool is_wildcard_address(const SocketAddress& address);
 

@@ -19,14 +19,17 @@ inline constexpr std::uint16_t kMaxMtuProbeSize = 1500;
 /// Identifies a link within one device. Less than `kMaxLinkCount`.
 enum class LinkId : std::uint8_t {};
 
-/// Drivers use the ids below this. The Endpoint creates the other two links itself.
-inline constexpr std::size_t kMaxPhysicalLinkCount = kMaxLinkCount - 2;
+/// How many neighbors a device uses at once to reach the pool.
+inline constexpr std::size_t kGatewayLinkCount = 2;
+/// Drivers use the ids below this. The Endpoint creates the other links itself.
+inline constexpr std::size_t kMaxPhysicalLinkCount = kMaxLinkCount - kGatewayLinkCount - 1;
 /// Reaches peers on a mesh through a neighbor.
 inline constexpr LinkId kCrewLinkId{kMaxPhysicalLinkCount};
-/// Reaches the pool through a neighbor.
-inline constexpr LinkId kGatewayLinkId{kMaxPhysicalLinkCount + 1};
+/// This link and those after it each reach the pool through a neighbor.
+inline constexpr LinkId kFirstGatewayLinkId{kMaxPhysicalLinkCount + 1};
 
 [[nodiscard]] constexpr bool is_virtual_link(LinkId id) { return id >= kCrewLinkId; }
+[[nodiscard]] constexpr bool is_gateway_link(LinkId id) { return id >= kFirstGatewayLinkId; }
 
 enum class LinkKind : std::uint8_t { kWifi, kCellular, kMesh, kWired };
 

@@ -48,6 +48,10 @@ struct LinkProfile {
   double share = 1;
   bool has_uplink = true;
   bool is_metered = false;
+  bool is_tunnel = false;
+  bool is_relay_only = false;
+  bool uses_nat64 = false;
+  bool has_port_mapping = false;
 
   TimeRange delay{5ms, 5ms};
   Duration uplink_extra_delay{};

@@ -77,6 +77,10 @@ void read_link_profile(TableReader& reader, LinkProfile& profile) {
   reader.read("share", profile.share, kShareBounds);
   reader.read("has_uplink", profile.has_uplink);
   reader.read("is_metered", profile.is_metered);
+  reader.read("is_tunnel", profile.is_tunnel);
+  reader.read("is_relay_only", profile.is_relay_only);
+  reader.read("uses_nat64", profile.uses_nat64);
+  reader.read("has_port_mapping", profile.has_port_mapping);
   read_impairments(reader, profile);
   read_addressing(reader, profile);
 }
@@ -235,7 +239,6 @@ Scenario read_scenario(const toml::table& document, double scale) {
     reader.read("forwards_for_neighbors", scenario.gateway.forwards_for_neighbors);
     reader.read("rate_limit_bits_per_s", scenario.gateway.rate_limit_bits_per_s);
     reader.read("uses_neighbors", scenario.gateway.uses_neighbors);
-    reader.read("is_always_eager", scenario.gateway.is_always_eager);
   });
   root.read_table("tuning", [&](TableReader& reader) { read_tuning(reader, scenario.tuning); });
   read_link_profiles(root, scenario.link_profiles);

@@ -55,6 +55,11 @@ AddressScope SocketAddress::get_scope() const {
   return family_ == AddressFamily::kIpv4 ? get_ipv4_scope(get_ip()) : get_ipv6_scope(get_ip());
 }
 
+SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port) {
+  static constexpr std::array<std::uint8_t, 16> kZeros{};
+  return {ByteView(kZeros).first(family == AddressFamily::kIpv4 ? 4 : kZeros.size()), port};
+}
+
 bool is_wildcard_address(const SocketAddress& address) {
   return std::ranges::all_of(address.get_ip(), [](std::uint8_t byte) { return byte == 0; });
 }

@@ -365,6 +365,10 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
   update_reachability();
   // A link that appears during a call is often a crowded one, so its probe waits for a burst.
   if (probe_count_ == 0 && (!pool_.has_sessions || slots_.size() < slot_count)) send_probe(now);
+  // On a relay-only link, the first answer changes no other field.
+  if (was_unreachable && config_.is_relay_only) {
+    context_.raise_event(directory_event::ReachabilityChanged{link_});
+  }
   return true;
 }
 

@@ -138,6 +138,17 @@ bool Channel::advance(TimePoint now) {
          file_channel_.poll_path_change(now);
 }
 
+bool Channel::has_lost_mesh_path(TimePoint now) const {
+  const PathSelector& selector = paths_.get_selector();
+  if (has_confirmed_path() || now >= voice_end_time_ || !selector.get_standbys().empty())
+    return false;
+  const TimePoint recovery_time = selector.get_recovery_time();
+  return std::ranges::any_of(paths_.get_table().get_paths(), [&](const Path& path) {
+    return path.local->config.kind == LinkKind::kMesh && !path.is_relayed() &&
+           path.was_answered() && path.is_overdue() && path.overdue_time >= recovery_time;
+  });
+}
+
 TimePoint Channel::get_hold_time() const {
   const PathSelector& selector = paths_.get_selector();
   if (has_confirmed_path()) return kNever;

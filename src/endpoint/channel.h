@@ -46,6 +46,8 @@ class Channel {
   [[nodiscard]] bool has_confirmed_path() const {
     return paths_.get_selector().get_recovery_time() == kNever;
   }
+  /// Returns whether voice is recovering from the failure of a mesh path, with no standby.
+  [[nodiscard]] bool has_lost_mesh_path(TimePoint now) const;
   /// Returns when the current recovery counts as a hold, or `kNever`.
   [[nodiscard]] TimePoint get_hold_time() const;
 

@@ -292,7 +292,9 @@ TimePoint Connection::advance(TimePoint now) {
   } else {
     drop_keys();
   }
-  if (needs_path(now)) context_.gateway.seek_member(peer_, now);
+  if (needs_path(now)) {
+    context_.gateway.seek_member(peer_, channel_ && channel_->has_lost_mesh_path(now), now);
+  }
   // A call that closes here changes the call list, which the next advance announces.
   const bool has_confirmed_path = channel_ && channel_->has_confirmed_path();
   if (calls_.advance(has_confirmed_path, now >= hold_time_, now)) {

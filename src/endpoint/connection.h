@@ -44,9 +44,9 @@ class Connection final : private FileChannel::Owner {
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
-  /// Returns whether a session is connecting or held.
+  /// Returns whether a session is connecting or held, or has lost its mesh path.
   [[nodiscard]] bool needs_path(TimePoint now) const {
-    return has_sessions() && (!channel_ || now >= hold_time_);
+    return has_sessions() && (!channel_ || now >= hold_time_ || channel_->has_lost_mesh_path(now));
   }
   /// Returns whether the connection has no state left, so that it can be deleted.
   [[nodiscard]] bool is_finished() const { return !channel_ && !initiator_ && !has_sessions(); }

@@ -180,7 +180,6 @@ void Device::advance(TimePoint now) {
     }
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
-      gateway_.request_review();
     }
     if (connections_.has_requests()) connections_.advance(now);
   } while (process_directory_events(now));

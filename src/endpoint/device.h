@@ -16,7 +16,6 @@ class Device : private PeerConnector, private GatewayHost {
          const EndpointEnvironment& environment, const EndpointSettings& settings, TimePoint now);
 
   [[nodiscard]] ConnectionTable& get_connections() { return connections_; }
-  [[nodiscard]] CrewGateway& get_gateway() { return gateway_; }
   [[nodiscard]] PeerDirectory& get_peers() { return peers_; }
   [[nodiscard]] MtuProber& get_mtu_prober() { return dispatcher_.get_mtu_prober(); }
   [[nodiscard]] TransferManager& get_transfers() { return transfers_; }

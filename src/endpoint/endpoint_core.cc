@@ -102,7 +102,6 @@ Result<CallId> EndpointCore::open_call(std::string_view peer, const CallOptions&
   }
   return normalize_deadline(options.deadline).and_then([&](Duration deadline) {
     return implementation_->ensure_connection(peer).and_then([&](Connection* connection) {
-      implementation_->get_gateway().record_voice(now);
       return connection->open_call({deadline, options.label}, now);
     });
   });
@@ -113,7 +112,6 @@ Result<void> EndpointCore::send_frame(CallId call, ByteView payload, FrameOption
   ConnectionTable& connections = implementation_->get_connections();
   return find_open_call(connections, call).and_then([&](const OpenCall& open) {
     connections.request_advance(open.connection);
-    implementation_->get_gateway().record_voice(now);
     return open.connection.send_frame(open.call, payload, options, now);
   });
 }

@@ -14,6 +14,10 @@ Duration get_file_bias(const Path& path, TimePoint now) {
          (now - path.file_time < kFileUseDuration ? 150ms : 0ms);
 }
 
+bool is_metered(const Path& path) {
+  return path.local->config.is_metered || path.remote->is_metered;
+}
+
 }  // namespace
 
 bool FileChannel::poll_path_change(TimePoint now) {
@@ -27,8 +31,16 @@ bool FileChannel::poll_path_change(TimePoint now) {
 
 std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
-  for (const Path* path : paths_.get_selector().get_link_pair_paths(now, get_file_bias)) {
-    if (!path->is_healthy(now)) continue;
+  const PathSelector::Paths paths = paths_.get_selector().get_link_pair_paths(now, get_file_bias);
+  // A crewmate's uplink is spared while an unmetered one of the two ends' own works.
+  const Path* active = paths_.get_selector().get_active();
+  const bool needs_neighbor =
+      (active != nullptr && active->uses_neighbor()) ||
+      std::ranges::none_of(paths, [](const Path* path) {
+        return !path->uses_neighbor() && !is_metered(*path) && !path->has_silent_link();
+      });
+  for (const Path* path : paths) {
+    if (!path->is_healthy(now) || (path->uses_neighbor() && !needs_neighbor)) continue;
     const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
     // An IPv4 packet that holds a datagram of `kMaxDatagramSize` bytes has 1,500.
     const std::size_t packet_size = std::min<std::size_t>(path->local->config.mtu, 1500);
@@ -36,7 +48,7 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
                            .local_link = path->local->get_id(),
                            .remote_link = path->remote->link,
                            .is_relayed = path->is_relayed(),
-                           .is_metered = path->local->config.is_metered || path->remote->is_metered,
+                           .is_metered = is_metered(*path),
                            .rtt = path->estimate.get_rtt(),
                            .overhead_size = overhead_size,
                            .max_payload_size = packet_size - overhead_size,

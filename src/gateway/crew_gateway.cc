@@ -2,21 +2,13 @@
 
 #include "base/overloaded.h"
 #include "wire/datagram_type.h"
-#include "wire/packet_header.h"
 
 namespace roamlink {
-namespace {
-
-bool is_voice_packet(ByteView packet) {
-  const std::optional<PacketHeader> header = decode_packet_header(packet);
-  return header && header->has_media && header->space == PacketSpace::kRealtime;
-}
-
-}  // namespace
 
 void CrewGateway::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
-  if (route.link == kGatewayLinkId) {
-    uplink_client_.send_datagram(route.remote, traffic_class, payload, now_);
+  if (is_gateway_link(route.link)) {
+    GatewayLink* link = uplink_client_.find_link(route.link);
+    if (link != nullptr) link->send_datagram(route.remote, traffic_class, payload, now_);
   } else if (route.link == kCrewLinkId) {
     member_client_.send_datagram(route.remote, traffic_class, payload, now_);
   } else {
@@ -30,7 +22,6 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_datagram(const Route& r
                                                                   TimePoint now) {
   now_ = now;
   const Delivery unchanged{route, datagram};
-  if (is_voice_packet(datagram)) record_voice(now);
   if (datagram.empty() || classify_datagram(datagram.front()) == DatagramProtocol::kConnection ||
       context_.links.find_link(route.link) == nullptr) {
     return unchanged;
@@ -39,7 +30,7 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_datagram(const Route& r
     const auto reception = tunnels_.handle_datagram(route, datagram, now);
     if (!reception) return std::nullopt;
     if (reception->message) return handle_message(reception->tunnel, *reception->message, datagram);
-    uplink_client_.handle_established(reception->tunnel, now);
+    if (GatewayLink* link = uplink_client_.find_link(reception->tunnel.id)) link->send_request(now);
     member_forwarder_.answer_solicitations(now);
     return std::nullopt;
   }
@@ -57,9 +48,9 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_datagram(const Route& r
 std::optional<CrewGateway::Delivery> CrewGateway::handle_message(const Tunnel& tunnel,
                                                                  const TunnelMessage& message,
                                                                  MutableByteView datagram) {
+  GatewayLink* const link = uplink_client_.find_link(tunnel.id);
   std::optional<Delivery> delivery;
   const auto deliver = [&](const std::optional<Route>& route, ByteView carried) {
-    if (route && is_voice_packet(carried)) record_voice(now_);
     if (route)
       delivery = {*route, datagram.last(carried.size() + kRelayTagSize).first(carried.size())};
   };
@@ -67,7 +58,8 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_message(const Tunnel& t
                           uplink_forwarder_.handle_request(tunnel, request, now_);
                         },
                         [&](const tunnel::UplinkStatus& status) {
-                          uplink_client_.handle_status(tunnel, status, now_);
+                          if (link != nullptr) link->handle_status(tunnel, status, now_);
+                          request_review();
                         },
                         [&](const tunnel::MemberFound& found) {
                           member_client_.handle_found(tunnel, found, now_);
@@ -75,8 +67,8 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_message(const Tunnel& t
                         [&](const tunnel::ServerDatagram& carried) {
                           if (carried.is_outbound) {
                             uplink_forwarder_.forward_to_server(tunnel, carried, now_);
-                          } else {
-                            deliver(uplink_client_.find_route(tunnel, carried), carried.datagram);
+                          } else if (link != nullptr) {
+                            deliver(link->find_route(carried), carried.datagram);
                           }
                         },
                         [&](const tunnel::MemberDatagram& carried) {
@@ -111,7 +103,7 @@ void CrewGateway::advance(TimePoint now) {
     uplink_client_.review_need(uplinks, has_sessions_, now);
     member_client_.remove_dead_routes(now);
   }
-  uplink_client_.advance(now);
+  if (uplink_client_.advance(now)) request_review();
   member_client_.advance(now);
   uplink_forwarder_.advance(now);
   member_forwarder_.advance(now);

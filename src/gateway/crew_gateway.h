@@ -7,8 +7,8 @@
 
 namespace roamlink {
 
-/// Both sides of crew gateways (docs/gateway.md): uses neighbors as the virtual links
-/// `kGatewayLinkId` and `kCrewLinkId`, and forwards for them. Performs no I/O and reads no clock.
+/// Both sides of crew gateways (docs/gateway.md): uses neighbors as virtual links, and forwards for
+/// them. Performs no I/O and reads no clock.
 ///
 /// It sits between a device and its driver. The device sends every datagram through it, and passes
 /// every received one to `handle_datagram` first.
@@ -34,10 +34,10 @@ class CrewGateway final : public DatagramSink {
   /// Reports a change of a link, its reachability or the pool map.
   void request_review() { needs_review_ = true; }
   void set_has_sessions(bool has_sessions);
-  /// Reports a submitted frame or a new call.
-  void record_voice(TimePoint now) { uplink_client_.record_voice(now); }
-  /// Looks for a neighbor that hears `peer`, until the host no longer needs a path to it.
-  void seek_member(DeviceId peer, TimePoint now) { member_client_.seek_member(peer, now); }
+  /// See MemberClient.
+  void seek_member(DeviceId peer, bool was_neighbor, TimePoint now) {
+    member_client_.seek_member(peer, was_neighbor, now);
+  }
 
   /// Takes constant time if nothing is due.
   void advance(TimePoint now);

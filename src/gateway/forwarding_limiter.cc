@@ -11,8 +11,9 @@ constexpr double kMinBurstSize = 4096;
 // The shares of a burst that a class must leave for the classes above it.
 constexpr double kFileReserve = 0.5;
 constexpr double kVoiceReserve = 0.1;
-// Several times the queue that transfers aim for, and less than their retransmission timeout.
-constexpr double kQueueSeconds = 0.15;
+// Several times the queue that transfers aim for, and less than their retransmission timeout. An
+// older datagram is dropped, since its destination's lease may have ended.
+constexpr Duration kMaxQueueAge = 150ms;
 
 // Above the 20 ms that transfers cause, and the jitter of a radio link.
 constexpr Duration kMaxQueueingDelay = 35ms;
@@ -51,10 +52,11 @@ bool ForwardingLimiter::admit_datagram(TrafficClass traffic_class, std::size_t s
   return true;
 }
 
-bool ForwardingLimiter::queue_file_datagram(ByteView datagram, SendFunction send) {
-  if (static_cast<double>(queued_byte_count_) > std::max(rate_ * kQueueSeconds, kMinBurstSize))
+bool ForwardingLimiter::queue_file_datagram(ByteView datagram, SendFunction send, TimePoint now) {
+  if (static_cast<double>(queued_byte_count_) >
+      std::max(rate_ * to_seconds(kMaxQueueAge), kMinBurstSize))
     return false;
-  queue_.push_back({Bytes(datagram.begin(), datagram.end()), std::move(send)});
+  queue_.push_back({Bytes(datagram.begin(), datagram.end()), std::move(send), now + kMaxQueueAge});
   queued_byte_count_ += datagram.size();
   return true;
 }
@@ -62,13 +64,17 @@ bool ForwardingLimiter::queue_file_datagram(ByteView datagram, SendFunction send
 void ForwardingLimiter::send_queued_datagram(TimePoint now) {
   const QueuedDatagram& queued = queue_.front();
   queued_byte_count_ -= queued.datagram.size();
-  charge_datagram(queued.datagram.size(), now);
-  queued.send(queued.datagram, now);
+  if (now < queued.expiry_time) {
+    charge_datagram(queued.datagram.size(), now);
+    queued.send(queued.datagram, now);
+  }
   queue_.pop_front();
 }
 
 TimePoint ForwardingLimiter::get_queued_send_time(TimePoint now) const {
-  return get_admission_time(queue_.front().datagram.size(), kFileReserve, now);
+  const QueuedDatagram& queued = queue_.front();
+  return std::min(queued.expiry_time,
+                  get_admission_time(queued.datagram.size(), kFileReserve, now));
 }
 
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {

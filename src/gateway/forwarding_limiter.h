@@ -19,9 +19,9 @@ class ForwardingLimiter {
 
   /// For datagrams that carry no file bytes.
   [[nodiscard]] bool admit_datagram(TrafficClass traffic_class, std::size_t size, TimePoint now);
-  /// Calls `send` with a copy of `datagram` in a later `advance`. Returns false if the queue is
-  /// full.
-  [[nodiscard]] bool queue_file_datagram(ByteView datagram, SendFunction send);
+  /// Calls `send` with a copy of `datagram` in a later `advance`, within 150 ms or never. Returns
+  /// false if the queue is full.
+  [[nodiscard]] bool queue_file_datagram(ByteView datagram, SendFunction send, TimePoint now);
   void advance(TimePoint now) {
     while (get_next_timeout(now) <= now) send_queued_datagram(now);
   }
@@ -36,6 +36,7 @@ class ForwardingLimiter {
   struct QueuedDatagram {
     Bytes datagram;
     SendFunction send;
+    TimePoint expiry_time;
   };
 
   /// Returns when `size` bytes can be sent while `reserve`, a share of the burst, remains.

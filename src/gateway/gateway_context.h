@@ -15,7 +15,7 @@ class GatewayHost {
   /// Adds a virtual link or replaces its configuration.
   virtual void add_link(LinkId id, const LinkConfig& config, TimePoint now) = 0;
   virtual void remove_link(LinkId id, TimePoint now) = 0;
-  /// Returns whether a session with `peer` is connecting or held.
+  /// Returns whether a session with `peer` is connecting or held, or has lost its mesh path.
   [[nodiscard]] virtual bool needs_path(DeviceId peer, TimePoint now) const = 0;
   /// Reports a verified certificate, and the route to its device if there is one.
   virtual void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,

@@ -8,7 +8,10 @@ namespace {
 // A neighbor answers a direct query sooner, and a peer behind the pool connects sooner.
 constexpr Duration kDelayWithoutPool = 100ms;
 constexpr Duration kDelayWithPool = 1500ms;
-constexpr Duration kFirstInterval = 250ms;
+// Longer than a burst of loss, after which the path that has failed answers again.
+constexpr Duration kDelayAfterFailure = 45ms;
+// Covers the six hops from a solicitation to its answer.
+constexpr Duration kFirstInterval = 100ms;
 constexpr Duration kMaxInterval = 4s;
 // Several times the size of a crew.
 constexpr std::size_t kMaxMemberCount = 64;
@@ -17,7 +20,7 @@ constexpr Duration kRouteHoldTime = 100ms;
 
 }  // namespace
 
-void MemberClient::seek_member(DeviceId peer, TimePoint now) {
+void MemberClient::seek_member(DeviceId peer, bool was_neighbor, TimePoint now) {
   const std::vector<LocalLink*>& links = context_.links.get_links();
   const bool has_mesh = std::ranges::any_of(links, [](const LocalLink* link) {
     return link->config.kind == LinkKind::kMesh && !is_virtual_link(link->get_id());
@@ -25,7 +28,8 @@ void MemberClient::seek_member(DeviceId peer, TimePoint now) {
   if (!context_.settings.uses_neighbors || !has_mesh || searches_.size() >= kMaxMemberCount) return;
   const bool has_pool = std::ranges::any_of(
       links, [](const LocalLink* link) { return link->reaches_pool() && !link->is_silent(); });
-  const Search search{now + (has_pool ? kDelayWithPool : kDelayWithoutPool), kFirstInterval};
+  const Duration delay = has_pool ? kDelayWithPool : kDelayWithoutPool;
+  const Search search{now + (was_neighbor ? kDelayAfterFailure : delay), kFirstInterval};
   if (searches_.try_emplace(peer, search).second) {
     next_timeout_ = std::min(next_timeout_, search.solicitation_time);
   }

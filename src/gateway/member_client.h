@@ -14,7 +14,8 @@ class MemberClient {
       : context_(context), tunnels_(tunnels) {}
 
   /// Solicits a gateway to `peer`, with backoff, for as long as the host needs a path to it.
-  void seek_member(DeviceId peer, TimePoint now);
+  /// `was_neighbor` says that voice has just lost its path over the mesh, and cannot wait.
+  void seek_member(DeviceId peer, bool was_neighbor, TimePoint now);
   void handle_found(const Tunnel& tunnel, const tunnel::MemberFound& found, TimePoint now);
   /// Forgets the routes whose tunnel has ended.
   void remove_dead_routes(TimePoint now);

@@ -77,7 +77,7 @@ void MemberForwarder::forward_datagram(const Tunnel& source, const tunnel::Membe
   };
   if (is_file_packet(carried.datagram)) {
     if (link != nullptr && !link->config.is_metered &&
-        limiter_.queue_file_datagram(carried.datagram, send))
+        limiter_.queue_file_datagram(carried.datagram, send, now))
       return;
   } else if (limiter_.admit_datagram(carried.traffic_class, carried.datagram.size(), now)) {
     send(carried.datagram, now);

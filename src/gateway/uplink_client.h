@@ -1,34 +1,31 @@
 #pragma once
 
+#include <array>
 #include <optional>
+#include <vector>
 
-#include "gateway/tunnel_table.h"
+#include "gateway/gateway_link.h"
 
 namespace roamlink {
 
-/// Keeps the link `kGatewayLinkId` to the pool through a neighbor: while the device has no uplink,
-/// and as a standby while it has sessions and only one.
+/// Finds neighbors as gateways, so that the device has one route to the pool, and two while it has
+/// sessions. Its own uplinks count as routes.
 class UplinkClient {
  public:
   UplinkClient(const GatewayContext& context, TunnelTable& tunnels)
       : context_(context), tunnels_(tunnels) {}
 
-  /// Applies a change of the device's links, its sessions or its tunnels.
+  /// Applies a change of the device's links, its sessions, its tunnels or a GatewayLink's state.
   void review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now);
-  /// Records that the device talks, listens or starts a call, so that it cannot wait for a gateway.
-  void record_voice(TimePoint now);
   void handle_offers(const directory_event::CertificateFound& beacon, TimePoint now);
-  void handle_established(const Tunnel& tunnel, TimePoint now);
-  void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
 
-  /// Sends a datagram of the link. Drops it unless `remote` is a server.
-  void send_datagram(const SocketAddress& remote, TrafficClass traffic_class, ByteView datagram,
-                     TimePoint now);
-  /// Returns the route on which `carried` arrives, if `tunnel` is that of the link.
-  [[nodiscard]] std::optional<Route> find_route(const Tunnel& tunnel,
-                                                const tunnel::ServerDatagram& carried) const;
+  /// Returns null if `id` is not in use. Precondition: `is_gateway_link(id)`.
+  [[nodiscard]] GatewayLink* find_link(LinkId id);
+  /// Returns the link that runs through `tunnel`, or null.
+  [[nodiscard]] GatewayLink* find_link(TunnelId tunnel);
 
-  void advance(TimePoint now);
+  /// Returns whether `review_need` is due.
+  bool advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
@@ -40,45 +37,33 @@ class UplinkClient {
     UplinkOffer offer;
     unsigned cost = 0;
   };
-  struct Gateway {
-    TunnelId tunnel{};
-    DeviceId device{};
-    UplinkOffer requested;
-    unsigned request_count = 0;
-    TimePoint request_time = kNever;  ///< When the request is repeated.
-    /// Present while the link exists.
-    std::optional<tunnel::UplinkStatus> status;
-  };
 
-  [[nodiscard]] unsigned rate_offer(DeviceId device, const UplinkOffer& offer) const;
-  [[nodiscard]] bool has_gateway_failed(const Gateway& gateway) const;
-  /// Returns whether the device keeps a standby gateway, and uses one at once for voice.
-  [[nodiscard]] bool is_eager() const;
+  [[nodiscard]] std::ptrdiff_t count_required_links(const Uplinks& uplinks,
+                                                    bool has_sessions) const;
+  [[nodiscard]] unsigned rate_offer(DeviceId neighbor, const UplinkOffer& offer) const;
+  /// Returns whether a link is needed and none is being set up.
+  [[nodiscard]] bool is_seeking() const;
+  void close_failed_links(TimePoint now);
   void plan_solicitations(TimePoint now);
   void send_solicitation(TimePoint now);
-  void open_gateway(const Candidate& candidate, TimePoint now);
-  void send_request(Gateway& gateway, TimePoint now);
-  void close_gateway(TimePoint now);
-  void replace_gateway(TimePoint now);
+  void open_link(const Candidate& candidate, TimePoint now);
+  void release_link(TimePoint now);
 
   const GatewayContext& context_;
   TunnelTable& tunnels_;
+  std::array<std::optional<GatewayLink>, kGatewayLinkCount> links_;
   Need need_ = Need::kNone;
-  std::ptrdiff_t confirmed_uplink_count_ = 0;
-  TimePoint failure_time_ = kDistantPast;  ///< Of the last uplink or gateway that was lost.
-  TimePoint voice_time_ = kDistantPast;
-  std::optional<UplinkOffer> own_uplink_;
+  /// The uplinks, own or a gateway's, on which a server has answered.
+  UplinkOffers routes_;
+  TimePoint loss_time_ = kDistantPast;  ///< When `routes_` last became shorter.
   TimePoint release_time_ = kNever;
 
   TimePoint solicitation_time_ = kNever;
   std::uint8_t solicitation_count_ = 0;
   std::optional<Candidate> best_candidate_;
   TimePoint selection_time_ = kNever;
-
-  std::optional<Gateway> gateway_;
   /// The gateways that failed last, oldest first.
-  std::vector<DeviceId> failed_devices_;
-  std::uint16_t link_port_ = 0;
+  std::vector<DeviceId> failed_neighbors_;
 };
 
 }  // namespace roamlink

@@ -191,7 +191,8 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
                                                                         TimePoint /*now*/) {
       send_to_relay(relay, TrafficClass::kFile, {channel, datagram});
     };
-    if (uplink.offer.is_metered || !outbound_limiter_.queue_file_datagram(carried.datagram, send)) {
+    if (uplink.offer.is_metered ||
+        !outbound_limiter_.queue_file_datagram(carried.datagram, send, now)) {
       ++context_.drops.rate_limited_count;
     }
   } else if (!client->outbound_limiter.admit_datagram(traffic_class, carried.datagram.size(),
@@ -250,7 +251,7 @@ void UplinkForwarder::forward_from_relay(const Route& route, const GatewayEnvelo
     tunnels_.send_message(id, carried, send_time);
   };
   if (client->uplink->offer.is_metered ||
-      !inbound_limiter_.queue_file_datagram(envelope.datagram, send)) {
+      !inbound_limiter_.queue_file_datagram(envelope.datagram, send, now)) {
     ++context_.drops.rate_limited_count;
   }
 }

@@ -13,7 +13,8 @@ constexpr double kCheckBurstSeconds = 2;
 constexpr double kCheckCost = 110;
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
-// A link that is heard can have lost only its NAT mappings, which is rare.
+// A link that is heard can have lost only its NAT mappings, which is rare. A gateway's link is
+// probed as rarely, and only on suspicion, since that loads a crewmate's uplink.
 constexpr Duration kRecentReceptionAge = 50ms;
 constexpr Duration kHeardProbeInterval = 3s;
 // Covers jitter, a loss burst and one repetition of the proof.
@@ -71,7 +72,9 @@ TimePoint LocalLink::reserve_check(bool is_optional, TimePoint now) {
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   if (last_generation_ > 0 && std::ranges::all_of(links_, &LocalLink::is_silent)) loss_time_ = now;
   // A new link often replaces one that has failed silently.
-  for (LocalLink* link : links_) probe_link(*link, now);
+  for (LocalLink* link : links_) {
+    if (!is_gateway_link(link->get_id())) probe_link(*link, now);
+  }
   std::unique_ptr<LocalLink>& slot = slots_.at(to_underlying(id));
   slot = std::make_unique<LocalLink>(
       LocalLink{.candidates = {.id = id, .kind = config.kind}, .generation = ++last_generation_});
@@ -106,7 +109,8 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   const bool is_heard = now - link.receive_time < kRecentReceptionAge ||
                         now - link.congestion_time < kCongestionHoldTime;
-  if (now - link.probe_time < (is_heard ? kHeardProbeInterval : kMinProbeInterval)) return;
+  const bool is_rare = is_heard || is_gateway_link(link.get_id());
+  if (now - link.probe_time < (is_rare ? kHeardProbeInterval : kMinProbeInterval)) return;
   link.probe_time = now;
   directory_.refresh_bindings(link.get_id(), now);
   const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
@@ -117,7 +121,7 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
 
 void LocalLinks::probe_spare_links(TimePoint now) {
   for (LocalLink* link : links_) {
-    if (link->is_silent() || !link->reaches_pool() ||
+    if (link->is_silent() || !link->reaches_pool() || is_gateway_link(link->get_id()) ||
         now - link->receive_time < kSpareLinkSilence ||
         now - link->spare_probe_time < kPollInterval) {
       continue;
@@ -129,7 +133,8 @@ void LocalLinks::probe_spare_links(TimePoint now) {
 
 void LocalLinks::poll_unheard_links(TimePoint now) {
   for (LocalLink* link : links_) {
-    if (now - link->receive_time < kUnheardDuration || now - link->poll_time < kPollInterval)
+    if (is_gateway_link(link->get_id()) || now - link->receive_time < kUnheardDuration ||
+        now - link->poll_time < kPollInterval)
       continue;
     link->poll_time = now;
     if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))

@@ -116,6 +116,20 @@ TEST_F(TunnelTableTest, RefusesARevokedMember) {
   EXPECT_EQ(informed.drops.unauthenticated_count, 1);
 }
 
+TEST_F(TunnelTableTest, KeepsThirtyTwoTunnelsAndEvictsOnlyASilentOne) {
+  const auto try_tunnel = [&] {
+    const TunnelId id = exchange_hellos(alice_);
+    alice_.tunnels.send_message(id, tunnel::UplinkRequest{}, now_);
+    return deliver_datagrams(alice_, gateway_) == 1;
+  };
+  for (std::size_t index = 0; index < TunnelTable::kMaxTunnelCount; ++index)
+    ASSERT_TRUE(try_tunnel());
+  Neighbor dave(fleet_.issue_device("dave", random_), "10.0.0.3:4000", random_);
+  EXPECT_FALSE(dave.tunnels.find_tunnel(exchange_hellos(dave))->is_established);
+  now_ += 30s;
+  EXPECT_TRUE(dave.tunnels.find_tunnel(exchange_hellos(dave))->is_established);
+}
+
 TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfterSixty) {
   alice_.tunnels.send_message(exchange_hellos(alice_), tunnel::UplinkRequest{}, now_);
   ASSERT_EQ(deliver_datagrams(alice_, gateway_), 1);

@@ -104,7 +104,7 @@ TEST_F(LinkTableTest, RefusesLinksBeyondLimit) {
   for (std::size_t index = 2; index < kMaxPhysicalLinkCount; ++index) {
     ASSERT_THAT(add_link(fmt::format("eth{}", index)), IsOk());
   }
-  EXPECT_THAT(add_link("extra"), IsError(ErrorCode::kLimitExceeded, "14 links"));
+  EXPECT_THAT(add_link("extra"), IsError(ErrorCode::kLimitExceeded, "13 links"));
 }
 
 TEST(OpenApplicationLinkTest, RejectsInvalidArguments) {

@@ -54,11 +54,6 @@ std::string format_ip_address(const SocketAddress& address) {
                    text.size());
 }
 
-SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port) {
-  return family == AddressFamily::kIpv4 ? to_socket_address(in_addr{}, port)
-                                        : to_socket_address(in6addr_any, port);
-}
-
 Result<SocketAddress> read_local_address(int descriptor) {
   NativeAddress native{};
   socklen_t size = sizeof(native);

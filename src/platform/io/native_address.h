@@ -34,9 +34,6 @@ union NativeAddress {
 /// Returns the IP address as text, without brackets or the port.
 [[nodiscard]] std::string format_ip_address(const SocketAddress& address);
 
-/// Returns 0.0.0.0 or [::] with `port`.
-[[nodiscard]] SocketAddress make_wildcard_address(AddressFamily family, std::uint16_t port);
-
 /// Returns the address to which the IP socket `descriptor` is bound.
 [[nodiscard]] Result<SocketAddress> read_local_address(int descriptor);
 

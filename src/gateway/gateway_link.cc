@@ -1,0 +1,89 @@
+#include "gateway/gateway_link.h"
+
+#include "wire/packet_header.h"
+#include "wire/relay_messages.h"
+
+namespace roamlink {
+namespace {
+
+// Longer than a round trip on a local link, and than a burst of loss.
+constexpr Duration kRequestInterval = 60ms;
+constexpr unsigned kMaxRequestCount = 5;
+
+LinkConfig make_link_config(const Tunnel& tunnel, const LinkConfig& carrier,
+                            const UplinkOffer& uplink, std::uint8_t generation) {
+  // A new port makes the link bind again.
+  const auto port = static_cast<std::uint16_t>(generation + 1);
+  return {.name = "via-" + tunnel.peer_certificate.name,
+          .kind = uplink.kind == LinkKind::kMesh ? LinkKind::kWifi : uplink.kind,
+          .addresses = {make_wildcard_address(AddressFamily::kIpv4, port),
+                        make_wildcard_address(AddressFamily::kIpv6, port)},
+          .is_metered = uplink.is_metered || carrier.is_metered,
+          .mtu = static_cast<std::uint16_t>(carrier.mtu - kMaxTunnelOverhead),
+          .is_relay_only = true};
+}
+
+bool has_file_bytes(ByteView relay_datagram) {
+  const std::optional<RelayMessage> message = decode_relay_message(relay_datagram);
+  const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
+  return forward != nullptr && is_file_packet(forward->packet);
+}
+
+}  // namespace
+
+GatewayLink::GatewayLink(const GatewayContext& context, TunnelTable& tunnels, LinkId id,
+                         const Tunnel& tunnel, const UplinkOffer& offer)
+    : context_(context),
+      tunnels_(tunnels),
+      id_(id),
+      tunnel_(tunnel.id),
+      neighbor_(tunnel.peer),
+      uplink_(offer) {}
+
+bool GatewayLink::has_failed() const {
+  if (is_refused_ || tunnels_.find_tunnel(tunnel_) == nullptr) return true;
+  const LinkReachability& reachability = context_.directory.get_reachability(id_);
+  return has_link_ && (reachability.bindings.empty() || !reachability.is_responsive);
+}
+
+void GatewayLink::update_confirmation() {
+  is_confirmed_ |= context_.directory.get_reachability(id_).server_rtt.has_value();
+}
+
+void GatewayLink::send_request(TimePoint now) {
+  is_refused_ |= request_count_++ == kMaxRequestCount;
+  request_time_ = is_refused_ ? kNever : now + kRequestInterval;
+  if (!is_refused_) tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_}, now);
+}
+
+void GatewayLink::handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status,
+                                TimePoint now) {
+  request_time_ = kNever;
+  const LocalLink* carrier = context_.links.find_link(tunnel.route.link);
+  if (!status.uplink || carrier == nullptr) {
+    is_refused_ = true;
+    return;
+  }
+  uplink_ = *status.uplink;
+  has_link_ = true;
+  context_.host.add_link(id_, make_link_config(tunnel, carrier->config, uplink_, status.generation),
+                         now);
+}
+
+void GatewayLink::send_datagram(const SocketAddress& remote, TrafficClass traffic_class,
+                                ByteView datagram, TimePoint now) {
+  if (uplink_.is_metered && traffic_class == TrafficClass::kFile && has_file_bytes(datagram))
+    return;
+  if (const std::optional<ServerPortId> port = find_server_port(context_.directory, remote)) {
+    tunnels_.send_message(tunnel_,
+                          tunnel::ServerDatagram{/*is_outbound=*/true, traffic_class, port->server,
+                                                 port->is_registry, datagram},
+                          now);
+  }
+}
+
+std::optional<Route> GatewayLink::find_route(const tunnel::ServerDatagram& carried) const {
+  return find_server_route(context_.directory, id_, {carried.server, carried.is_registry});
+}
+
+}  // namespace roamlink

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "gateway/tunnel_table.h"
+
+namespace roamlink {
+
+/// One virtual link to the pool: asks a neighbor for forwarding, and carries the link's datagrams
+/// through the tunnel to it. The link exists from the neighbor's consent until `close`.
+class GatewayLink {
+ public:
+  /// `tunnel` is opening. `offer` is the neighbor's uplink to ask for.
+  GatewayLink(const GatewayContext& context, TunnelTable& tunnels, LinkId id, const Tunnel& tunnel,
+              const UplinkOffer& offer);
+
+  [[nodiscard]] TunnelId get_tunnel() const { return tunnel_; }
+  [[nodiscard]] DeviceId get_neighbor() const { return neighbor_; }
+  [[nodiscard]] const UplinkOffer& get_uplink() const { return uplink_; }
+  /// Returns whether a server has answered through the neighbor.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  /// Returns whether the neighbor has refused, or it or the servers have stopped answering.
+  [[nodiscard]] bool has_failed() const;
+
+  /// Applies a change of the link's reachability.
+  void update_confirmation();
+  /// Asks for forwarding, and repeats that until the neighbor answers.
+  void send_request(TimePoint now);
+  void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
+  void close(TimePoint now) { context_.host.remove_link(id_, now); }
+
+  /// Drops `datagram` unless `remote` is a server.
+  void send_datagram(const SocketAddress& remote, TrafficClass traffic_class, ByteView datagram,
+                     TimePoint now);
+  /// Returns the route on which `carried` arrives.
+  [[nodiscard]] std::optional<Route> find_route(const tunnel::ServerDatagram& carried) const;
+
+  /// Returns when `send_request` is due.
+  [[nodiscard]] TimePoint get_next_timeout() const { return request_time_; }
+
+ private:
+  const GatewayContext& context_;
+  TunnelTable& tunnels_;
+  LinkId id_;
+  TunnelId tunnel_;
+  DeviceId neighbor_;
+  UplinkOffer uplink_;
+  unsigned request_count_ = 0;
+  TimePoint request_time_ = kNever;
+  bool has_link_ = false;
+  bool is_confirmed_ = false;
+  bool is_refused_ = false;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,26 @@
+#include "gateway/forwarding_limiter.h"
+
+#include <gmock/gmock.h>
+
+namespace roamlink::test {
+namespace {
+
+TEST(ForwardingLimiterTest, DropsFileDatagramsThatACutOfTheRateWouldDelay) {
+  constexpr TimePoint kQueueTime{10s};
+  ForwardingLimiter limiter(500'000);
+  std::vector<TimePoint> send_times;
+  const auto send = [&](ByteView /*datagram*/, TimePoint now) { send_times.push_back(now); };
+  int queued_count = 0;
+  while (limiter.queue_file_datagram(Bytes(1200), send, kQueueTime)) ++queued_count;
+  limiter.adapt_rate(/*queueing_delay=*/1s, kQueueTime);
+
+  for (TimePoint now = kQueueTime; now != kNever; now = limiter.get_next_timeout(now)) {
+    limiter.advance(now);
+  }
+  EXPECT_GT(queued_count, 50);
+  EXPECT_THAT(send_times, testing::AllOf(testing::Not(testing::IsEmpty()),
+                                         testing::Each(testing::Lt(kQueueTime + 150ms))));
+}
+
+}  // namespace
+}  // namespace roamlink::test
