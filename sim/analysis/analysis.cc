@@ -41,11 +41,11 @@ Summary analyze_run(const World& world, const RunRecord& record) {
     const StreamHistory history(world, record, stream);
     measure_stream(context, history);
     measure_redundancy(context, history);
+    measure_pathless_frames(context, history);
     add_frame_totals(context, history, totals);
     check_stream(context, history);
   }
   summary.set_ratio("on_time_ratio", totals.on_time_count, totals.feasible_count);
-  summary.set_ratio("on_time_ratio_pathless", totals.pathless_on_time_count, totals.pathless_count);
   summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count,
                     totals.steady_feasible_count);
   measure_phone_traffic(context, totals);

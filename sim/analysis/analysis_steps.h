@@ -29,9 +29,6 @@ struct FrameTotals {
   double on_time_count = 0;
   double steady_feasible_count = 0;
   double steady_on_time_count = 0;
-  /// Frames submitted with no feasible path, which only a crew gateway can deliver.
-  double pathless_count = 0;
-  double pathless_on_time_count = 0;
   double srtp_bytes = 0;
   double steady_srtp_bytes = 0;
 };
@@ -39,6 +36,8 @@ struct FrameTotals {
 /// Classifies the stream and adds its gap, resume, reattach and setup samples.
 void measure_stream(const AnalysisContext& context, const StreamHistory& history);
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history);
+/// Counts the frames with no feasible path, and those of them that a crew gateway could carry.
+void measure_pathless_frames(const AnalysisContext& context, const StreamHistory& history);
 void add_frame_totals(const AnalysisContext& context, const StreamHistory& history,
                       FrameTotals& totals);
 void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& totals);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/analysis/analysis_steps.h"
+#include "sim/world/gateway_reachability.h"
 
 namespace roamlink::sim {
 namespace {
@@ -19,6 +20,9 @@ constexpr Duration kMaxExactAsymmetry = 30ms;
 constexpr Duration kClockMargin = 16ms;
 /// The time in which a receiver must learn the new offset after either clock has stepped.
 constexpr Duration kClockRecoveryTime = 10s;
+/// A device does not choose its gateway by delay. This base delay leaves time for the jitter of
+/// three links, an asymmetry and the clock margin.
+constexpr Duration kMaxGatewayDelay = 55ms;
 constexpr std::size_t kMinLivenessFrameCount = 50;
 
 class CallChecker {
@@ -124,10 +128,13 @@ class CallChecker {
   void check_liveness(RunTime start) {
     const Interval interval{start, scenario_.duration};
     const std::vector<Interval> episodes = history_.list_episodes(start);
-    if (call_.start > start || call_.end < interval.end || episodes.empty() ||
-        episodes[0].start != start || episodes[0].end < interval.end) {
-      return;
-    }
+    const bool has_own_path =
+        !episodes.empty() && episodes[0].start == start && episodes[0].end >= interval.end;
+    const std::optional<GatewayDelays> gateway_delays =
+        find_gateway_delays(context_.world, history_.get_sender(), history_.get_receiver(), start);
+    const bool uses_gateway = !has_own_path && gateway_delays && scenario_.gateway.uses_neighbors &&
+                              scenario_.gateway.forwards_for_neighbors;
+    if (call_.start > start || call_.end < interval.end || (!has_own_path && !uses_gateway)) return;
     if (!is_connected({interval.end - 1ns, interval.end})) {
       report(Check::kCallStuck, start, "the call is not connected at the end");
       return;
@@ -137,7 +144,8 @@ class CallChecker {
     for (const Gap& gap : history_.list_gaps(interval)) lost_count += gap.frame_count;
     if (frame_count >= kMinLivenessFrameCount &&
         2 * lost_count > frame_count + count_delayed_frames(interval) &&
-        !count_if_beyond_clock_margin(start)) {
+        (uses_gateway ? gateway_delays->highest <= kMaxGatewayDelay
+                      : !count_if_beyond_clock_margin(start))) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }

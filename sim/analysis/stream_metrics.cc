@@ -4,7 +4,6 @@ namespace roamlink::sim {
 namespace {
 
 constexpr Duration kMinTalkForResume = 300ms;
-constexpr double kMinAudibleRatio = 0.9;
 
 struct Wait {
   Duration length{};
@@ -237,8 +236,6 @@ void add_frame_totals(const AnalysisContext& context, const StreamHistory& histo
   const Interval fault_window = context.get_fault_window();
   const std::span<const RunTime> submit_times = history.get_submit_times();
   const std::size_t end_frame = history.find_frame(fault_window.end);
-  double pathless_count = 0;
-  double pathless_on_time_count = 0;
   for (std::size_t frame = history.find_frame(context.get_steady_window().start); frame < end_frame;
        ++frame) {
     // A lost frame is priced in the address family of the next delivered one.
@@ -248,23 +245,11 @@ void add_frame_totals(const AnalysisContext& context, const StreamHistory& histo
     const bool is_steady = submit_times[frame] < fault_window.start;
     (is_steady ? totals.steady_srtp_bytes : totals.srtp_bytes) +=
         static_cast<double>(get_srtp_size(context.world.scenario.voice.frame_size, family));
-    if (history.get_period(submit_times[frame]).paths.empty()) {
-      if (!is_steady) {
-        ++pathless_count;
-        pathless_on_time_count += history.is_on_time(frame) ? 1 : 0;
-      }
-      continue;
-    }
+    if (history.get_period(submit_times[frame]).paths.empty()) continue;
     ++(is_steady ? totals.steady_feasible_count : totals.feasible_count);
     if (history.is_on_time(frame))
       ++(is_steady ? totals.steady_on_time_count : totals.on_time_count);
   }
-  totals.pathless_count += pathless_count;
-  totals.pathless_on_time_count += pathless_on_time_count;
-  if (pathless_count * kFrameInterval < kMinTalkForResume) return;
-  ++context.summary.counts["pathless_talking_streams"];
-  context.summary.counts["pathless_audible_streams"] +=
-      pathless_on_time_count >= kMinAudibleRatio * pathless_count ? 1 : 0;
 }
 
 }  // namespace roamlink::sim

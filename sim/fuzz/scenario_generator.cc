@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/fuzz/network_variants.h"
 #include "sim/world/sampler.h"
 
 namespace roamlink::sim {
@@ -28,7 +29,8 @@ class ScenarioGenerator {
         phone_count_(choose<std::size_t>({2, 2, 3, 3, 4})),
         server_count_(choose<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 5})),
         fault_span_seconds_(choose({0.5, 2.0, 5.0, 12.0})),
-        has_harsh_links_(sampler_.draw_bool(0.35)) {}
+        has_harsh_links_(sampler_.draw_bool(0.35)),
+        has_guests_(seed >= kFirstSeedWithGuests) {}
 
   std::string generate() {
     write_pool();
@@ -39,6 +41,7 @@ class ScenarioGenerator {
     if (server_count_ >= 3 && sampler_.draw_bool(0.15)) write_update_during_partition();
     if (sampler_.draw_bool(0.3)) write_successive_link_failures();
     if (server_count_ >= 3 && sampler_.draw_bool(0.1)) write_successive_relay_failures();
+    if (has_guests_) write_guests(fault_count);
 
     const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
     write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
@@ -162,7 +165,7 @@ class ScenarioGenerator {
   }
 
   void write_phone_fault(std::string_view type) {
-    write("type = '{}'\npopulation = 'phone'\ncount = {}", type,
+    write("type = '{}'\npopulation = '{}'\ncount = {}", type, fault_population_,
           choose<std::size_t>({1, 1, 2, phone_count_}));
   }
 
@@ -281,11 +284,24 @@ class ScenarioGenerator {
     }
   }
 
+  void write_guests(std::size_t first_fault_index) {
+    const double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+    const double duration = draw(0.05, 10);
+    text_ += format_network_variant(sampler_.draw_index(kNetworkVariantCount), start, duration);
+    fault_end_seconds_ = std::max(fault_end_seconds_, start + duration);
+    fault_population_ = "guest";
+    const std::size_t fault_count = sampler_.draw(Range<std::size_t>{0, 3});
+    for (std::size_t index = 0; index < fault_count; ++index)
+      write_fault(first_fault_index + index);
+  }
+
   Sampler sampler_;
   std::size_t phone_count_;
   std::size_t server_count_;
   double fault_span_seconds_;
   bool has_harsh_links_;
+  bool has_guests_;
+  std::string_view fault_population_ = "phone";
   double fault_end_seconds_ = kFaultStartSeconds;
   std::size_t server_fault_count_ = 0;
   bool has_lost_disk_ = false;

@@ -5,6 +5,9 @@
 
 namespace roamlink::sim {
 
+/// From this seed on, a scenario also has phones on one of the networks of network_variants.h.
+inline constexpr std::uint64_t kFirstSeedWithGuests = 1'000'000;
+
 /// Returns the text of a small scenario with a random topology, workload and schedule of faults.
 /// The faults stay within what the promises cover, and they stop before liveness is checked.
 [[nodiscard]] std::string generate_scenario(std::uint64_t seed);

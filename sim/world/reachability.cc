@@ -36,12 +36,14 @@ struct LinkPair {
 
 void append_core_paths(const World& world, const LinkPair& pair, bool has_relay, PathList& paths) {
   const PoolSettings& pool = world.scenario.pool;
+  const bool needs_relay = world.get_profile(pair.sender).is_relay_only ||
+                           world.get_profile(pair.receiver).is_relay_only;
   for (const AddressFamily sender_family : kAddressFamilies) {
     for (const AddressFamily receiver_family : kAddressFamilies) {
       const Index sender_gateway = pair.sender.get_gateway(sender_family);
       const Index receiver_gateway = pair.receiver.get_gateway(receiver_family);
       if (sender_gateway == kNoIndex || receiver_gateway == kNoIndex) continue;
-      const bool is_direct = sender_family == receiver_family &&
+      const bool is_direct = !needs_relay && sender_family == receiver_family &&
                              can_traverse_nats(world, sender_gateway, receiver_gateway);
       const bool uses_ipv6 =
           sender_family == AddressFamily::kIpv6 || receiver_family == AddressFamily::kIpv6;

@@ -2,9 +2,27 @@
 
 #include <set>
 
+#include "sim/world/address_plan.h"
 #include "sim/world/sampler.h"
 
 namespace roamlink::sim {
+namespace {
+
+/// Returns the public address that the link had when it got its local address, since a device does
+/// not learn at once that its router has another.
+std::optional<SocketAddress> find_mapped_address(const Link& link, const LinkEpoch& epoch) {
+  const std::optional<LinkAddress>& current = epoch.get_address(AddressFamily::kIpv4);
+  for (const LinkEpoch& earlier : link.epochs) {
+    const std::optional<LinkAddress>& address = earlier.get_address(AddressFamily::kIpv4);
+    if (current && address && address->local == current->local && address->gateway != kNoIndex) {
+      return make_public_address({OwnerKind::kGateway, address->gateway}, AddressFamily::kIpv4,
+                                 address->local.get_port());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 TimePoint LocalClock::read(RunTime time) const {
   Duration reading = offset + time + scale_duration(time, drift);
@@ -64,11 +82,21 @@ std::optional<LinkConfig> World::get_link_config(const Link& link, RunTime time)
   const LinkEpoch& epoch = link.get_epoch(time);
   if (!epoch.is_reported_up) return std::nullopt;
   const LinkProfile& profile = get_profile(link.epochs.front());
-  LinkConfig config{
-      .name = link.name, .kind = profile.kind, .is_metered = profile.is_metered, .mtu = link_mtu};
+  LinkConfig config{.name = link.name,
+                    .kind = profile.kind,
+                    .is_metered = profile.is_metered,
+                    .mtu = link_mtu,
+                    .is_tunnel = profile.is_tunnel,
+                    .is_relay_only = profile.is_relay_only};
   for (const std::optional<LinkAddress>& address : epoch.addresses) {
-    if (address) config.addresses.push_back(address->local);
+    if (!address) continue;
+    const AddressFamily family = address->local.get_family();
+    const bool is_hidden =
+        profile.is_relay_only || (get_profile(epoch).uses_nat64 && family == AddressFamily::kIpv4);
+    config.addresses.push_back(is_hidden ? make_wildcard_address(family, address->local.get_port())
+                                         : address->local);
   }
+  if (profile.has_port_mapping) config.mapped_address = find_mapped_address(link, epoch);
   return config;
 }
 

@@ -1,4 +1,5 @@
 #include "sim/fuzz/fuzz_case.h"
+#include "sim/fuzz/scenario_generator.h"
 #include "sim/report/html_report.h"
 #include "sim/test_scenario.h"
 
@@ -48,6 +49,13 @@ TEST_P(FuzzTest, FixedSeedsViolateNothing) {
   constexpr std::uint64_t kSeedsPerShard = 100;
   for (std::uint64_t seed = GetParam() * kSeedsPerShard + 1;
        seed <= (GetParam() + 1) * kSeedsPerShard; ++seed) {
+    const FuzzResult result = unwrap(run_fuzz_case(seed));
+    EXPECT_THAT(list_violations(result.world, result.summary), IsEmpty());
+  }
+}
+
+TEST(FuzzGuestTest, FixedSeedsViolateNothing) {
+  for (std::uint64_t seed = kFirstSeedWithGuests; seed < kFirstSeedWithGuests + 100; ++seed) {
     const FuzzResult result = unwrap(run_fuzz_case(seed));
     EXPECT_THAT(list_violations(result.world, result.summary), IsEmpty());
   }

@@ -1,0 +1,179 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "sim/analysis/stream_history.h"
+#include "sim/test_scenario.h"
+
+// Crew gateways under the default settings, in virtual time.
+
+namespace roamlink::sim {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Duration kMaxGap = 300ms;
+constexpr std::uint64_t kSeedCount = 6;
+const Interval kAfterFault{29s, 40s};
+
+/// A crew of seven on a mesh, whose members all call each other and a dispatcher. Phone 0 has only
+/// LTE, and is one end of streams 0 and 1. The faults start at 30 s.
+Overrides make_crew_overrides(const Overrides& further) {
+  Overrides overrides = {
+      "duration_s=40",
+      "measurement={steady_start_s=20, fault_s=30}",
+      "voice.talk_share=0.1",
+      "links.mesh={kind='mesh', lan_delay_ms=[3, 15], jitter_ms=4, rate_mbit_s=5}",
+      "links.wifi={delay_ms=[15, 40], jitter_ms=4}",
+      "links.lte={delay_ms=[20, 35], jitter_ms=4}",
+      "links.wired={kind='wired', nat.port_restricted=1}",
+      "populations.phone={count=7, crew_size=7, links=['wifi', 'lte', 'mesh']}",
+      "populations.dispatcher.links=['wired', 'wired']",
+      "calls.pair={to='dispatcher', talk_share=1}",
+      "calls.with_crew={from='phone', pairing='crew', count=21}",
+      make_fault("no_wifi", "link_failure",
+                 "indexes=[0], links=['wifi'], start_s=0, signal_delay_s=0")};
+  overrides.insert(overrides.end(), further.begin(), further.end());
+  return overrides;
+}
+
+const std::string kNoUplink =
+    make_fault("no_lte", "link_failure", "indexes=[0], links=['lte'], start_s=0, signal_delay_s=0");
+const std::string kTowerFailure =
+    make_fault("tower", "link_failure", "links=['lte'], start_s=[30, 30.3]");
+
+Duration find_longest_gap(const TestRun& run, const Interval& interval) {
+  EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty());
+  Duration longest{};
+  for (const Index stream : {0U, 1U}) {
+    const StreamHistory history(run.world, run.record, stream);
+    EXPECT_LT(history.find_frame(interval.start), history.find_frame(interval.end));
+    for (const Gap& gap : history.list_gaps(interval))
+      longest = std::max(longest, gap.get_length());
+  }
+  return longest;
+}
+
+TEST(GatewayTest, StandbyCarriesTheCallOfACrewMemberWhenTheTowerFails) {
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const TestRun run(make_crew_overrides({kTowerFailure}), seed);
+    EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap) << "seed " << seed;
+    EXPECT_EQ(run.summary.counts.at("gateway_audible_streams"), 2U) << "seed " << seed;
+  }
+}
+
+TEST(GatewayTest, CallIsLostWithoutGateways) {
+  const TestRun run(make_crew_overrides({kTowerFailure, "gateway.forwards_for_neighbors=false"}));
+  EXPECT_GT(find_longest_gap(run, kAfterFault), 9s);
+  EXPECT_EQ(run.summary.counts.at("gateway_talking_streams"), 2U);
+  EXPECT_EQ(run.summary.counts.at("gateway_audible_streams"), 0U);
+}
+
+TEST(GatewayTest, TalkspurtAfterAFailureDuringSilenceUsesTheStandby) {
+  for (const std::string start : {"30.4", "31", "33", "36"}) {
+    const TestRun run(make_crew_overrides({kTowerFailure, "voice.start_s=" + start}));
+    EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap) << "talk from " << start;
+  }
+}
+
+TEST(GatewayTest, SecondGatewayTakesOverFromTheFirst) {
+  for (const std::string fault : {"power_off", "link_failure"}) {
+    // Each crewmate fails in one run, so two of the runs hit a gateway.
+    Duration longest{};
+    for (int index = 1; index < 7; ++index) {
+      const std::string links = fault == "link_failure" ? ", links=['lte', 'wifi']" : "";
+      const TestRun run(make_crew_overrides(
+          {kNoUplink,
+           make_fault("a", fault, fmt::format("indexes=[{}], start_s=30{}", index, links))}));
+      longest = std::max(longest, find_longest_gap(run, kAfterFault));
+    }
+    EXPECT_GT(longest, 0ms) << fault;
+    EXPECT_LE(longest, kMaxGap) << fault;
+  }
+}
+
+TEST(GatewayTest, StandbyCarriesNeitherVoiceNorFiles) {
+  const auto count_steady_bytes = [](const std::string& uses_neighbors) {
+    const TestRun run(make_crew_overrides({"gateway.uses_neighbors=" + uses_neighbors,
+                                           "calls.with_crew.enabled=false",
+                                           "transfers.a={from='phone', to='dispatcher', "
+                                           "pairing='in_order', size_mb=50, start_s=15}"}));
+    return run.summary.sent_bytes.at(1);
+  };
+  const ClassBytes with_standby = count_steady_bytes("true");
+  const ClassBytes without = count_steady_bytes("false");
+  for (const TrafficClass traffic_class : {TrafficClass::kVoice, TrafficClass::kFile}) {
+    const auto index = to_underlying(traffic_class);
+    EXPECT_GT(without[index], 0U);
+    EXPECT_LE(with_standby[index], without[index] + without[index] / 20);
+  }
+}
+
+/// Phone 0 has the only uplink of `count` phones on a mesh. Each calls its own dispatcher.
+Overrides make_single_gateway_overrides(std::size_t count, const Overrides& further) {
+  std::vector<std::size_t> clients(count - 1);
+  std::iota(clients.begin(), clients.end(), 1);
+  Overrides overrides = {
+      "links.mesh={kind='mesh', rate_mbit_s=20}",
+      "links.wired={kind='wired'}",
+      fmt::format("populations.phone={{count={0}, crew_size={0}, links=['lte', 'mesh']}}", count),
+      fmt::format("populations.dispatcher={{count={}, links=['wired']}}", count),
+      fmt::format("calls.pair={{to='dispatcher', count={}, start_s=3}}", count),
+      make_fault("clients", "link_failure",
+                 fmt::format("indexes={}, links=['lte'], start_s=0, signal_delay_s=0", clients))};
+  overrides.insert(overrides.end(), further.begin(), further.end());
+  return overrides;
+}
+
+TEST(GatewayTest, ServesSixteenPhones) {
+  const TestRun run(make_single_gateway_overrides(19, {"voice.talk_share=0"}));
+  std::size_t connected_count = 0;
+  for (Index call = 1; call < 19; ++call) {
+    connected_count += run.record.call_ends[std::size_t{2} * call].connect_times.empty() ? 0 : 1;
+  }
+  EXPECT_EQ(connected_count, 16U);
+}
+
+TEST(GatewayTest, KeepsToItsRateLimit) {
+  const auto measure_bits_per_s = [](int limit) {
+    const TestRun run(make_single_gateway_overrides(
+        2,
+        {fmt::format("gateway.rate_limit_bits_per_s={}", limit), "calls.pair.enabled=false",
+         "transfers.a={from='dispatcher', to='phone', pairing='in_order', count=2, size_mb=50}"}));
+    const std::vector<ByteCountSample>& samples = run.record.transfers[1].acknowledged;
+    const auto first = std::ranges::lower_bound(samples, RunTime{10s}, {}, &ByteCountSample::time);
+    return 8 * static_cast<double>(samples.back().byte_count - first->byte_count) /
+           to_seconds(samples.back().time - first->time);
+  };
+  EXPECT_THAT(measure_bits_per_s(1'000'000), testing::AllOf(testing::Gt(5e5), testing::Le(1e6)));
+  EXPECT_GT(measure_bits_per_s(4'000'000), 2e6);
+}
+
+TEST(GatewayTest, PutsItsOwnVoiceFirst) {
+  // Four streams need about 280 kbit/s of the uplink.
+  const TestRun run(make_single_gateway_overrides(
+      4,
+      {"duration_s=30", "links.slow={like='lte', rate_mbit_s=0.2}", "calls.pair.is_new_call=true",
+       "voice={talk_share=0, talkspurt_median_s=30, talkspurt_sigma=0}",
+       make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
+  std::size_t lost_count = 0;
+  for (const Gap& gap : StreamHistory(run.world, run.record, 0).list_gaps({13s})) {
+    lost_count += gap.frame_count;
+  }
+  EXPECT_LE(lost_count, 42U) << "5% of 17 s";
+  EXPECT_THAT(StreamHistory(run.world, run.record, 2).list_gaps({13s}), testing::Not(IsEmpty()));
+}
+
+TEST(GatewayTest, LivenessCheckFindsAGatewayThatDropsVoice) {
+  Overrides overrides = make_single_gateway_overrides(2, {"measurement.liveness_start_s=15"});
+  const TestRun healthy(overrides);
+  EXPECT_THAT(list_violations(healthy.world, healthy.summary), IsEmpty());
+  overrides.emplace_back("gateway.rate_limit_bits_per_s=20000");
+  const TestRun starved(overrides);
+  EXPECT_THAT(list_violations(starved.world, starved.summary),
+              testing::Contains(testing::HasSubstr("call_stuck")));
+}
+
+}  // namespace
+}  // namespace roamlink::sim
