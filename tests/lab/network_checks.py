@@ -1,5 +1,6 @@
 """Steps shared by the tests of restrictive networks."""
 
+import contextlib
 import filecmp
 import random
 
@@ -8,12 +9,22 @@ from call_checks import assert_call_continues
 from lab import Nat
 
 
-def assert_file_arrives(sender, receiver, size_bytes=300_000):
+@contextlib.contextmanager
+def run_transfer(sender, receiver, size_bytes=1_000_000):
+    """A transfer starts before the block, and must deliver an identical file after it."""
     directory = sender.sandbox.output_directory
     path = directory / f"file{len(list(directory.glob('file*.bin')))}.bin"
     path.write_bytes(random.Random(path.name).randbytes(size_bytes))
-    sender.start_transfer(receiver, path).wait_for_success(timeout_s=60)
+    transfer = sender.start_transfer(receiver, path)
+    transfer.wait_for_event("transfer_started", timeout_s=60)
+    yield
+    transfer.wait_for_success(timeout_s=60)
     assert filecmp.cmp(path, receiver.receive_directory / path.name, shallow=False)
+
+
+def assert_file_arrives(sender, receiver, size_bytes=300_000):
+    with run_transfer(sender, receiver, size_bytes):
+        pass
 
 
 def assert_call_and_files_continue(call):

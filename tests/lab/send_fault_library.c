@@ -1,8 +1,9 @@
 // An LD_PRELOAD library that makes sendmmsg fail as some kernels and drivers do.
 //
 // While the file $SEND_FAULT_PATH exists, it holds "ERRNO INTERFACE MODE". Sends on that interface
-// fail with that errno: all of them in mode "all", and those with UDP_SEGMENT or IP_TOS in mode
-// "options". Each failure appends a byte to $SEND_FAULT_LOG_PATH.
+// fail with that errno: all of them in mode "all", those to IPv4 addresses in mode "ipv4", and
+// those with UDP_SEGMENT or IP_TOS in mode "options". Each failure appends a byte to
+// $SEND_FAULT_LOG_PATH.
 
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 
@@ -40,8 +41,10 @@ static int find_fault(int descriptor, struct msghdr* header) {
   char device[IF_NAMESIZE] = "";
   socklen_t size = sizeof(device);
   getsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE, device, &size);
-  const bool is_affected = is_complete && strcmp(device, interface) == 0 &&
-                           (strcmp(mode, "all") == 0 || has_send_option(header));
+  const bool is_ipv4 = ((const struct sockaddr*)header->msg_name)->sa_family == AF_INET;
+  const bool matches_mode = strcmp(mode, "all") == 0 || (strcmp(mode, "ipv4") == 0 && is_ipv4) ||
+                            (strcmp(mode, "options") == 0 && has_send_option(header));
+  const bool is_affected = is_complete && strcmp(device, interface) == 0 && matches_mode;
   return is_affected ? error_number : 0;
 }
 

@@ -3,6 +3,7 @@
 import time
 
 from call_checks import add_pair, assert_call_continues, wait_for_direct_path
+from network_checks import run_transfer
 
 from lab import Stream, VoiceProbe
 from lab.voice import RTP_HEADER_SIZE
@@ -52,8 +53,9 @@ def test_stale_registration_gets_no_media(fleet):
     assert old_address in str(alice.run_command("lookup", "bob")["candidates"])
 
     call = alice.start_call(bob)
-    time.sleep(LEASE_S + 1)
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        time.sleep(LEASE_S + 1)
+        assert_call_continues(call)
     packets = get_packets_to(carol.wired, old_address)
     assert packets, "alice never tried the stale address, so the test shows nothing"
     assert get_media(packets) == []
@@ -70,10 +72,10 @@ def test_media_stops_after_a_takeover_during_the_call(fleet):
     wait_for_direct_path(call, link="wlan0")
     call.wait_for_audio()
     old_address = bob.wifi.network.public_address
-    carol.wired.take_over_address(bob.wifi.network)
-
-    time.sleep(LEASE_S + 2)
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        carol.wired.take_over_address(bob.wifi.network)
+        time.sleep(LEASE_S + 2)
+        assert_call_continues(call)
     packets = get_packets_to(carol.wired, old_address)
     media = get_media(packets)
     assert media, "no media was in flight at the takeover, so the test shows nothing"

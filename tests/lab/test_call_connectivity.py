@@ -6,6 +6,7 @@ import random
 
 import pytest
 from call_checks import assert_call_continues, kill_servers, wait_for_direct_path
+from network_checks import assert_call_and_files_continue
 
 from lab import Fleet, Nat
 
@@ -51,13 +52,13 @@ def test_phones_behind_one_nat_without_hairpinning_use_the_local_path(lab, fleet
     call = alice.start_call(bob)
     wait_for_direct_path(call, kind="host")
     wifi.fail_backhaul()
-    assert_call_continues(call)
+    assert_call_and_files_continue(call)
 
 
 def test_phones_with_client_isolation_use_the_relay(lab, fleet):
     wifi = lab.add_wifi(has_client_isolation=True)
     alice, bob = (fleet.add_phone(name, wifi=wifi) for name in ("alice", "bob"))
-    assert_call_continues(alice.start_call(bob))
+    assert_call_and_files_continue(alice.start_call(bob))
     alice.wait_for_path(bob, is_relayed=True, role="active")
 
 

@@ -12,6 +12,7 @@ from call_checks import (
     print_gaps,
     wait_for_direct_path,
 )
+from network_checks import assert_call_and_files_continue, run_transfer
 
 from lab import Direction, LinkProfile, Nat, wait_until
 
@@ -26,8 +27,9 @@ def test_only_one_link_pair_survives(lab, fleet, nat, alice_link, bob_link):
     call.wait_for_audio()
     survivors = [alice.links[alice_link], bob.links[bob_link]]
     links = [*alice.links.values(), *bob.links.values()]
-    fault_time = lab.fail_links(*(link for link in links if link not in survivors))
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        fault_time = lab.fail_links(*(link for link in links if link not in survivors))
+        assert_call_continues(call)
     print_gaps(call, fault_time)
 
 
@@ -52,8 +54,9 @@ def test_wifi_fault(fleet, start_fault):
     call = alice.start_call(bob)
     wait_for_direct_path(call, link="wlan0")
     call.wait_for_audio()
-    fault_time = start_fault(alice.wifi)
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        fault_time = start_fault(alice.wifi)
+        assert_call_continues(call)
     print_gaps(call, fault_time)
 
 
@@ -64,9 +67,10 @@ def test_link_added_during_the_call_takes_over(lab, fleet):
     alice.add_link("lte0", lab.add_lte())
     alice.wait_for_path(bob, link="lte0")
     call.wait_for_audio()
-    fault_time = time.monotonic()
-    alice.run_script("ip link delete wlan0")
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        fault_time = time.monotonic()
+        alice.run_script("ip link delete wlan0")
+        assert_call_continues(call)
     print_gaps(call, fault_time)
 
 
@@ -117,9 +121,10 @@ def test_nats_rebind_at_both_ends(lab, fleet, nat, change_address):
     alice, bob = (fleet.add_phone(name, lte=lab.add_lte(nat)) for name in ("alice", "bob"))
     call = alice.start_call(bob)
     call.wait_for_audio()
-    fault_time = alice.lte.network.rebind_nat(change_address=change_address)
-    bob.lte.network.rebind_nat(change_address=change_address)
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        fault_time = alice.lte.network.rebind_nat(change_address=change_address)
+        bob.lte.network.rebind_nat(change_address=change_address)
+        assert_call_continues(call)
     print_gaps(call, fault_time)
 
 
@@ -144,7 +149,7 @@ def test_direct_call_outlives_a_pool_outage_of_60_s(lab, fleet):
     new_network = lab.add_lte()
     alice.lte.attach(new_network)
     time.sleep(60)
-    assert_call_continues(call)
+    assert_call_and_files_continue(call)
     assert call.process.get_events("call_held") == []
     fleet.start_servers()
 

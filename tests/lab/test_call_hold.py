@@ -6,6 +6,7 @@ import time
 
 import pytest
 from call_checks import add_pair, assert_call_continues, kill_servers, sleep_until
+from network_checks import assert_call_and_files_continue, run_transfer
 
 from lab import Nat, wait_until
 
@@ -51,7 +52,7 @@ def test_call_continues_after_an_outage_of_30_s(lab, fleet, is_talking):
     assert call.process.get_events("call_held")
     call.process.wait_for_event("call_resumed", since=fault_time + 30)
     call.start_talking()
-    assert_call_continues(call)
+    assert_call_and_files_continue(call)
     print_reattach_times(call, restore_time)
 
 
@@ -73,11 +74,12 @@ def test_call_closes_at_both_ends_in_an_outage_of_40_s(lab, fleet):
 def test_both_ends_move_at_once(lab, fleet, outage_s):
     alice, bob, call = start_call(fleet)
     new_networks = [lab.add_lte(Nat.SYMMETRIC), lab.add_lte(Nat.SYMMETRIC)]
-    fault_time = lab.fail_links(alice.wifi, alice.lte, bob.wifi, bob.lte)
-    sleep_until(fault_time + outage_s)
-    alice.lte.attach(new_networks[0])
-    restore_time = bob.lte.attach(new_networks[1])
-    assert_call_continues(call)
+    with run_transfer(alice, bob):
+        fault_time = lab.fail_links(alice.wifi, alice.lte, bob.wifi, bob.lte)
+        sleep_until(fault_time + outage_s)
+        alice.lte.attach(new_networks[0])
+        restore_time = bob.lte.attach(new_networks[1])
+        assert_call_continues(call)
     print_reattach_times(call, restore_time)
 
 
@@ -94,10 +96,11 @@ def test_relayed_call_continues_after_every_server_restarts(lab, fleet):
 
 
 def test_call_continues_after_a_suspend_of_10_s(fleet):
-    alice, _, call = start_call(fleet)
-    suspend_phone(alice, 10)
-    restore_time = time.monotonic()
-    assert_call_continues(call)
+    alice, bob, call = start_call(fleet)
+    with run_transfer(alice, bob):
+        suspend_phone(alice, 10)
+        restore_time = time.monotonic()
+        assert_call_continues(call)
     print_reattach_times(call, restore_time)
 
 

@@ -5,14 +5,24 @@ import os
 import time
 
 import pytest
+from call_checks import assert_call_continues, print_gaps
+from network_checks import (
+    assert_call_and_files_continue,
+    assert_file_arrives,
+    get_link_names,
+    run_transfer,
+)
 
 from lab import LTE, Fleet, Nat, wait_until
 
 FILE_SIZE = 600_000
 
 
-def get_link_names(phone):
-    return {link["name"] for link in phone.run_command("status")["links"]}
+def get_links_by_role(phone, peer):
+    """Return the link of the active path, and that of a standby on another link if one exists."""
+    paths = [path for path in phone.get_peer_status(peer)["paths"] if path["role"] != "other"]
+    links = list(dict.fromkeys(path["link"] for path in paths))
+    return dict(zip(["active", "standby"], links, strict=False))
 
 
 def isolate_on_mesh(first, second):
@@ -26,11 +36,6 @@ def isolate_on_mesh(first, second):
         )
 
 
-def assert_file_arrives(sender, receiver, source_path):
-    sender.start_transfer(receiver, source_path).wait_for_success()
-    assert (receiver.receive_directory / source_path.name).read_bytes() == source_path.read_bytes()
-
-
 @pytest.fixture
 def source_path(tmp_path):
     path = tmp_path / "map.bin"
@@ -38,7 +43,7 @@ def source_path(tmp_path):
     return path
 
 
-def test_phone_with_no_uplink_registers_calls_and_transfers(lab, fleet, source_path):
+def test_phone_with_no_uplink_registers_calls_and_transfers(lab, fleet):
     mesh = lab.add_mesh()
     fleet.add_phone("carol", lte=lab.add_lte(Nat.SYMMETRIC), mesh=mesh)
     alice = fleet.add_phone("alice", mesh=mesh)
@@ -48,20 +53,26 @@ def test_phone_with_no_uplink_registers_calls_and_transfers(lab, fleet, source_p
     assert alice.run_command("lookup", "bob")["candidates"]
 
     calls = [alice.start_call(bob), bob.start_call(dave)]
-    assert_file_arrives(alice, bob, source_path)
-    assert_file_arrives(bob, dave, source_path)
+    assert_file_arrives(alice, bob, FILE_SIZE)
+    assert_file_arrives(bob, dave, FILE_SIZE)
     for call in calls:
         call.wait_for_audio()
         assert call.get_violations() == {}
     alice.wait_for_path(bob, link="via-carol", role="active")
 
 
-@pytest.mark.parametrize("local_kind", ["mesh", "wifi"])
+@pytest.mark.parametrize("local_kind", ["mesh", "wifi", "ipv6_wifi"])
 def test_standby_gateway_carries_the_call_when_the_last_uplink_dies(lab, fleet, local_kind):
     if local_kind == "mesh":
         mesh = lab.add_mesh()
         fleet.add_phone("carol", wifi=lab.add_wifi(), mesh=mesh)
         alice = fleet.add_phone("alice", lte=lab.add_lte(), mesh=mesh)
+        fail_uplink = alice.lte.fail
+    elif local_kind == "ipv6_wifi":
+        # It has no route to the IPv4 servers, so only the tunnel to carol can use it.
+        wifi = lab.add_wifi(ipv4=False, ipv6=True)
+        fleet.add_phone("carol", wifi=wifi, lte=lab.add_lte())
+        alice = fleet.add_phone("alice", wifi=wifi, lte=lab.add_lte())
         fail_uplink = alice.lte.fail
     else:
         wifi = lab.add_wifi()
@@ -75,35 +86,67 @@ def test_standby_gateway_carries_the_call_when_the_last_uplink_dies(lab, fleet, 
 
     failure_time = fail_uplink()
     time.sleep(2)
-    call.wait_for_audio()
-
-    print("gaps in ms:", [stream.get_report(failure_time).gap_ms for stream in call.streams])
-    assert call.get_violations() == {}
-    assert alice.get_peer_status(bob)["handshake_count"] == 1
+    assert_call_continues(call)
+    print_gaps(call, failure_time)
+    assert_call_and_files_continue(call)
     alice.wait_for_path(bob, link="via-carol", role="active")
 
 
-@pytest.mark.parametrize("fault", ["crash", "uplink"])
-def test_failed_gateway_is_replaced(lab, fleet, fault):
+def test_member_of_a_crew_of_seven_keeps_its_call_when_its_tower_fails(lab, fleet):
+    mesh = lab.add_mesh()
+    crew = [
+        fleet.add_phone(f"crew{index}", lte=lab.add_lte(), mesh=mesh, wifi=wifi)
+        for index, wifi in enumerate([lab.add_wifi(), *[None] * 5])
+    ]
+    alice = fleet.add_phone("alice", lte=lab.add_lte(), mesh=mesh)
+    bob = fleet.add_phone("bob", wired=lab.internet)
+    for phone in crew:
+        alice.start_call(phone, is_talking=False)
+    call = alice.start_call(bob)
+    alice.wait_for_path(bob, link="via-crew0", role="standby")
+    time.sleep(1)
+
+    with run_transfer(alice, bob):
+        failure_time = lab.fail_links(*(phone.lte for phone in (alice, *crew)))
+        assert_call_continues(call)
+        print_gaps(call, failure_time)
+    alice.wait_for_path(bob, link="via-crew0", role="active")
+
+
+def test_only_gateway_is_replaced_by_one_that_arrives_later(lab, fleet):
     mesh = lab.add_mesh()
     carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh)
     alice = fleet.add_phone("alice", mesh=mesh)
-    fleet.add_phone("dave", wifi=lab.add_wifi(), mesh=mesh)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
     call = alice.start_call(bob)
-    alice.wait_for_path(bob, link="via-carol", role="active")
+    carol.process.kill()
+    fleet.add_phone("dave", wifi=lab.add_wifi(), mesh=mesh)
+    alice.wait_for_path(bob, link="via-dave", role="active")
+    assert_call_continues(call)
+
+
+@pytest.mark.parametrize("fault", ["crash", "uplink"])
+def test_second_gateway_takes_over(lab, fleet, fault):
+    mesh = lab.add_mesh()
+    carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh)
+    alice = fleet.add_phone("alice", mesh=mesh)
+    dave = fleet.add_phone("dave", lte=lab.add_lte(), mesh=mesh)
+    bob = fleet.add_phone("bob", wifi=lab.add_wifi())
+    call = alice.start_call(bob)
+    phones = {"via-carol": carol, "via-dave": dave}
+    wait_until(lambda: set(get_links_by_role(alice, bob).values()) == set(phones), "two gateways")
+    time.sleep(1)
+    gateway = phones.pop(get_links_by_role(alice, bob)["active"])
 
     failure_time = time.monotonic()
-    carol.process.kill() if fault == "crash" else carol.lte.fail()
-    alice.wait_for_path(bob, link="via-dave", role="active")
-    call.wait_for_audio()
-
-    print("gaps in ms:", [stream.get_report(failure_time).gap_ms for stream in call.streams])
-    assert call.get_violations() == {}
-    assert alice.get_peer_status(bob)["handshake_count"] == 1
+    gateway.process.kill() if fault == "crash" else gateway.lte.fail()
+    alice.wait_for_path(bob, link=next(iter(phones)), role="active")
+    assert_call_continues(call)
+    print_gaps(call, failure_time)
+    assert_call_and_files_continue(call)
 
 
-def test_phones_that_cannot_hear_each_other_connect_through_a_third(lab, source_path):
+def test_phones_that_cannot_hear_each_other_connect_through_a_third(lab):
     fleet = Fleet(lab)  # Its servers never start.
     mesh = lab.add_mesh()
     alice, bob, carol = (
@@ -114,7 +157,7 @@ def test_phones_that_cannot_hear_each_other_connect_through_a_third(lab, source_
         phone.start(wait_for="ready")
 
     call = alice.start_call(bob)
-    assert_file_arrives(bob, alice, source_path)
+    assert_file_arrives(bob, alice, FILE_SIZE)
     call.wait_for_audio()
     assert call.get_violations() == {}
     alice.wait_for_path(bob, link="via-crew", role="active")
@@ -134,11 +177,9 @@ def test_call_continues_through_a_third_when_two_phones_move_apart(lab):
     failure_time = time.monotonic()
     isolate_on_mesh(alice, bob)
     alice.wait_for_path(bob, link="via-crew", role="active")
-    call.wait_for_audio()
-
-    print("gaps in ms:", [stream.get_report(failure_time).gap_ms for stream in call.streams])
-    assert call.get_violations() == {}
-    assert alice.get_peer_status(bob)["handshake_count"] == 1
+    assert_call_continues(call)
+    print_gaps(call, failure_time)
+    assert_call_and_files_continue(call)
 
 
 def test_metered_gateway_carries_voice_but_no_file(lab, fleet, source_path):
@@ -167,23 +208,21 @@ def test_gateway_can_be_turned_off(lab, fleet):
     alice = fleet.add_phone("alice", mesh=mesh, start=False)
     alice.start(wait_for="ready")
     time.sleep(2)
-    assert get_link_names(alice) == {"mesh0"}
+    assert get_link_names(alice) == ["mesh0"]
 
     fleet.add_phone("dave", lte=lab.add_lte(), mesh=mesh)
     wait_until(lambda: "via-dave" in get_link_names(alice), "a gateway that arrives later")
 
 
-def test_gateway_keeps_to_its_rate_limit(lab, fleet, tmp_path):
+def test_gateway_keeps_to_its_rate_limit(lab, fleet):
     mesh = lab.add_mesh()
     carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
     carol.start("--gateway-rate=1000000")
     alice = fleet.add_phone("alice", mesh=mesh)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
-    path = tmp_path / "map.bin"
-    path.write_bytes(os.urandom(200_000))
 
     start_time = time.monotonic()
-    assert_file_arrives(alice, bob, path)
+    assert_file_arrives(alice, bob, 200_000)
     duration_s = time.monotonic() - start_time
     print("duration in s:", duration_s)
     assert 8 * 200_000 / duration_s <= 1_000_000

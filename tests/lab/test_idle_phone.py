@@ -3,7 +3,8 @@
 import itertools
 import time
 
-from call_checks import add_pair, assert_call_continues
+from call_checks import add_pair
+from network_checks import assert_call_and_files_continue
 
 from lab import Nat
 from lab.radio import get_burst_times
@@ -27,4 +28,4 @@ def test_idle_phone_sends_one_burst_per_20_s_and_is_reachable(fleet):
         assert len(burst_times) >= 2
         assert min(new - old for old, new in itertools.pairwise(burst_times)) > 19, link.name
     carol = fleet.add_phone("carol", lte=fleet.lab.add_lte(Nat.SYMMETRIC))
-    assert_call_continues(carol.start_call(bob))
+    assert_call_and_files_continue(carol.start_call(bob))

@@ -6,9 +6,15 @@ import threading
 import time
 
 import pytest
-from call_checks import assert_call_continues, print_gaps
-from network_checks import add_remote_peer, assert_call_and_files_continue, assert_file_arrives
+from call_checks import assert_call_continues, print_gaps, wait_for_direct_path
+from network_checks import (
+    add_remote_peer,
+    assert_call_and_files_continue,
+    assert_file_arrives,
+    get_link_names,
+)
 
+from lab import wait_until
 from lab.sandbox import BUILD_DIRECTORY
 
 BUFFER_SHORTAGE_S = 0.05
@@ -70,6 +76,19 @@ def test_persistent_error_fails_only_its_link_and_is_logged(lab, fleet, faults, 
     faults.end_fault()
     alice.lte.fail()
     assert_call_continues(call)
+
+
+def test_ipv4_error_leaves_ipv6_of_the_same_link_working(lab, fleet, faults):
+    bob = fleet.add_phone("bob", lte=lab.add_lte(ipv6=True))
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(ipv6=True), start=False)
+    faults.start_phone(alice)
+    call = alice.start_call(bob)
+    wait_for_direct_path(call)
+    fault_time = faults.start_fault(errno.ENETUNREACH, "wlan0", mode="ipv4")
+    assert_call_and_files_continue(call)
+    print_gaps(call, fault_time)
+    assert faults.get_failure_count() > 0
+    wait_until(lambda: get_link_names(alice) == ["wlan0"], "UDP over IPv6 to replace TCP")
 
 
 def test_buffer_shortage_is_retried_without_a_busy_loop(lab, fleet, faults):

@@ -56,6 +56,14 @@ def test_call_continues_when_udp_becomes_blocked_at_both_ends(lab, fleet):
     print("gaps:", [stream.get_report(block_time).gap_ms for stream in call.streams])
 
 
+def test_wired_link_without_udp_carries_calls_and_files(lab, fleet):
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wired=lab.add_wifi(), start=False)
+    alice.wired.block_udp()
+    alice.start()
+    assert_call_and_files_continue(bob.start_call(alice))
+
+
 def test_firewall_that_admits_only_tls(lab):
     fleet = Fleet(lab, tls_port=TLS_PORT)
     fleet.start_servers()
