@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/core_count.h"
 #include "common/program.h"
 #include "platform/relay_service/relay_service.h"
 #include "server_process.h"
@@ -12,7 +13,7 @@ int main(int argument_count, char** arguments) {
       .example = "roamlink-server --state-dir fleet/servers/a"};
   // One core is left for the registry. Three relay about half a million packets per second.
   roamlink::ServerOptions options{.relay_thread_count =
-                                      std::clamp(std::thread::hardware_concurrency(), 2U, 4U) - 1};
+                                      std::clamp(roamlink::count_usable_cores(), 2U, 4U) - 1};
   return roamlink::run_program(help, argument_count, arguments, [&](CLI::App& app) {
     app.add_option("--state-dir", options.state_directory,
                    "The server's directory from 'roamlink fleet init'")

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "common/core_count.h"
 #include "common/program.h"
 
 namespace roamlink::sim {
@@ -14,7 +15,7 @@ void add_fuzz_command(CLI::App& program);
 /// Adds `--threads`, whose default is the number of cores. `thread_count` must outlive the parse.
 inline void add_threads_option(CLI::App& command, std::size_t& thread_count) {
   constexpr int kMaxThreadCount = 1024;
-  thread_count = std::max(1U, std::thread::hardware_concurrency());
+  thread_count = count_usable_cores();
   command.add_option("--threads", thread_count, "Threads to use; the result does not depend on it")
       ->check(CLI::Range(1, kMaxThreadCount));
 }

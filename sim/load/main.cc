@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include <sstream>
-#include <thread>
 
+#include "common/core_count.h"
 #include "common/program.h"
 #include "sim/load/endpoints/endpoint_load.h"
 #include "sim/load/pool/pool_load.h"
@@ -77,7 +77,7 @@ Result<Json> run_world(RunArguments& arguments, sim::World world) {
   RunOptions& options = arguments.options;
   const bool is_pool_load = world.calls.empty() && world.transfers.empty();
   // The rest of the cores is for the servers, which take a larger part of a registry load.
-  const auto core_count = static_cast<int>(std::thread::hardware_concurrency());
+  const auto core_count = static_cast<int>(count_usable_cores());
   options.thread_count = arguments.thread_count.value_or(
       std::max(1, is_pool_load ? core_count / 2 : core_count * 3 / 4));
   if (is_pool_load && !options.report_path.empty()) {
