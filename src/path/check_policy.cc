@@ -103,6 +103,12 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
+  // Any local link may be the one that has failed, so each of them tries.
+  if (demand_.needs_path && selector_.get_recovery_time() != kNever &&
+      path.get_lease().has_unanswered_media()) {
+    return {path.challenge_time + get_backoff(kValidationBackoff, path.unanswered_challenge_count),
+            CheckPurpose::kUrgent};
+  }
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.remote->link == binding.link &&

@@ -80,9 +80,10 @@ class PathEstimate {
   [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
   /// Returns whether the path has a queue that jitter does not explain.
   [[nodiscard]] bool is_congested() const { return get_queue_delay() > get_queue_threshold(); }
-  /// As `is_congested`, but one sample sooner.
-  [[nodiscard]] bool has_met_queue() const {
-    return delay_.is_settled() && latest_delay_ - base_delay_ > get_queue_threshold();
+  /// Returns by how much the last sample exceeds what jitter explains, which is negative without a
+  /// queue. It shows a queue one sample sooner than `is_congested`.
+  [[nodiscard]] Duration get_queue_excess() const {
+    return (delay_.is_settled() ? latest_delay_ - base_delay_ : Duration{}) - get_queue_threshold();
   }
   /// Returns whether the queue is longer than transfers make it, so that copies should stay away.
   [[nodiscard]] bool is_overloaded() const {

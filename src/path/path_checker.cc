@@ -10,6 +10,8 @@ namespace {
 
 // Renewals that are due this soon join one that is due now, so that the radio wakes once.
 constexpr Duration kRenewalAlignment = 1500ms;
+// What each unanswered challenge adds to the cost by which due checks are ordered.
+constexpr Duration kRankStep = 100ms;
 constexpr Duration kAllPairsInterval = 2500ms;
 
 // A new connection may send this many challenges outside the budget.
@@ -31,6 +33,13 @@ constexpr std::uint32_t kRoundsPerProbe = 3;
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
 constexpr Duration kSearchRotationTime = 2s;
+
+/// Returns whether a dead relay of this device may explain the silence of a peer's binding. An
+/// urgent challenge is answered through every relay.
+bool may_have_lost_answer(const Path& path) {
+  return path.is_relayed() &&
+         (path.get_lease().has_unanswered_media() || path.remote->unanswered_challenge_count > 0);
+}
 
 }  // namespace
 
@@ -57,6 +66,15 @@ PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path
   return is_forced ? PlannedCheck{all_pairs_time, CheckPurpose::kUrgent} : check;
 }
 
+Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
+  // A binding is challenged from the link that is known to work.
+  const Path* active = selector_.get_active();
+  const bool is_preferred = path.is_relayed() ? active != nullptr && path.local == active->local
+                                              : path.priority == PairPriority::kHigh;
+  return selector_.get_cost(path, now) +
+         (path.unanswered_challenge_count - (is_preferred ? 1 : 0)) * kRankStep;
+}
+
 void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
   const CheckPolicy policy(table_, selector_, demand, follows_peer_, now);
   struct RankedPath {
@@ -76,9 +94,7 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
       plan_time_ = std::min(plan_time_, check.time);
       continue;
     }
-    const Duration rank = path.unanswered_challenge_count * 100ms +
-                          (path.priority == PairPriority::kHigh ? -100ms : 0ms);
-    due_paths.push_back({check.purpose, selector_.get_cost(path, now) + rank, &path});
+    due_paths.push_back({check.purpose, get_check_rank(path, now), &path});
   }
   std::ranges::stable_sort(due_paths, {},
                            [](const RankedPath& due) { return std::tie(due.purpose, due.cost); });
@@ -99,7 +115,7 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
     if (check.time <= now) {
-      send_challenge(*due.path, false, now);
+      send_challenge(*due.path, demand.needs_path && may_have_lost_answer(*due.path), now);
     } else {
       plan_time_ = std::min(plan_time_, check.time);
     }

@@ -250,7 +250,7 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   // In a crew, a failover is the first sign of a tower failure, before any link is known to be
   // lost.
   if (context_.is_in_group) {
-    table_.mark_disturbance(selector_.get_failover_time());
+    table_.mark_disturbance(selector_.get_uplink_failover_time());
     table_.mark_disturbance(context_.links.share_disturbance(table_.get_disturbance_time()));
   }
   return true;

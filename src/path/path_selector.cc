@@ -131,10 +131,12 @@ PathSelector::Paths PathSelector::get_fallback_paths(TimePoint now) const {
            overlap * kStandbyOverlapCost;
   };
   std::ranges::stable_sort(paths, {}, get_rank);
-  auto* distinct_end = paths.begin();
-  for (auto* path = paths.begin(); path != paths.end(); ++path) {
+  // The likeliest pair of links gets a second path at once, in case a relay has failed too.
+  auto* const distinct_begin = paths.begin() + (paths.empty() ? 0 : 1);
+  auto* distinct_end = distinct_begin;
+  for (auto* path = distinct_begin; path != paths.end(); ++path) {
     const auto has_same_links = [&](const Path* other) { return other->has_same_links(**path); };
-    if (std::none_of(paths.begin(), distinct_end, has_same_links))
+    if (std::none_of(distinct_begin, distinct_end, has_same_links))
       std::rotate(distinct_end++, path, path + 1);
   }
   return paths;
@@ -220,7 +222,7 @@ void PathSelector::recover_active(TimePoint now) {
     return;
   }
   if (active_ != nullptr && active_->is_overdue() && active_->was_answered()) {
-    last_failure_ = Failure{FailureDomains(*active_), active_->overdue_send_time};
+    last_failure_.emplace(*active_);
   }
   switch_active(find_cheapest_path(table_,
                                    [&](const Path& path) {
@@ -253,7 +255,7 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
   const bool has_failed =
       active_ != nullptr && active_ != path && active_->is_overdue() && active_->was_answered();
   if (has_failed) {
-    last_failure_ = Failure{FailureDomains(*active_), active_->overdue_send_time};
+    last_failure_.emplace(*active_);
     const Duration remaining = std::max(active_->penalty_end_time - now, Duration{});
     const TimePoint end_time = now + std::min(2 * remaining + kPenaltyStep, kMaxPenaltyDuration);
     const bool have_links_failed = path == nullptr || !path->has_same_links(*active_);

@@ -68,6 +68,10 @@ class PathSelector {
   [[nodiscard]] TimePoint get_failover_time() const {
     return last_failure_ ? last_failure_->time : kDistantPast;
   }
+  /// As above, but ignores paths within a local network, whose losses say nothing about a tower.
+  [[nodiscard]] TimePoint get_uplink_failover_time() const {
+    return last_failure_ && !last_failure_->is_local ? last_failure_->time : kDistantPast;
+  }
   /// Returns when the selection changes if nothing is answered, or `kNever`.
   [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
 
@@ -79,7 +83,8 @@ class PathSelector {
                                           Duration (*get_bias)(const Path&,
                                                                TimePoint) = nullptr) const;
   /// Returns the leased paths that may work if the active one has failed, the likeliest first and
-  /// every pair of links before a second path of any. A path that was overdue before the failure is
+  /// then
+  /// one of every pair of links. A path that was overdue before the failure is
   /// included, because only the answer may have been lost.
   [[nodiscard]] Paths get_fallback_paths(TimePoint now) const;
 
@@ -92,6 +97,10 @@ class PathSelector {
   struct Failure {
     FailureDomains domains;
     TimePoint time;
+    bool is_local;
+
+    explicit Failure(const Path& path)
+        : domains(path), time(path.overdue_send_time), is_local(path.estimate.is_local()) {}
   };
 
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;

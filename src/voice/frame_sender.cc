@@ -107,7 +107,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     return;
   }
   const FramePlan plan = policy_.plan_frame(get_time_left(frame, now), is_doubted(*active, peer),
-                                            is_new && overload_.is_in_storm(now), now);
+                                            is_new && overload_.is_shedding_allowed(now), now);
   if (plan.copies.empty()) {
     if (is_new) report_infeasible_frame(frame, now);
     return;

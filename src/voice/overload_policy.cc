@@ -9,9 +9,14 @@ constexpr Duration kDisturbanceMemory = 15s;
 constexpr Duration kCongestionMemory = 5s;
 // If a pair is slightly too slow, only its first frame is late, so pairing takes this risk.
 constexpr Duration kPairingTolerance = 2ms;
-// With less slack than this a frame is sent alone, so that skipping every third one saves as much
-// as skipping one after each pair.
+// A path with this much slack sends pairs.
 constexpr Duration kPairSlack = 24ms;
+// The slowest streams have about 10 ms of slack, and senders hear of a queue 200 ms late. While the
+// storm of checks lasts, they therefore yield a little to a queue that jitter could still explain.
+constexpr Duration kOnsetDuration = 4s;
+constexpr Duration kEarlyQueueMargin = 3ms;
+// If all senders returned to the full rate together, the queue would form again at once.
+constexpr Duration kReleaseDuration = 500ms;
 // A queue that grows at a tenth of the link's rate delays feedback by this much beyond its timeout.
 constexpr Duration kStormFeedbackAllowance = 30ms;
 
@@ -23,6 +28,10 @@ bool OverloadPolicy::is_disturbed(TimePoint now) const {
 
 bool OverloadPolicy::is_in_storm(TimePoint now) const {
   return paths_.is_crew_call() && is_disturbed(now);
+}
+
+bool OverloadPolicy::is_shedding_allowed(TimePoint now) const {
+  return tuning_.thins_frames && is_in_storm(now);
 }
 
 bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint now) const {
@@ -50,14 +59,21 @@ bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, Ti
 
 std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration time_left,
                                             TimePoint now) const {
-  const PathEstimate& estimate = paths_.get_selector().get_active()->estimate;
-  if (!tuning_.thins_frames || !is_in_storm(now) || estimate.is_stale(now) ||
-      !estimate.has_met_queue())
-    return 0;
-  // The frames that are still sent end the gap as soon as the queue has drained.
-  if (estimate.get_optimistic_delay(now) > time_left) return 2;
+  if (!is_shedding_allowed(now)) return 0;
+  const Path& active = *paths_.get_selector().get_active();
+  const PathEstimate& estimate = active.estimate;
   const bool can_pair = estimate.get_current_delay() + kPairSlack <= time_left;
-  return can_pair || estimate.is_overloaded() || sequence % 3 == 1 ? 1 : 0;
+  const Duration excess = estimate.is_stale(now) ? Duration::min() : estimate.get_queue_excess();
+  // Even a frame that will be late is sent, so that the gap ends as soon as the queue has drained.
+  if (excess > Duration{})
+    return can_pair || estimate.get_optimistic_delay(now) > time_left ? 2 : 1;
+  if (now - paths_.get_table().get_disturbance_time() >= kOnsetDuration) return 0;
+
+  const auto skip_one_in = [&](std::uint64_t period) -> std::uint8_t {
+    return sequence % period < (can_pair ? 2U : 1U) ? 1 : 0;
+  };
+  if (excess > -kEarlyQueueMargin) return skip_one_in(4);
+  return now - active.get_congestion_time() < kReleaseDuration ? skip_one_in(6) : 0;
 }
 
 Duration OverloadPolicy::get_feedback_allowance(TimePoint now) const {

@@ -16,8 +16,8 @@ class OverloadPolicy {
  public:
   OverloadPolicy(const PathManager& paths, const Tuning& tuning) : paths_(paths), tuning_(tuning) {}
 
-  /// Returns whether this is a call of a crew that has recently lost or changed links.
-  [[nodiscard]] bool is_in_storm(TimePoint now) const;
+  /// Returns whether frames are skipped if a queue is measured.
+  [[nodiscard]] bool is_shedding_allowed(TimePoint now) const;
   /// Returns whether a frame should wait `interval` for the next one, and share its packet.
   [[nodiscard]] bool should_pair_frame(Duration time_left, Duration interval, TimePoint now) const;
   /// Returns how many frames to skip after the frame `sequence`, which is sent now.
@@ -27,6 +27,8 @@ class OverloadPolicy {
   [[nodiscard]] Duration get_feedback_allowance(TimePoint now) const;
 
  private:
+  /// Returns whether this is a call of a crew that has recently lost or changed links.
+  [[nodiscard]] bool is_in_storm(TimePoint now) const;
   [[nodiscard]] bool is_disturbed(TimePoint now) const;
 
   const PathManager& paths_;

@@ -42,9 +42,10 @@ inline World build_pair_world(const Overrides& overrides, std::uint64_t seed = 1
   return unwrap(build_world(unwrap(parse_scenario(kPairScenario, "pair.toml", {overrides})), seed));
 }
 
-inline World build_shipped_world(const std::string& name, const LoadOptions& options) {
+inline World build_shipped_world(const std::string& name, const LoadOptions& options,
+                                 std::uint64_t seed = 1) {
   return unwrap(build_world(
-      unwrap(load_scenario(ROAMLINK_SCENARIO_DIRECTORY "/" + name + ".toml", options)), 1));
+      unwrap(load_scenario(ROAMLINK_SCENARIO_DIRECTORY "/" + name + ".toml", options)), seed));
 }
 
 struct TestRun {
