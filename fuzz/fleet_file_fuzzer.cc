@@ -1,4 +1,5 @@
-// Edits the files of fleet and state directories under valid checksums, and parses rosters.
+// Edits the files of fleet and state directories under valid checksums, and parses rosters and the
+// relay's journal.
 
 #include <fstream>
 
@@ -6,6 +7,7 @@
 #include "platform/fleet/file_io.h"
 #include "platform/fleet/fleet_files.h"
 #include "platform/fleet/state_directory.h"
+#include "platform/relay_service/binding_journal.h"
 #include "roster/roster.h"
 #include "support/fuzz_input.h"
 #include "support/temporary_directory.h"
@@ -65,6 +67,10 @@ void parse_input(ByteReader input) {
   std::ignore = parse_roster(text, "n");
   std::ignore = parse_roster("n,public key\n" + text, "n");
   std::ignore = SocketAddress::parse(text);
+
+  static const test::TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "journal") << text;
+  std::ignore = BindingJournal::load_addresses(directory.get_path() / "journal");
 }
 
 }  // namespace

@@ -15,6 +15,9 @@ constexpr std::uint64_t kFileSize = 60'000;
 /// The identities, which are generated once since signing would dominate each run.
 struct Fleet {
   Fleet() {
+    Bytes forgery(2 * kAeadTagSize, 1);
+    check_invariant(open_in_place({}, {}, {}, forgery) && forgery[0] == 1,
+                    "null_cryptography.cc overrides the functions that open a packet");
     SeededRandom random(2);
     FleetAuthority authority = test::create_test_fleet(random);
     for (const char* name : {"alice", "bob", "carol"}) {

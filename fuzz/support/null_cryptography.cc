@@ -6,7 +6,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdint>
+#include <cstddef>
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
@@ -19,11 +19,6 @@ int crypto_stream_chacha20_ietf(unsigned char* output, unsigned long long size,
 }
 
 int crypto_verify_16(const unsigned char*, const unsigned char*) { return 0; }
-
-int crypto_stream_chacha20_ietf_xor_ic(unsigned char*, const unsigned char*, unsigned long long,
-                                       const unsigned char*, std::uint32_t, const unsigned char*) {
-  return 0;
-}
 
 int crypto_shorthash(unsigned char* output, const unsigned char*, unsigned long long,
                      const unsigned char*) {
@@ -42,6 +37,8 @@ int crypto_sign_verify_detached(const unsigned char*, const unsigned char*, unsi
 }
 
 int sodium_memcmp(const void*, const void*, std::size_t) { return 0; }
+
+XXH64_hash_t XXH3_64bits(const void*, std::size_t) { return 0; }
 
 XXH128_hash_t XXH3_128bits(const void*, std::size_t) { return {}; }
 
