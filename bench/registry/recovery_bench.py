@@ -33,8 +33,8 @@ def main() -> None:
         pool.start_servers()
         overrides = [
             f"populations.phone.count={DEVICE_COUNT}",
-            "populations.phone.start_s=[0, 60]",
-            "duration_s=61",
+            "populations.phone.start_s=[0, 30]",
+            "duration_s=31",
             "registry_load.updates_per_phone_per_s=0",
         ]
         summary = run_load("registry_overload", overrides, f"--fleet-dir={pool.fleet_directory}")
