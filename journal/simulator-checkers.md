@@ -56,7 +56,7 @@ just given up counted as an established call.
 
 | Check | Change | Reason |
 |---|---|---|
-| `slow_resume` | Stricter: in fuzzed scenarios a path counts after 1 s instead of 5 s. | P2 has no exception for a recent fault. The 5 s remain only after a silent NAT rebind, which the design finds with its proof interval. |
+| `slow_resume` | Stricter: in fuzzed scenarios a path counts after 1 s instead of 5 s. | P2 has no exception for a recent fault. The 5 s remain only after a silent NAT rebind, and after a silent return during a silence. The design finds those with its proof interval, because a silent call must cost almost nothing. |
 | `slow_recovery` | New: no stream is without audio for 5 s while a path exists. | `slow_resume` is off when several servers fail, and liveness was checked only after they had returned. |
 | `stray_media` | Weaker: a stray packet does not start the 300 ms if a later packet reached the peer. | Seed 96277: a packet on a slow uplink met a paused relay, and the next one, 8 ms later on Wi-Fi, passed and was answered. The limit counts from the first unanswered media, and the sender had newer evidence. It stopped 288 ms after the next packet. |
 | `call_stuck` | Weaker: frames that stalls and radio wake-ups can delay do not count. | Seed 23075: both radios take up to 250 ms to wake, so the first 350 ms of each short talkspurt are late on the only path. |

@@ -9,7 +9,7 @@ namespace roamlink::sim {
 namespace {
 
 constexpr Duration kMaxResumeTime = 300ms;
-/// A device learns that its NAT mappings have changed from its next binding proof.
+/// A device learns of a change that the system does not report from its next binding proof.
 constexpr Duration kProofInterval = 5s;
 constexpr Duration kHoldTime = 30s;
 /// A path that returns for less than this may go unnoticed by checks every 500 ms with loss.
@@ -24,6 +24,10 @@ constexpr Duration kClockRecoveryTime = 10s;
 /// three links, an asymmetry and the clock margin.
 constexpr Duration kMaxGatewayDelay = 55ms;
 constexpr std::size_t kMinLivenessFrameCount = 50;
+
+std::optional<SocketAddress> get_local_address(const std::optional<LinkAddress>& address) {
+  return address ? std::optional(address->local) : std::nullopt;
+}
 
 class CallChecker {
  public:
@@ -159,33 +163,39 @@ class CallChecker {
 
   /// Returns whether one path lasts throughout `interval`, and the call has had time to find it.
   [[nodiscard]] bool has_settled_path(const Interval& interval) const {
+    const Interval lifetime{interval.start - scenario_.measurement.settle_time, interval.end};
+    const bool has_talked = history_.find_talkspurt_end(history_.find_frame(lifetime.start)) >
+                                history_.find_frame(interval.start) &&
+                            history_.get_submit_times()[history_.find_frame(lifetime.start)] <
+                                lifetime.start + kFrameInterval;
     return std::ranges::any_of(
         history_.get_period(interval.start).paths, [&](const TruePath& path) {
-          const bool is_rebound =
-              has_silent_rebind(history_.get_sender(), path.sender, interval.start) ||
-              has_silent_rebind(history_.get_receiver(), path.receiver, interval.start);
-          const Interval lifetime{interval.start - scenario_.measurement.settle_time, interval.end};
-          return !is_rebound &&
+          return !awaits_proof(history_.get_sender(), path.sender, has_talked, interval.start) &&
+                 !awaits_proof(history_.get_receiver(), path.receiver, has_talked,
+                               interval.start) &&
                  std::ranges::all_of(history_.get_periods(), [&](const PathPeriod& period) {
                    return !period.interval.overlaps(lifetime) || has_path(period.paths, path);
                  });
         });
   }
 
-  /// Returns whether `end` got its NAT mappings with no link event, and no proof is due by `time`.
-  /// A proof passes only while the link works.
-  [[nodiscard]] bool has_silent_rebind(Index phone, const PathEnd& end, RunTime time) const {
+  /// Returns whether `end` changed with no link event, and no proof is due by `time`: it got new
+  /// NAT mappings, or returned during a silence. A proof passes only while the link works.
+  [[nodiscard]] bool awaits_proof(Index phone, const PathEnd& end, bool has_talked,
+                                  RunTime time) const {
     const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
     RunTime working_end = time;
     for (const LinkEpoch* epoch = &link.get_epoch(time); epoch != link.epochs.data(); --epoch) {
-      const std::optional<LinkAddress>& after = epoch->get_address(AddressFamily::kIpv4);
-      const std::optional<LinkAddress>& before =
-          std::prev(epoch)->get_address(AddressFamily::kIpv4);
-      if (!after || !before || after->gateway != end.network || after->local != before->local)
-        break;
+      const LinkEpoch& previous = *std::prev(epoch);
       if (!epoch->is_working()) working_end = epoch->start;
-      if (working_end - epoch->start >= kProofInterval) break;
-      if (after != before) return true;
+      if (working_end - epoch->start >= kProofInterval || !previous.is_reported_up ||
+          !std::ranges::equal(epoch->addresses, previous.addresses, {}, get_local_address,
+                              get_local_address)) {
+        break;
+      }
+      const Index gateway = epoch->get_gateway(AddressFamily::kIpv4);
+      const bool has_rebound = gateway == end.network && epoch->addresses != previous.addresses;
+      if (has_rebound || (!has_talked && !previous.is_working())) return true;
     }
     return false;
   }

@@ -88,26 +88,26 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   // The packet that reported the arrival completes a round trip.
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  // A step of the local clock leaves the RTT as it was, unlike a new or faster route.
-  const bool is_same_route =
-      baseline.lowest_rtt ? rtt > *baseline.lowest_rtt - kMinJump : !baseline.pool_delay;
-  const bool has_jumped =
-      std::exchange(suspects_step_, false) || (is_same_route && bound > lower_bound_ + kMinJump);
-  if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
-  lower_bound_ = std::max(lower_bound_, bound);
-
   // A round trip that matches the delays to the pool met no queue, and did not return over a faster
   // path. The lowest RTT may be from one that did.
   const Duration pool_rtt = 2 * baseline.pool_delay.value_or(rtt);
   const bool matches_pool = baseline.pool_delay && std::chrono::abs(rtt - pool_rtt) <= kMinJump;
   path_rtt_ = std::min({rtt, pool_rtt, matches_pool ? rtt : baseline.lowest_rtt.value_or(rtt)});
-  // Without a pool delay, the estimate is only ever lowered.
-  const bool may_replace_bounds =
-      baseline.pool_delay ? matches_pool : baseline.lowest_rtt && get_excess_offset() > Duration{};
+  const bool repeats_rtt = baseline.lowest_rtt &&
+                           std::chrono::abs(rtt - *baseline.lowest_rtt) <= kMinJump &&
+                           rtt <= pool_rtt + kMinJump;
+  // A step of the local clock leaves the RTT of the fastest path as it was, unlike a new route.
+  const bool has_local_step = bound > lower_bound_ + kMinJump &&
+                              (repeats_rtt || !baseline.pool_delay) &&
+                              std::chrono::abs(upper_bound_ - lower_bound_ - rtt) <= kMinJump;
+  const bool has_jumped = std::exchange(suspects_step_, false) || has_local_step;
+  if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
+  lower_bound_ = std::max(lower_bound_, bound);
+
   if (upper_bound_ - lower_bound_ >= get_min_width()) {
     explained_time_ = *update_time_;
   } else if (has_jumped || lower_bound_ > upper_bound_ ||
-             (may_replace_bounds && are_bounds_outdated())) {
+             ((matches_pool || repeats_rtt) && are_bounds_outdated(matches_pool && repeats_rtt))) {
     // A queue in this round trip may be in either direction, so the estimate moves no further than
     // it must.
     lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
@@ -126,13 +126,14 @@ Duration ClockOffset::get_excess_offset() const {
   return get_offset() - (inbound_bound_ - path_rtt_ / 2);
 }
 
-bool ClockOffset::are_bounds_outdated() const {
+bool ClockOffset::are_bounds_outdated(bool is_rtt_confirmed) const {
   // A silent receiver gets frames over the fastest path, but few round trips.
   const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
                                    inbound_bound_ > upper_bound_ + kMinJump;
   // A queue that has lasted since the path was first measured must not raise the estimate.
-  const Duration limit =
-      get_excess_offset() > kMinJump / 4 ? kMaxUnexplainedDuration : kMaxQueueDuration;
+  const Duration limit = is_rtt_confirmed || get_excess_offset() > kMinJump / 4
+                             ? kMaxUnexplainedDuration
+                             : kMaxQueueDuration;
   return !is_fast_path_in_use && *update_time_ - explained_time_ > limit;
 }
 

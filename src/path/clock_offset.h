@@ -74,7 +74,9 @@ class ClockOffset {
   /// Returns how far the estimate exceeds that of the last round trip, were its path symmetric.
   [[nodiscard]] Duration get_excess_offset() const;
   /// Returns whether the path that set the bounds seems to be gone, so that a step may be hidden.
-  [[nodiscard]] bool are_bounds_outdated() const;
+  /// `is_rtt_confirmed` says that both the pool delays and an earlier round trip match the last
+  /// one.
+  [[nodiscard]] bool are_bounds_outdated(bool is_rtt_confirmed) const;
 
   TimePoint handshake_time_;
   TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
