@@ -31,8 +31,10 @@ The first version of the second rule had two faults at the peak. It fired for a 
 every sample met a queue raised the estimate, which made one frame late.
 
 Round trips that leave over one path and return over another caused three more failures in 200,000 seeds. They look like an
-asymmetric path, and lower the recorded RTT of the slower path for good. Only a round trip that matches both links' delays to the
-pool may now replace outdated bounds, and a faster outbound sample counts as a step only if its path's RTT is unchanged.
+asymmetric path, and lower the recorded RTT of the slower path for good. Recognizing them by their RTT alone failed
+again and again, so the links of the answer are now compared with those of the path. Bounds are replaced only from a round trip over
+one pair of links that repeats its earlier RTT or matches the delays to the pool. A faster outbound sample counts as a step only on the
+path that set the bounds.
 
 The 6 s in which a base delay over 70 ms is distrusted silenced new calls on 80 ms paths. They now end once the inbound delay
 has stayed within 10 ms for 600 ms, which the queue of an overload does not do.

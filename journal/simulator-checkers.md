@@ -61,7 +61,7 @@ just given up counted as an established call.
 | `stray_media` | Weaker: a stray packet does not start the 300 ms if a later packet reached the peer. | Seed 96277: a packet on a slow uplink met a paused relay, and the next one, 8 ms later on Wi-Fi, passed and was answered. The limit counts from the first unanswered media, and the sender had newer evidence. It stopped 288 ms after the next packet. |
 | `call_stuck` | Weaker: frames that stalls and radio wake-ups can delay do not count. | Seed 23075: both radios take up to 250 ms to wake, so the first 350 ms of each short talkspurt are late on the only path. |
 | `call_stuck` | Weaker: liveness starts 27 s instead of 20 s after a silent rebind. | Seed 123763: a phone with no session sends a keepalive every 20 to 25 s by design, and is unreachable until then. |
-| `slow_resume`, `slow_recovery`, `call_stuck` | The exemption for the clock margin also counts the asymmetry of a crewmate's uplink. | Seed 31758: the lowest-RTT path went through a gateway, 27 ms asymmetric, and the checker knew only the two phones' own links. |
+| `slow_resume`, `slow_recovery`, `call_stuck` | The exemption for the clock margin also counts the asymmetry of a crewmate's uplink, the relay's 2 ms and 1 ms of transmission time, and `slow_resume` applies it to the settled paths only. | Seed 31758: the lowest-RTT path went through a gateway, 27 ms asymmetric, and the checker knew only the two phones' own links. Seed 7201: a flapping link, up for 0.3 s, cancelled the exemption of the only lasting path. |
 | `late_frame` | Weaker: the 10 s after a clock step count from the next contact. | Seed 2709: the step fell into an 11 s suspend of both phones, so no packet could reveal it. The design promises only to track drift. |
 
 ## `resume_ms`

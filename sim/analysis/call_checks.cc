@@ -16,8 +16,9 @@ constexpr Duration kHoldTime = 30s;
 constexpr Duration kMinPathReturn = 2s;
 /// The deadline is exact while the two directions of a path differ by at most this much.
 constexpr Duration kMaxExactAsymmetry = 30ms;
-/// The most that a receiver subtracts from the deadline for the error of its clock offset.
-constexpr Duration kClockMargin = 16ms;
+/// The most that a receiver subtracts from the deadline for the error of its clock offset, and 1 ms
+/// for the transmission time and the timestamps' resolution, which base delays leave out.
+constexpr Duration kClockMargin = 17ms;
 /// The time in which a receiver must learn the new offset after either clock has stepped.
 constexpr Duration kClockRecoveryTime = 10s;
 /// A device does not choose its gateway by delay. This base delay leaves time for the jitter of
@@ -59,12 +60,13 @@ class CallChecker {
       const RunTime due_time =
           history_.get_submit_times()[gap.first_frame + kMaxResumeTime / kFrameInterval];
       const RunTime end = due_time + scenario_.voice.deadline;
-      if (!has_settled_path({start, end}) || !is_undisturbed({start, end}) ||
+      const PathList paths = list_settled_paths({start, end});
+      if (paths.empty() || !is_undisturbed({start, end}) ||
           !is_connected({start - scenario_.measurement.settle_time, end}) ||
           history_.list_failures({start - scenario_.measurement.window, end}).empty()) {
         continue;
       }
-      if (count_if_beyond_clock_margin(due_time)) continue;
+      if (count_if_beyond_clock_margin(paths, due_time)) continue;
       report(Check::kSlowResume, start,
              fmt::format("a gap of {:.0f} ms although a path remained",
                          to_milliseconds(gap.get_length())));
@@ -84,7 +86,7 @@ class CallChecker {
         const Interval interval{*first,
                                 due[kMaxResumeTime / kFrameInterval] + scenario_.voice.deadline};
         if (interval.end > episode.end || !is_undisturbed(interval) || !has_relay(interval) ||
-            count_if_beyond_clock_margin(*due)) {
+            count_if_beyond_clock_margin(history_.get_period(*due).paths, *due)) {
           continue;
         }
         report(Check::kSlowRecovery, *first,
@@ -149,7 +151,7 @@ class CallChecker {
     if (frame_count >= kMinLivenessFrameCount &&
         2 * lost_count > frame_count + count_delayed_frames(interval) &&
         (uses_gateway ? gateway_delays->highest <= kMaxGatewayDelay
-                      : !count_if_beyond_clock_margin(start))) {
+                      : !count_if_beyond_clock_margin(history_.get_period(start).paths, start))) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }
@@ -161,15 +163,17 @@ class CallChecker {
         {check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
   }
 
-  /// Returns whether one path lasts throughout `interval`, and the call has had time to find it.
-  [[nodiscard]] bool has_settled_path(const Interval& interval) const {
+  /// Returns the paths that last throughout `interval`, and that the call has had time to find.
+  [[nodiscard]] PathList list_settled_paths(const Interval& interval) const {
     const Interval lifetime{interval.start - scenario_.measurement.settle_time, interval.end};
     const bool has_talked = history_.find_talkspurt_end(history_.find_frame(lifetime.start)) >
                                 history_.find_frame(interval.start) &&
                             history_.get_submit_times()[history_.find_frame(lifetime.start)] <
                                 lifetime.start + kFrameInterval;
-    return std::ranges::any_of(
-        history_.get_period(interval.start).paths, [&](const TruePath& path) {
+    PathList paths;
+    std::ranges::copy_if(
+        history_.get_period(interval.start).paths, std::back_inserter(paths),
+        [&](const TruePath& path) {
           return !awaits_proof(history_.get_sender(), path.sender, has_talked, interval.start) &&
                  !awaits_proof(history_.get_receiver(), path.receiver, has_talked,
                                interval.start) &&
@@ -177,6 +181,7 @@ class CallChecker {
                    return !period.interval.overlaps(lifetime) || has_path(period.paths, path);
                  });
         });
+    return paths;
   }
 
   /// Returns whether `end` changed with no link event, and no proof is due by `time`: it got new
@@ -258,21 +263,23 @@ class CallChecker {
   }
 
   /// An asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also
-  /// subtracts a margin. If that makes every path at `time` look late, the loss is the price of
+  /// subtracts a margin. If that makes all of `paths` look late, the loss is the price of
   /// never playing a frame late. It is counted instead of reported.
-  bool count_if_beyond_clock_margin(RunTime time) {
+  bool count_if_beyond_clock_margin(const PathList& paths, RunTime time) {
     const Duration budget = scenario_.voice.deadline - kClockMargin -
                             std::max(find_max_asymmetry(), find_max_gateway_asymmetry()) / 2;
     const auto get_jitter = [&](Index phone, const PathEnd& end) {
       const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
       return context_.world.get_profile(link.get_epoch(time)).jitter;
     };
-    const bool is_beyond =
-        std::ranges::all_of(history_.get_period(time).paths, [&](const TruePath& path) {
-          return path.delay + get_jitter(history_.get_sender(), path.sender) +
-                     get_jitter(history_.get_receiver(), path.receiver) >
-                 budget;
-        });
+    const bool is_beyond = std::ranges::all_of(paths, [&](const TruePath& path) {
+      // The relay stands in for a direct path until that has been found.
+      const Duration detour =
+          path.kind == PathKind::kDirect ? 2 * scenario_.pool.core_delay : Duration{};
+      return path.delay + detour + get_jitter(history_.get_sender(), path.sender) +
+                 get_jitter(history_.get_receiver(), path.receiver) >
+             budget;
+    });
     if (is_beyond) ++context_.summary.counts["gaps_beyond_clock_margin"];
     return is_beyond;
   }

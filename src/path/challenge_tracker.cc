@@ -53,7 +53,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
 
   PathEstimate& estimate = path->estimate;
   const std::optional<Duration> delay = clock_.record_outbound(
-      challenge.send_time, send_time - response.delay, estimate.get_baseline());
+      challenge.send_time, send_time - response.delay, table_.get_baseline(*path));
   if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
   if (delay) path->record_delay(*delay, now);
   estimate.decay_loss();

@@ -104,10 +104,12 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
 
-  if (upper_bound_ - lower_bound_ >= get_min_width()) {
-    explained_time_ = *update_time_;
-  } else if (has_jumped || lower_bound_ > upper_bound_ ||
-             ((matches_pool || repeats_rtt) && are_bounds_outdated(matches_pool && repeats_rtt))) {
+  const bool is_explained = upper_bound_ - lower_bound_ >= get_min_width();
+  if (is_explained && !baseline.is_mixed) explained_time_ = *update_time_;
+  const bool is_outdated =
+      (matches_pool || repeats_rtt) && are_bounds_outdated(matches_pool && repeats_rtt);
+  if (lower_bound_ > upper_bound_ ||
+      (!is_explained && !baseline.is_mixed && (has_jumped || is_outdated))) {
     // A queue in this round trip may be in either direction, so the estimate moves no further than
     // it must.
     lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
@@ -115,7 +117,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     base_delay_ = baseline.pool_delay;
     explained_time_ = *update_time_;
   }
-  if (baseline.pool_delay) {
+  if (baseline.pool_delay && !baseline.is_mixed) {
     const bool has_faster_path = upper_bound_ - lower_bound_ < path_rtt_ - kMinJump;
     excess_offset_ = has_faster_path ? get_excess_offset() : Duration{};
   }

@@ -21,6 +21,8 @@ struct PeerTime {
 struct PathBaseline {
   std::optional<Duration> pool_delay;  ///< One way, from what both links measured to the pool.
   std::optional<Duration> lowest_rtt;
+  bool is_mixed =
+      false;  ///< The answer came back over other links, so it says nothing of symmetry.
 };
 
 /// Estimates the offset from the peer's clock to the local one.

@@ -7,8 +7,6 @@ namespace roamlink {
 namespace {
 
 constexpr std::int64_t kLastSlot = 63;
-// Twice the longest one-way delay with which a frame meets the default deadline.
-constexpr Duration kMaxVoiceRtt = 220ms;
 // One answer that comes through a short queue shows that a path is fast. A satellite path needs
 // about this long for these challenges, which delays its first file; see
 // journal/real-socket-peak.md.

@@ -11,6 +11,8 @@ namespace roamlink {
 inline constexpr Duration kDirectLeaseDuration = 5s;
 /// How long media may go unanswered on a path that is fast enough for voice.
 inline constexpr Duration kUnansweredMediaLimit = 300ms;
+/// Twice the longest one-way delay with which a frame meets the default deadline.
+inline constexpr Duration kMaxVoiceRtt = 220ms;
 
 /// Decides when the limit for unanswered media grows on a path that seems too slow for voice. A
 /// queue can make any path seem so. In ascending order of tolerance.

@@ -94,8 +94,11 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
     if (!path.has_lease(now)) return std::nullopt;
     const MediaKind voice_kind =
         has_long_deadline_ ? MediaKind::kLongDeadlineVoice : MediaKind::kVoice;
+    // A relay lease may have been granted over a slower link than this one.
+    const MediaKind file_kind =
+        path.estimate.get_base_rtt() > kMaxVoiceRtt ? MediaKind::kFile : MediaKind::kVoice;
     path.get_lease().record_media(
-        now, packet.get_traffic_class() == TrafficClass::kVoice ? voice_kind : MediaKind::kFile);
+        now, packet.get_traffic_class() == TrafficClass::kVoice ? voice_kind : file_kind);
   }
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);

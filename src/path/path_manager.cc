@@ -65,6 +65,7 @@ void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
 Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
                                     LinkId sender_link) {
   Arrival arrival{link.get_id(), sender_link};
+  table_.set_arrival_links(link.get_id(), sender_link);
   if (source) arrival.direct_path = table_.ensure_direct_path(link, *source, sender_link).id;
   return arrival;
 }

@@ -25,6 +25,15 @@ class PathTable {
   /// Changes whenever a path is added or removed, or its links change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
+  /// Records the links of the packet that is being processed.
+  void set_arrival_links(LinkId local, LinkId remote) { arrival_links_ = {local, remote}; }
+  /// Returns the baseline of a round trip that left over `path` and that this packet completes.
+  [[nodiscard]] PathBaseline get_baseline(const Path& path) const {
+    PathBaseline baseline = path.estimate.get_baseline();
+    baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link);
+    return baseline;
+  }
+
   /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
   [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
   void mark_disturbance(TimePoint time) { disturbance_time_ = std::max(disturbance_time_, time); }
@@ -63,6 +72,7 @@ class PathTable {
   std::vector<std::unique_ptr<Path>> paths_;
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
+  std::pair<LinkId, LinkId> arrival_links_;
   TimePoint disturbance_time_ = kDistantPast;
 };
 

@@ -15,6 +15,10 @@ constexpr std::uint32_t kFastFeedbackPeriod = 2;
 constexpr Duration kConfirmationSlack = 120ms;
 // If the first standby has not answered after this long, frames fan out over all pairs of links.
 constexpr Duration kFanOutDelay = 50ms;
+// Two links at each end with two bindings each give eight paths, which one copy per frame would
+// take up to 320 ms to try. Without a queue, several are tried with each frame at first.
+constexpr std::size_t kWideFanOutCount = 3;
+constexpr Duration kWideFanOutDuration = 170ms;
 // A recovery that outlasts this many frames is more likely an overload, which copies would worsen.
 constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
@@ -120,7 +124,12 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
              std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
     });
     others.erase(unusable.begin(), unusable.end());
-    if (!others.empty()) plan.copies.push_back({others[fan_out_count_++ % others.size()]});
+    const bool is_wide = now - recovery_time >= kFanOutDelay &&
+                         now - recovery_time < kWideFanOutDuration &&
+                         !choice.primary->is_near_congestion(now);
+    for (std::size_t count = std::min(others.size(), is_wide ? kWideFanOutCount : 1); count > 0;
+         --count)
+      plan.copies.push_back({others[fan_out_count_++ % others.size()]});
   }
   for (FrameCopy& copy : plan.copies)
     copy.requests_feedback = copy.is_urgent = copy.renews_lease = true;

@@ -29,7 +29,7 @@ void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
                                   const ArrivalReport& arrival, PeerTime report_time,
                                   TimePoint now) {
   const std::optional<Duration> delay = paths_.get_clock().record_outbound(
-      packet.send_time, report_time - arrival.age, path.estimate.get_baseline());
+      packet.send_time, report_time - arrival.age, paths_.get_table().get_baseline(path));
   if (!delay) return;
   if (packet.requests_feedback)
     path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, now);

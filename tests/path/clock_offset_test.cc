@@ -154,6 +154,14 @@ TEST(ClockOffsetTest, RoundTripsOverTwoDifferentPathsLeaveNoLastingError) {
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, baseline)), 4ms);
 }
 
+TEST(ClockOffsetTest, MixedRoundTripsNeverReplaceTheBounds) {
+  ClockPair pair;
+  pair.exchange_packets(30ms, 30ms);
+  pair.now += 16s;
+  const PathBaseline baseline{.pool_delay = 65ms, .lowest_rtt = 130ms, .is_mixed = true};
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(40ms, 90ms, baseline)), 2ms);
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
