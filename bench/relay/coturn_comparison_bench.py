@@ -31,10 +31,10 @@ RELAY_DEVICE = f"relay{os.getpid()}"
 DURATION_S = 3
 GENERATOR_THREAD_RATE = 100_000
 RELAYS = ("coturn", "socket", "xdp")
-RATES = (50_000, 100_000, 200_000, 400_000)
+RATES = (50_000, 100_000, 200_000, 300_000)
 """Packets per second that are offered to one thread."""
 SCALING_THREAD_COUNTS = (1, 2, 4)
-SCALING_RATES = {"socket": 150_000, "xdp": 300_000}
+SCALING_RATES = {"socket": 100_000, "xdp": 200_000}
 """Packets per second and thread."""
 
 

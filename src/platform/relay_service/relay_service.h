@@ -22,7 +22,7 @@ struct RelayServiceConfig {
   std::size_t thread_count = 1;
   /// The file of the BindingJournal. With an empty path, nothing is kept.
   std::filesystem::path journal_path;
-  /// The interface whose datagrams pass through AF_XDP sockets, or empty. That triples the packets
+  /// The interface whose datagrams pass through AF_XDP sockets, or empty. That doubles the packets
   /// per core (journal/relay-throughput.md). It is off by default because it needs privileges and
   /// bypasses the host's firewall; turn it on where relaying takes more than the available cores.
   std::string xdp_interface;
