@@ -10,6 +10,8 @@ namespace {
 // Covers two satellite hops in each direction.
 constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxPendingCount = 128;
+// Enough for renewals. The memory that a search took is freed after it.
+constexpr std::size_t kMaxIdleCapacity = 4;
 constexpr Duration kInitialResponseTimeout = 220ms;
 constexpr Duration kResponseMargin = 20ms;
 constexpr Duration kQueueAllowance = 150ms;
@@ -48,6 +50,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   if (pending == pending_.end()) return false;
   const PendingChallenge challenge = *pending;
   pending_.erase(pending);
+  if (pending_.empty() && pending_.capacity() > kMaxIdleCapacity) pending_.shrink_to_fit();
   Path* path = table_.find_path(challenge.path);
   if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return false;
 

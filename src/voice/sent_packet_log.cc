@@ -7,6 +7,8 @@ namespace {
 
 // Longer than the longest deadline, so a forgotten packet's frames have expired.
 constexpr Duration kMaxPacketAge = 2500ms;
+// Enough for a working path. The memory that an outage took is freed after it.
+constexpr std::size_t kMaxIdleCapacity = 16;
 
 }  // namespace
 
@@ -89,6 +91,7 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
       path->get_lease().record_loss(packet.send_time);
     paths_.record_timeout(*path, packet.send_time, now);
   }
+  if (packets_.empty() && packets_.capacity() > kMaxIdleCapacity) packets_.shrink_to_fit();
   update_timeout();
   return has_loss;
 }
