@@ -43,6 +43,7 @@ asked for it. The generator now also combines a partition, an address change and
 | A new call's frames arrive in 65 ms and are dropped for 3 s | The silent callee's only outbound clock sample was taken in a queue, and the next came with the renewal 4 s later. | Fixed: such a drop requests a check. 3,124 to 444 ms in the test; p99 of `call_setup_ms` 3,739 to 2,250 over 10 small peaks. |
 | Gaps over 300 ms after a silent IPv4 rebind | The link's IPv6 address still works, but had no binding or lease. | Fixed: one binding in each family. 62 failing seeds of 100,000 became 5. |
 | Late frames in 20 of 100,000 seeds | See [clock-offset.md](clock-offset.md). | Fixed. |
+| A hold ends 27 to 30 s into an outage | A relay died or a NAT rebound during a silence, so the last answer was 6 to 9 s older than the outage. | Fixed: hearing the peer extends the hold by up to 3 s. |
 | Both ends stay held after two relays die | Each refresh of the bindings restarted their timeout, so the failure count never reached the value at which the third home server is tried. | Fixed. |
 | Gaps of up to 1 s when Wi-Fi fails just after LTE returned or rebound | An unused link was proved only every 4 s, and 100 ms into a recovery. | Fixed: see [successive-faults.md](successive-faults.md). |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
@@ -62,6 +63,7 @@ just given up counted as an established call.
 | `call_stuck` | Weaker: frames that stalls and radio wake-ups can delay do not count. | Seed 23075: both radios take up to 250 ms to wake, so the first 350 ms of each short talkspurt are late on the only path. |
 | `call_stuck` | Weaker: liveness starts 27 s instead of 20 s after a silent rebind. | Seed 123763: a phone with no session sends a keepalive every 20 to 25 s by design, and is unreachable until then. |
 | `slow_resume`, `slow_recovery`, `call_stuck` | The exemption for the clock margin also counts the asymmetry of a crewmate's uplink, the relay's 2 ms and 1 ms of transmission time, and `slow_resume` applies it to the settled paths only. | Seed 31758: the lowest-RTT path went through a gateway, 27 ms asymmetric, and the checker knew only the two phones' own links. Seed 7201: a flapping link, up for 0.3 s, cancelled the exemption of the only lasting path. |
+| `late_frame` | Weaker: the mean jitter counts toward the 30 ms of asymmetry. | Seed 8731: 25 ms of asymmetry and 10 ms of jitter per link made the fastest samples so far differ by 32 ms, and a frame came at 110.2 ms. This allows 2.5 ms on such links, and nothing with 4 ms of jitter. |
 | `late_frame` | Weaker: the 10 s after a clock step count from the next contact. | Seed 2709: the step fell into an 11 s suspend of both phones, so no packet could reveal it. The design promises only to track drift. |
 
 ## `resume_ms`

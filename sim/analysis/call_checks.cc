@@ -42,7 +42,8 @@ class CallChecker {
   void check_deadlines() {
     const Duration limit =
         scenario_.voice.deadline +
-        std::max(find_max_asymmetry() - kMaxExactAsymmetry, Duration::zero()) / 2;
+        std::max(find_max_asymmetry() + find_max_jitter() - kMaxExactAsymmetry, Duration::zero()) /
+            2;
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= limit) continue;
       const RunTime time = history_.get_delivery_time(frame);
@@ -250,14 +251,20 @@ class CallChecker {
     return asymmetry;
   }
 
+  /// Returns the largest jitter of a link, which is the mean jitter of a path over two such links.
+  /// The minimum of a few samples can include that much.
+  [[nodiscard]] Duration find_max_jitter() const {
+    return std::ranges::max(scenario_.link_profiles, {}, &LinkProfile::jitter).jitter;
+  }
+
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const {
-    const auto has_mesh = [&](Index phone) {
+    const auto has_lan = [&](Index phone) {
       return std::ranges::any_of(context_.world.phones[phone].links, [&](const Link& link) {
-        return context_.world.get_profile(link.epochs.front()).kind == LinkKind::kMesh;
+        return link.epochs.front().lan != kNoIndex;
       });
     };
-    if (!has_mesh(call_.source) && !has_mesh(call_.target)) return {};
+    if (!has_lan(call_.source) && !has_lan(call_.target)) return {};
     return std::ranges::max(scenario_.link_profiles, {}, &LinkProfile::uplink_extra_delay)
         .uplink_extra_delay;
   }

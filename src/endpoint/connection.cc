@@ -223,7 +223,7 @@ void Connection::prepare_paths(TimePoint now) {
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
-  return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
+  return paths.get_hold_start_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
 }
 
 TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {

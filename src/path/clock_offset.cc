@@ -62,11 +62,11 @@ void ClockOffset::tighten_upper_bound(PeerTime send_time) {
   // stepped forward. Only the second would make frames late, so the lower bound moves along.
   const Duration width = std::min(upper_bound_ - lower_bound_, get_min_width());
   const Duration shift = lower_bound_ + width - inbound_bound_;
+  if (shift > kMinJump && !offset_before_step_) offset_before_step_ = get_offset();
   upper_bound_ = inbound_bound_;
   if (shift <= Duration{}) return;
   lower_bound_ -= shift;
   if (shift > kMinJump / 4) shift_time_ = send_time;
-  suspects_step_ |= shift > kMinJump;
 }
 
 Duration ClockOffset::get_min_width() const { return path_rtt_ - path_rtt_ / kJitterDivisor; }
@@ -100,7 +100,9 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   const bool has_local_step = bound > lower_bound_ + kMinJump &&
                               (repeats_rtt || !baseline.pool_delay) &&
                               std::chrono::abs(upper_bound_ - lower_bound_ - rtt) <= kMinJump;
-  const bool has_jumped = std::exchange(suspects_step_, false) || has_local_step;
+  const std::optional<Duration> offset_before_step =
+      std::exchange(offset_before_step_, std::nullopt);
+  const bool has_jumped = offset_before_step || has_local_step;
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
   lower_bound_ = std::max(lower_bound_, bound);
 
@@ -113,6 +115,9 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     // A queue in this round trip may be in either direction, so the estimate moves no further than
     // it must.
     lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
+    // A packet that was too fast is no reason to raise the estimate.
+    if (offset_before_step)
+      lower_bound_ = std::min(lower_bound_, *offset_before_step - path_rtt_ / 2);
     upper_bound_ = lower_bound_ + path_rtt_;
     base_delay_ = baseline.pool_delay;
     explained_time_ = *update_time_;

@@ -56,7 +56,7 @@ class ClockOffset {
   }
   /// Returns whether the estimate assumes a step of the peer's clock, which makes frames appear
   /// older than they are if there was none. The next `record_outbound` decides.
-  [[nodiscard]] bool suspects_step() const { return suspects_step_; }
+  [[nodiscard]] bool suspects_step() const { return offset_before_step_.has_value(); }
   /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
   /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
   [[nodiscard]] Duration get_deadline_margin() const;
@@ -94,8 +94,8 @@ class ClockOffset {
   Duration excess_offset_{};
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime shift_time_{Duration::min()};
-  bool suspects_step_ = false;
-  bool is_settled_ = false;  ///< The base delay is known not to include a queue.
+  std::optional<Duration> offset_before_step_;  ///< While a step is suspected.
+  bool is_settled_ = false;                     ///< The base delay is known not to include a queue.
   std::uint16_t stable_packet_count_ = 0;
 };
 

@@ -9,6 +9,9 @@ namespace {
 
 // After this long without an answer, as after a suspend, every path needs a new challenge.
 constexpr Duration kMaxLeaseSilence = 8s;
+// A peer that is heard while its answers are lost, as through a dead relay, still has a path. The
+// limit lets a call that works in only one direction close within 40 s.
+constexpr Duration kMaxOneWayEvidence = 3s;
 // A renewal rides on another packet if it would be due within this time.
 constexpr Duration kRenewalLead = 700ms;
 // A challenge is returned with a response if the last one on that path is older than this.
@@ -33,6 +36,10 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
       evidence_time_(now) {
   table_.set_remote_candidates(std::move(handshake.peer_candidates));
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
+}
+
+TimePoint PathManager::get_hold_start_time() const {
+  return std::clamp(receive_time_, evidence_time_, evidence_time_ + kMaxOneWayEvidence);
 }
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
@@ -72,6 +79,7 @@ Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketA
 
 void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_time,
                                  TimePoint now) {
+  receive_time_ = now;
   if (payload.acknowledgement) announcer_.handle_acknowledgement(*payload.acknowledgement);
   for (const ChallengeResponse& response : payload.responses) {
     if (!challenges_.handle_response(response, send_time, now)) continue;

@@ -51,6 +51,8 @@ class PathManager {
   [[nodiscard]] bool is_crew_call() const { return context_.is_in_group && !demand_.has_transfers; }
   /// Returns when the peer last answered anything, or when the sessions started if that is later.
   [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
+  /// Returns the evidence time or, up to a few seconds later, when the peer was last heard.
+  [[nodiscard]] TimePoint get_hold_start_time() const;
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
@@ -120,6 +122,7 @@ class PathManager {
   PathChecker checker_;
   PathDemand demand_;
   TimePoint evidence_time_;
+  TimePoint receive_time_ = kDistantPast;
   bool are_leases_revoked_ = false;
   std::uint8_t return_count_ = 0;
   std::vector<DeferredResponse> deferred_responses_;

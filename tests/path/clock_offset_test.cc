@@ -162,6 +162,14 @@ TEST(ClockOffsetTest, MixedRoundTripsNeverReplaceTheBounds) {
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(40ms, 90ms, baseline)), 2ms);
 }
 
+TEST(ClockOffsetTest, RouteThatChangesDuringARoundTripDoesNotRaiseOffset) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms);
+  pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 30ms), pair.now);
+  const Duration error = pair.exchange_packets(45ms, 112ms, {.pool_delay = 128ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);

@@ -154,6 +154,15 @@ TEST(FieldTest, OutageOfExactly30SecondsKeepsTheCall) {
   }
 }
 
+TEST(FieldTest, OneWayOutageOf40SecondsClosesTheCallAtBothEnds) {
+  const FieldRun run({"duration_s=50", make_fault("a", "link_failure",
+                                                  "indexes=[0], start_s=10, direction='uplink'")});
+  for (const Index stream : {0U, 1U}) {
+    ASSERT_FALSE(run.record.call_ends[stream].closures.empty());
+    EXPECT_GT(run.record.call_ends[stream].closures.front().time, 45s);
+  }
+}
+
 TEST(FieldTest, OutageOf40SecondsClosesTheCallAtBothEnds) {
   for (const std::string voice_start : {"0", "52"}) {
     const FieldRun run({"duration_s=65", "voice.start_s=" + voice_start,
