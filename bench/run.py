@@ -14,6 +14,8 @@ BUILD_DIRECTORY = Path(os.environ.get("ROAMLINK_BUILD_DIR", SOURCE_DIRECTORY / "
 RESULTS_DIRECTORY = BUILD_DIRECTORY / "bench-results"
 # The exit status of a benchmark that does not fit this machine, as in Automake.
 EXIT_SKIPPED = 77
+# These measure the peak, so their figures come before the others.
+FIRST_MODULES = ("load", "sim")
 
 
 def list_commands(module: str) -> dict[str, list[str]]:
@@ -48,7 +50,8 @@ def run_benchmark(name: str, command: list[str]) -> str:
 
 def main() -> int:
     available_modules = sorted(
-        path.name for path in BENCH_DIRECTORY.iterdir() if list_commands(path.name)
+        (path.name for path in BENCH_DIRECTORY.iterdir() if list_commands(path.name)),
+        key=lambda module: (module not in FIRST_MODULES, module),
     )
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("modules", nargs="*", metavar="MODULE", help="default: all")
