@@ -8,6 +8,23 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "crypto/bulk_primitives.h"
+
+namespace roamlink {
+
+void load_bulk_primitives() {}
+
+void generate_bulk_keystream(const SymmetricKey& /*key*/, ByteView /*nonce*/,
+                             MutableByteView output) {
+  std::ranges::fill(output, 0);
+}
+
+void compute_bulk_tag(ByteView /*key*/, ByteView /*input*/, MutableByteView tag) {
+  std::ranges::fill(tag, 0);
+}
+
+}  // namespace roamlink
+
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 

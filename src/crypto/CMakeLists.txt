@@ -1,1 +1,1 @@
-roamlink_add_module(crypto roamlink_wire PkgConfig::sodium)
+roamlink_add_module(crypto roamlink_wire PkgConfig::sodium OpenSSL::Crypto)

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "crypto/bulk_primitives.h"
 #include "crypto/primitives.h"
 
 namespace roamlink {
@@ -51,7 +52,11 @@ class Keystream {
     std::array<std::uint8_t, crypto_stream_chacha20_ietf_NONCEBYTES> encoded_nonce{};
     store_little_endian(nonce.domain, encoded_nonce.data());
     store_little_endian(nonce.counter, &encoded_nonce[sizeof(nonce.domain)]);
-    crypto_stream_chacha20_ietf(bytes_.data(), bytes_.size(), encoded_nonce.data(), key.data());
+    if (text_size >= kMinBulkSize) {
+      generate_bulk_keystream(key, encoded_nonce, bytes_);
+    } else {
+      crypto_stream_chacha20_ietf(bytes_.data(), bytes_.size(), encoded_nonce.data(), key.data());
+    }
   }
   Keystream(const Keystream&) = delete;
   Keystream& operator=(const Keystream&) = delete;
@@ -70,7 +75,11 @@ class Keystream {
     store_little_endian<std::uint64_t>(associated_data.size(), sizes);
     store_little_endian<std::uint64_t>(ciphertext.size(), sizes + sizeof(std::uint64_t));
     Tag tag{};
-    crypto_onetimeauth_poly1305(tag.data(), input.data(), input.size(), bytes_.data());
+    if (ciphertext.size() >= kMinBulkSize) {
+      compute_bulk_tag({bytes_.data(), crypto_onetimeauth_poly1305_KEYBYTES}, input, tag);
+    } else {
+      crypto_onetimeauth_poly1305(tag.data(), input.data(), input.size(), bytes_.data());
+    }
     return tag;
   }
 

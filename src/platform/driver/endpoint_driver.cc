@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "crypto/bulk_primitives.h"
 #include "roamlink/core_support.h"
 
 namespace roamlink {
@@ -39,6 +40,7 @@ Result<std::shared_ptr<EndpointDriver>> EndpointDriver::open(EndpointOptions opt
   auto identity = open_device_identity(options.state_directory);
   if (!identity) return tl::unexpected(identity.error());
   make_paths_absolute(options);
+  load_bulk_primitives();  // On the media thread, this would delay a frame.
   auto driver = std::make_shared<EndpointDriver>(options, std::move(*identity));
   return driver->start(options.network).map([&] { return driver; });
 } catch (const std::system_error& error) {
