@@ -42,8 +42,10 @@ Json describe(const TransferDataLostEvent& event) {
 Json describe(const TransferCompletedEvent& event) {
   return make_event("transfer_completed", event.transfer,
                     {{"size_bytes", event.size_bytes},
-                     {"message", fmt::format("Transfer {} was delivered ({} bytes)",
-                                             to_string(event.transfer), event.size_bytes)}});
+                     {"peer", event.peer},
+                     {"name", event.name},
+                     {"message", fmt::format("Sent {} ({} bytes) to {}", event.name,
+                                             event.size_bytes, event.peer)}});
 }
 
 Json describe(const TransferFailedEvent& event) {

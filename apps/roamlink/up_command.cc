@@ -61,6 +61,21 @@ void add_receive_options(CLI::App& command, TransferSettings& settings) {
       ->check(make_range_validator(0.0001, kMaxExpiryHours));
 }
 
+void add_congestion_control_option(CLI::App& command, Tuning& tuning) {
+  command
+      .add_option_function<std::string>(
+          "--file-congestion-control",
+          [&tuning](const std::string& name) {
+            tuning.file_congestion_control = name == "delivery-rate"
+                                                 ? FileCongestionControl::kDeliveryRate
+                                                 : FileCongestionControl::kDelayTarget;
+          },
+          "How files are paced; delivery-rate starts faster but delays calls (default: "
+          "delay-target)")
+      ->type_name("NAME")
+      ->check(CLI::IsMember({"delay-target", "delivery-rate"}));
+}
+
 }  // namespace
 
 void add_up_command(CLI::App& app) {
@@ -73,6 +88,7 @@ void add_up_command(CLI::App& app) {
   DaemonOptions& daemon = options->device.daemon;
   add_device_options(command, options->device);
   add_receive_options(command, daemon.endpoint.transfer);
+  add_congestion_control_option(command, daemon.endpoint.tuning);
   add_media_options(command, daemon.answer_media);
   command
       .add_option("--record-dir", daemon.record_directory,

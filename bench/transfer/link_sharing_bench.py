@@ -1,6 +1,7 @@
 """File goodput and voice delay on shared lab links, for Roamlink and for MPTCP with BBR."""
 
 import argparse
+import functools
 import itertools
 import os
 import random
@@ -18,8 +19,8 @@ from lab import LTE, WIFI, Fleet, Host, Lab, LinkProfile, Process, Stream, Voice
 MPTCP_PEER = Path(__file__).with_name("mptcp_peer.py")
 VOICE_PORT = 5004
 VOICE_MBIT_S = 136 * 8 * 50 / 1e6
-CHANGE_DELAY_S = 6
-TIMEOUT_S = 300
+MAX_DURATION_S = 75
+"""A slower upload is measured up to this time."""
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,11 @@ class Case:
     size_bytes: int = 50_000_000
     wifi_after_change: LinkProfile | None = None
     fails_wifi: bool = False
+    change_delay_s: float = 6
+    has_cubic_flow: bool = False
+    """An endless TCP upload shares the sender's Wi-Fi."""
+    is_in_crew: bool = False
+    """The sender has a second, silent call."""
     sender_count: int = 1
     """More than one: the senders and a caller share an uplink with the profile `wifi`."""
     has_mobile_receiver: bool = False
@@ -48,6 +54,15 @@ CASES = {
     "one-megabit": Case(replace(LTE, rate_mbit_s=1, loss_ratio=0.01), None, 3_000_000),
     "rate-drop": Case(WIFI, None, 18_000_000, wifi_after_change=replace(WIFI, rate_mbit_s=2)),
     "wifi-failure": Case(WIFI, LTE, 30_000_000, fails_wifi=True),
+    "crew-wifi-failure": Case(
+        replace(WIFI, delay_ms=20, rate_mbit_s=2),
+        replace(LTE, rate_mbit_s=1),
+        4_000_000,
+        fails_wifi=True,
+        change_delay_s=12,
+        is_in_crew=True,
+    ),
+    "beside-cubic": Case(replace(LTE, delay_ms=20), None, has_cubic_flow=True),
     "satellite": Case(replace(LTE, delay_ms=300, loss_ratio=0.005), None),
     "ten-phones": Case(replace(LTE, rate_mbit_s=5), None, 2_000_000, sender_count=10),
 }
@@ -95,7 +110,7 @@ def add_senders(lab: Lab, case: Case, create_host: Callable[[str], Host]) -> lis
     return hosts
 
 
-def start_roamlink_upload(lab: Lab, case: Case, source: Path) -> Upload:
+def start_roamlink_upload(controller: str, lab: Lab, case: Case, source: Path) -> Upload:
     fleet = Fleet(lab)
     fleet.start_servers()
     phones = {"bob": fleet.add_phone("bob", start=False)}
@@ -104,7 +119,10 @@ def start_roamlink_upload(lab: Lab, case: Case, source: Path) -> Upload:
         lab, case, lambda name: phones.setdefault(name, fleet.add_phone(name, start=False))
     )
     for phone in phones.values():
-        phone.start()
+        phone.start(f"--file-congestion-control={controller}")
+    if case.is_in_crew:
+        carol = fleet.add_phone("carol", lte=lab.add_lte())
+        phones[hosts[0].name].start_call(carol, is_talking=False)
     call = phones[hosts[-1].name].start_call(phones["bob"])
     time.sleep(2)
     start_time = time.monotonic()
@@ -140,7 +158,19 @@ def start_mptcp_upload(lab: Lab, case: Case, source: Path) -> Upload:
     return Upload(phone, [receiver], voice, start_time)
 
 
-SYSTEMS = {"roamlink": start_roamlink_upload, "mptcp-bbr": start_mptcp_upload}
+def start_cubic_flow(lab: Lab, sender: Host, source: Path) -> None:
+    server = lab.add_host("tcp-server", wired=lab.internet)
+    server.start_process(sys.executable, MPTCP_PEER, "--cubic").wait_for_event("ready")
+    with source.open("wb") as file:
+        file.truncate(1 << 40)
+    sender.start_process(sys.executable, MPTCP_PEER, "--cubic", "--send", server.wired.ipv4, source)
+
+
+SYSTEMS: dict[str, Callable[[Lab, Case, Path], Upload]] = {
+    "delay-target": functools.partial(start_roamlink_upload, "delay-target"),
+    "delivery-rate": functools.partial(start_roamlink_upload, "delivery-rate"),
+    "mptcp-bbr": start_mptcp_upload,
+}
 
 
 def compute_capacity_mbit(case: Case, duration_s: float) -> float:
@@ -149,7 +179,17 @@ def compute_capacity_mbit(case: Case, duration_s: float) -> float:
     lost_rate = case.wifi.rate_mbit_s if case.fails_wifi else 0
     if case.wifi_after_change:
         lost_rate = case.wifi.rate_mbit_s - case.wifi_after_change.rate_mbit_s
-    return rate * duration_s - lost_rate * max(duration_s - CHANGE_DELAY_S, 0)
+    return rate * duration_s - lost_rate * max(duration_s - case.change_delay_s, 0)
+
+
+def wait_for_upload(upload: Upload) -> float:
+    """Return when the last transfer completed, or when the measurement ended."""
+    while time.monotonic() < upload.start_time + MAX_DURATION_S:
+        completions = [process.get_events("transfer_completed") for process in upload.processes]
+        if all(completions):
+            return float(max(events[0]["lab_time"] for events in completions))
+        time.sleep(0.1)
+    return time.monotonic()
 
 
 def measure_case(name: str, system: str, seed: int) -> Measurement:
@@ -158,26 +198,26 @@ def measure_case(name: str, system: str, seed: int) -> Measurement:
         source = Path(directory) / "source.bin"
         source.write_bytes(random.Random(seed).randbytes(case.size_bytes))
         upload = SYSTEMS[system](lab, case, source)
-        time.sleep(max(upload.start_time + CHANGE_DELAY_S - time.monotonic(), 0))
+        if case.has_cubic_flow:
+            start_cubic_flow(lab, upload.sender, Path(directory) / "sparse.bin")
+        time.sleep(max(upload.start_time + case.change_delay_s - time.monotonic(), 0))
         if case.wifi_after_change:
             upload.sender.wifi.set_profile(case.wifi_after_change)
         if case.fails_wifi:
             upload.sender.wifi.fail()
-        end_time = max(
-            process.wait_for_event("transfer_completed", timeout_s=TIMEOUT_S)["lab_time"]
-            for process in upload.processes
-        )
+        end_time = wait_for_upload(upload)
+        progress_events = [process.get_events("progress") for process in upload.processes]
         report = upload.voice.get_report(upload.start_time + 0.1, end_time - 0.5)
-        received_paths = list((Path(directory) / "received" / "bob").glob("*"))
+        received_paths = list((Path(directory) / "received" / "bob").glob("source*"))
         if any(path.read_bytes() != source.read_bytes() for path in received_paths):
             raise RuntimeError(f"a received file differs from its source in case {name}")
     delays_ms = report.delays_ms or [0, 0]
     stalls_s = [
         later["lab_time"] - earlier["lab_time"]
-        for process in upload.processes
-        for earlier, later in itertools.pairwise(process.get_events("progress"))
+        for events in progress_events
+        for earlier, later in itertools.pairwise(events)
     ]
-    size_mbit = case.size_bytes * case.sender_count * 8 / 1e6
+    size_mbit = sum(events[-1]["acknowledged_bytes"] for events in progress_events) * 8 / 1e6
     return Measurement(
         utilization=size_mbit / compute_capacity_mbit(case, end_time - upload.start_time),
         on_time_ratio=report.on_time_ratio,
@@ -199,7 +239,7 @@ def format_row(name: str, system: str, runs: list[Measurement]) -> str:
 def is_supported(name: str, system: str) -> bool:
     """Return False for the topologies that the MPTCP peer does not cover."""
     case = CASES[name]
-    return system == "roamlink" or (case.sender_count == 1 and not case.has_mobile_receiver)
+    return system != "mptcp-bbr" or (case.sender_count == 1 and not case.has_mobile_receiver)
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""An MPTCP upload with BBR, for link_sharing_bench."""
+"""An upload over MPTCP with BBR, or over TCP with CUBIC, for link_sharing_bench."""
 
 import argparse
 import json
@@ -10,9 +10,9 @@ DATA_PORT = 9000
 BUFFER_SIZE = 1 << 16
 
 
-def create_mptcp_socket() -> socket.socket:
-    stream = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_MPTCP)
-    stream.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"bbr")
+def create_socket(*, uses_cubic: bool) -> socket.socket:
+    stream = socket.socket(proto=socket.IPPROTO_TCP if uses_cubic else socket.IPPROTO_MPTCP)
+    stream.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic" if uses_cubic else b"bbr")
     return stream
 
 
@@ -20,8 +20,8 @@ def print_event(name: str, **fields: int) -> None:
     print(json.dumps({"event": name, **fields}), flush=True)
 
 
-def receive_upload() -> None:
-    with create_mptcp_socket() as listener:
+def receive_upload(listener: socket.socket) -> None:
+    with listener:
         listener.bind(("", DATA_PORT))
         listener.listen()
         print_event("ready")
@@ -40,8 +40,8 @@ def read_stream(stream: socket.socket) -> None:
     print_event("transfer_completed")
 
 
-def send_upload(address: str, path: str) -> None:
-    with create_mptcp_socket() as stream, Path(path).open("rb") as source:
+def send_upload(stream: socket.socket, address: str, path: str) -> None:
+    with stream, Path(path).open("rb") as source:
         stream.connect((address, DATA_PORT))
         stream.sendfile(source)
         stream.shutdown(socket.SHUT_WR)
@@ -51,11 +51,13 @@ def send_upload(address: str, path: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--send", nargs=2, metavar=("ADDRESS", "FILE"), help="default: receive")
+    parser.add_argument("--cubic", action="store_true")
     arguments = parser.parse_args()
+    stream = create_socket(uses_cubic=arguments.cubic)
     if arguments.send:
-        send_upload(*arguments.send)
+        send_upload(stream, *arguments.send)
     else:
-        receive_upload()
+        receive_upload(stream)
 
 
 if __name__ == "__main__":

@@ -142,6 +142,8 @@ struct TransferDataLostEvent {
 struct TransferCompletedEvent {
   TransferId transfer{};
   std::uint64_t size_bytes = 0;
+  std::string peer;
+  std::string name;
 };
 
 /// Raised at both ends if they are connected.

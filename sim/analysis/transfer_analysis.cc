@@ -89,15 +89,43 @@ void check_acknowledged_bytes(const AnalysisContext& context, Index index) {
   }
 }
 
+bool is_always_reachable(const World& world, const Transfer& transfer, Interval interval) {
+  return std::ranges::all_of(list_path_periods(world, transfer.source, transfer.target),
+                             [&](const PathPeriod& period) {
+                               return period.is_reachable || !period.interval.overlaps(interval);
+                             });
+}
+
+/// Adds the longest time without progress of a transfer that runs at the fault and keeps a path.
+void measure_stall(const AnalysisContext& context, Index index) {
+  const Transfer& transfer = context.world.transfers[index];
+  const TransferRecord& record = context.record.transfers[index];
+  Interval window = context.get_fault_window();
+  window.end = std::min(window.end, record.completion_time);
+  if (window.end <= window.start || get_byte_count(record.acknowledged, window.start) == 0 ||
+      !is_always_reachable(context.world, transfer, window)) {
+    return;
+  }
+  std::vector<RunTime> times{window.start};
+  for (const ByteCountSample& sample : record.acknowledged) {
+    if (window.contains(sample.time)) times.push_back(sample.time);
+  }
+  times.push_back(window.end);
+  Interval longest{window.start, window.start};
+  for (std::size_t next = 1; next < times.size(); ++next) {
+    if (times[next] - times[next - 1] > longest.end - longest.start)
+      longest = {times[next - 1], times[next]};
+  }
+  context.summary.distributions["file_stall_ms"].add({to_milliseconds(longest.end - longest.start),
+                                                      transfer.source, transfer.target,
+                                                      longest.start});
+}
+
 void check_transfer_liveness(const AnalysisContext& context, Index index, RunTime start) {
   const Transfer& transfer = context.world.transfers[index];
   const TransferRecord& record = context.record.transfers[index];
   const RunTime end = context.world.scenario.duration;
-  const bool is_reachable =
-      std::ranges::all_of(list_path_periods(context.world, transfer.source, transfer.target),
-                          [&](const PathPeriod& period) {
-                            return period.is_reachable || !period.interval.overlaps({start, end});
-                          });
+  const bool is_reachable = is_always_reachable(context.world, transfer, {start, end});
   const bool is_finished = record.completion_time < end && record.receive_time < end;
   const std::uint64_t byte_count = get_byte_count(record.acknowledged, end);
   if (transfer.start > start || !is_reachable || is_finished ||
@@ -118,6 +146,7 @@ void measure_files(const AnalysisContext& context) {
   std::vector<Index> transfers;
   for (Index index = 0; index < world.transfers.size(); ++index) {
     const Transfer& transfer = world.transfers[index];
+    measure_stall(context, index);
     if (!has_local_path(world, transfer.source, transfer.target, transfer.start))
       transfers.push_back(index);
   }

@@ -51,8 +51,7 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
                            .is_metered = is_metered(*path),
                            .rtt = path->estimate.get_rtt(),
                            .overhead_size = overhead_size,
-                           .max_payload_size = packet_size - overhead_size,
-                           .congestion_time = path->get_congestion_time()});
+                           .max_payload_size = packet_size - overhead_size});
   }
   return file_paths_;
 }

@@ -13,7 +13,6 @@ namespace {
 constexpr double kInitialBytesPerRoundTrip = 1200;
 constexpr double kGroupInitialRate = 4000;
 constexpr double kMinInitialRate = 8000;
-constexpr double kMaxInitialRate = 125'000;
 
 }  // namespace
 
@@ -21,10 +20,9 @@ std::unique_ptr<CongestionController> create_congestion_controller(FileCongestio
                                                                    Duration rtt, bool is_in_group,
                                                                    TimePoint now) {
   const double rtt_seconds = to_seconds(std::max<Duration>(rtt, 1ms));
-  const double rate =
-      is_in_group && rtt_seconds > kMaxLocalRtt
-          ? kGroupInitialRate
-          : std::clamp(kInitialBytesPerRoundTrip / rtt_seconds, kMinInitialRate, kMaxInitialRate);
+  const double rate = is_in_group && rtt_seconds > kMaxLocalRtt
+                          ? kGroupInitialRate
+                          : std::max(kInitialBytesPerRoundTrip / rtt_seconds, kMinInitialRate);
   if (algorithm == FileCongestionControl::kDeliveryRate) {
     return std::make_unique<DeliveryRateController>(rate, rtt_seconds, now);
   }

@@ -23,6 +23,8 @@ struct LinkUsage {
   /// Whether either end has calls with several peers. The voice load of a group rises by many
   /// streams at once, so files must leave unused capacity instead of waiting for a queue.
   bool is_in_group = false;
+  /// The sum of the pacing rates of the connection's paths.
+  double connection_rate = 0;
 };
 
 /// What one acknowledgement tells about its largest packet.

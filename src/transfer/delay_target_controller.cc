@@ -14,11 +14,15 @@ constexpr double kFeedbackMargin = 0.020;
 constexpr double kOvershootBudget = 0.010;
 /// No call fits a longer round trip, so the budget grows with the excess.
 constexpr double kMaxVoiceRtt = 0.220;
-/// The relative growth per second at kReferenceRate. It falls with the square root of the rate,
-/// which makes the shares of one bottleneck converge.
+/// A connection with 1 Mbit/s is not one of many that start together on a full link, so its startup
+/// may build a queue of this part of the feedback delay.
+constexpr double kFastConnectionRate = 125'000;
+constexpr double kFastOvershootFraction = 0.15;
+/// The relative growth per second at kReferenceRate. It falls with the square root of a higher
+/// rate. Below, all senders add the same bytes per second, which makes their shares converge.
 constexpr double kSteadyGrowth = 0.15;
 constexpr double kReferenceRate = 125'000;
-constexpr double kMaxSteadyGrowth = 0.5;
+constexpr double kMaxSteadyGrowth = 1;
 /// Without a queue for this long, the capacity has probably grown, and the growth accelerates.
 constexpr double kAccelerationDelay = 1.0;
 constexpr double kGrowthAcceleration = 0.6;
@@ -28,6 +32,8 @@ constexpr double kReferenceFeedbackDelay = 0.100;
 /// The rate grows only while at least this part of it is delivered.
 constexpr double kMinDeliveredFraction = 0.5;
 constexpr double kStartupExitFactor = 0.9;
+/// During exponential growth, the measured delivery rate is behind the true one by up to this.
+constexpr double kDeliveryRateLag = 1.25;
 constexpr double kDecreaseFactor = 0.96;
 /// After a deeper decrease, the rate returns quickly to this part of the rate before the queue.
 constexpr double kMinRecoveryFactor = 0.85;
@@ -52,10 +58,21 @@ constexpr double kRandomLossGain = 1.0 / 16;
 constexpr Duration kStandingQueueTimeout = 4s;
 /// A larger constant delay is more likely a full queue.
 constexpr double kMaxRouteChange = 0.100;
+/// A sender competes once a queue has kept it below 64 kbit/s for this long, and the queue is long.
+/// At each of TCP's decreases, the queue may seem to vanish for a moment.
+constexpr Duration kStarvationTimeout = 2s;
+/// In a group, the queue is more likely an overload by calls.
+constexpr Duration kGroupStarvationTimeout = 4s;
+constexpr double kMaxStarvedRate = 8 * kMinFileRate;
+constexpr Duration kMaxStarvedQueueGap = 700ms;
 constexpr double kMinCompetingDelay = 0.050;
 /// Competing senders could keep each other's queue standing, so each one tests for that again.
 constexpr Duration kMaxCompetingTime = 30s;
-constexpr double kMaxCompetingGrowth = 0.3;
+/// After TCP's decreases, the queue is back at this part of its maximum within this time.
+constexpr double kLongQueueFraction = 0.6;
+constexpr Duration kTcpRecoveryTime = 3s;
+constexpr double kTcpPacketSize = 1500;
+constexpr double kMaxCompetingGrowth = 0.6;
 constexpr double kCompetingLossFactor = 0.8;
 constexpr unsigned kMaxOverloadedIntervalCount = 3;
 
@@ -85,18 +102,23 @@ DelayTargetController::DelayTargetController(double initial_rate, double rtt, Ti
       rate_(initial_rate),
       min_rtt_(rtt),
       rtt_(rtt),
-      sample_time_(now) {}
+      sample_time_(now),
+      unstarved_time_(now) {}
 
 void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& sample,
                                                    QueueDelayEstimator& queue) {
   min_rtt_ = sample.min_rtt;
   leaves_headroom_ = sample.link_usage.is_in_group && min_rtt_ > kMaxLocalRtt;
   rtt_ = sample.rtt;
+  is_connection_fast_ = sample.link_usage.connection_rate > kFastConnectionRate;
+  max_delivery_rate_ = std::max(max_delivery_rate_, sample.delivery_rate);
   threshold_ = queue.get_threshold();
   const double elapsed_time =
       std::min(to_seconds(sample.now - sample_time_),
                2 * std::max(get_feedback_delay(), get_packet_interval(sample)));
   sample_time_ = sample.now;
+  if (rate_ > kMaxStarvedRate || sample.now - queue_time_ > kMaxStarvedQueueGap)
+    unstarved_time_ = sample.now;
   if (mode_ == Mode::kCompeting) return compete(sample, queue, elapsed_time);
 
   const double excess_delay = queue.get_queue_delay() - threshold_;
@@ -114,6 +136,7 @@ void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& 
     if (!queue.is_base_falling()) increase_rate(sample, elapsed_time);
     return;
   }
+  queue_time_ = sample.now;
   const double drain_time = std::max(2 * get_feedback_delay(), kMinDrainTime);
   drain_factor_ = std::max(1 - queue.get_queue_delay() / drain_time, kMinDrainFactor);
   if (sample.send_time > decrease_time_ + kDecreaseSettlingTime) decrease_rate(sample, queue);
@@ -121,6 +144,10 @@ void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& 
   if (excess_delay > kLongQueueDelay && queue.get_gradient() > -kFlatGradient)
     rate_ = std::max(std::min(rate_, sample.delivery_rate), kMinFileRate);
   track_standing_queue(sample, queue);
+  const Duration timeout = leaves_headroom_ ? kGroupStarvationTimeout : kStarvationTimeout;
+  if (sample.now - unstarved_time_ >= timeout && queue.get_queue_delay() > kMinCompetingDelay) {
+    start_competing(queue.get_queue_delay(), sample.now);
+  }
 }
 
 void DelayTargetController::increase_rate(const AcknowledgementSample& sample,
@@ -138,8 +165,9 @@ double DelayTargetController::get_steady_growth(const AcknowledgementSample& sam
                         kHeadroomAcceleration * std::max(excess_time, 0.0),
                     get_max_growth());
   }
+  const double rate_ratio = kReferenceRate / link_rate;
   const double probing =
-      std::min(kSteadyGrowth * std::sqrt(kReferenceRate / link_rate), kMaxSteadyGrowth);
+      std::min(kSteadyGrowth * std::max(rate_ratio, std::sqrt(rate_ratio)), kMaxSteadyGrowth);
   const double time_scale = std::max(get_feedback_delay() / kReferenceFeedbackDelay, kMinTimeScale);
   const double quiet_time = to_seconds(sample.now - decrease_time_) / time_scale;
   const double acceleration =
@@ -166,11 +194,14 @@ void DelayTargetController::decrease_rate(const AcknowledgementSample& sample,
   const double delivered_fraction = 1 / (1 + std::clamp(queue.get_gradient(), 0.0, 4.0));
   if (!standing_queue_) {
     queue_checkpoint_ = create_checkpoint(sample.now);
-    const double factor = mode_ == Mode::kStartup ? kStartupExitFactor : kDecreaseFactor;
-    rate_ = std::min(rate_, sample.send_rate) * delivered_fraction * factor;
-    recovery_rate_ = mode_ == Mode::kStartup
-                         ? rate_
-                         : std::max(rate_, queue_checkpoint_->rate * kMinRecoveryFactor);
+    rate_ = std::min(rate_, sample.send_rate) * delivered_fraction;
+    if (mode_ == Mode::kStartup) {
+      recovery_rate_ = rate_ =
+          std::min(rate_, max_delivery_rate_ * kDeliveryRateLag) * kStartupExitFactor;
+    } else {
+      rate_ *= kDecreaseFactor;
+      recovery_rate_ = std::max(rate_, queue_checkpoint_->rate * kMinRecoveryFactor);
+    }
   } else if (queue.get_gradient() > -(1 - kDecreaseFactor)) {
     rate_ *= delivered_fraction * kStandingQueueFactor;
   }
@@ -197,12 +228,7 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
   if (standing.max_delay - standing.min_delay < threshold_ &&
       standing.min_delay < kMaxRouteChange) {
     queue.raise_base(standing.min_delay);  // A constant delay is a longer route.
-
     handle_restart(sample.now);
-  } else if (standing.min_delay > kMinCompetingDelay) {
-    rate_ = std::max(recovery_rate_ / 2, initial_rate_);
-    max_competing_delay_ = standing.max_delay;
-    enter_mode(Mode::kCompeting, sample.now);
   }
   standing_queue_.reset();
 }
@@ -214,19 +240,33 @@ void DelayTargetController::make_headroom(TimePoint now) {
   loss_test_.reset();
 }
 
+void DelayTargetController::start_competing(double queue_delay, TimePoint now) {
+  const bool is_resumed = now - competition_.long_queue_time < kMaxCompetingTime;
+  rate_ = std::max({recovery_rate_ / 2, initial_rate_, is_resumed ? competition_.final_rate : 0});
+  competition_ = {queue_delay, now};
+  unstarved_time_ = now;
+  enter_mode(Mode::kCompeting, now);
+}
+
 void DelayTargetController::compete(const AcknowledgementSample& sample,
                                     const QueueDelayEstimator& queue, double elapsed_time) {
-  max_competing_delay_ = std::max(max_competing_delay_, queue.get_queue_delay());
-  // TCP's own decreases leave more than half of a long queue.
-  if (queue.get_queue_delay() < max_competing_delay_ / 2 ||
+  competition_.max_delay = std::max(competition_.max_delay, queue.get_queue_delay());
+  if (queue.get_queue_delay() >= competition_.max_delay * kLongQueueFraction)
+    competition_.long_queue_time = sample.now;
+  if (sample.now - competition_.long_queue_time > kTcpRecoveryTime ||
       sample.now - mode_time_ > kMaxCompetingTime) {
+    competition_.final_rate = rate_ * kCompetingLossFactor;
     decrease_time_ = sample.now;
     return enter_mode(Mode::kSteady, sample.now);
   }
-  if (sample.delivery_rate < kMinDeliveredFraction * sample.send_rate) return;
-  // One packet per round trip, as in TCP Reno.
-  const double slope = static_cast<double>(sample.packet_size) / (rtt_ * rtt_);
-  rate_ += std::min(slope, kMaxCompetingGrowth * rate_) * elapsed_time;
+  // Growth into a short queue would replace the TCP flow that may have ended.
+  if (sample.is_application_limited || competition_.long_queue_time != sample.now) return;
+  // As in TCP Reno: exponential until the first loss, then one packet per round trip.
+  const double exponential_slope = kMaxCompetingGrowth * rate_;
+  const double linear_slope = kTcpPacketSize / (rtt_ * rtt_);
+  rate_ +=
+      (competition_.has_seen_loss ? std::min(linear_slope, exponential_slope) : exponential_slope) *
+      elapsed_time;
 }
 
 void DelayTargetController::handle_loss_interval(const LossInterval& interval, TimePoint now) {
@@ -240,12 +280,16 @@ void DelayTargetController::handle_loss_interval(const LossInterval& interval, T
       loss_ratio > kMaxRandomLossRatio ||
       interval.burst_count > kMaxRandomBurstRatio * interval.packet_count + kMinExcessBurstCount;
   if (mode_ == Mode::kCompeting) {
-    if (loss_ratio > 0) rate_ *= kCompetingLossFactor;
+    if (loss_ratio > 0) {
+      rate_ *= kCompetingLossFactor;
+      competition_.has_seen_loss = true;
+    }
     // TCP does not cause this much loss. The link is overloaded by traffic that cannot yield.
-    overloaded_interval_count_ =
-        burst_ratio > kMaxRandomBurstRatio ? overloaded_interval_count_ + 1 : 0;
-    if (overloaded_interval_count_ >= kMaxOverloadedIntervalCount) {
+    competition_.overloaded_interval_count =
+        burst_ratio > kMaxRandomBurstRatio ? competition_.overloaded_interval_count + 1 : 0;
+    if (competition_.overloaded_interval_count >= kMaxOverloadedIntervalCount) {
       rate_ = kMinFileRate;
+      unstarved_time_ = now;
       enter_mode(Mode::kSteady, now);
     }
   } else if (mode_ == Mode::kStartup && !is_overloaded) {
@@ -270,7 +314,7 @@ void DelayTargetController::handle_loss_interval(const LossInterval& interval, T
 
 void DelayTargetController::handle_restart(TimePoint now) {
   rate_ = std::max(rate_ / 4, initial_rate_);
-  sample_time_ = now;
+  unstarved_time_ = sample_time_ = now;
   enter_mode(Mode::kStartup, now);
 }
 
@@ -288,6 +332,7 @@ void DelayTargetController::restore_checkpoint(const Checkpoint& checkpoint) {
 void DelayTargetController::enter_mode(Mode mode, TimePoint now) {
   mode_ = mode;
   mode_time_ = now;
+  max_delivery_rate_ = 0;
   drain_factor_ = 1;
   standing_queue_.reset();
   loss_test_.reset();
@@ -298,7 +343,9 @@ double DelayTargetController::get_feedback_delay() const { return min_rtt_ + kFe
 /// Growth g per second past the capacity builds a queue of g * t^2 / 2 in the time t.
 double DelayTargetController::get_max_growth() const {
   const double delay = get_feedback_delay();
-  const double budget = kOvershootBudget + std::max(min_rtt_ - kMaxVoiceRtt, 0.0) / 2;
+  double budget = kOvershootBudget + std::max(min_rtt_ - kMaxVoiceRtt, 0.0) / 2;
+  if (mode_ == Mode::kStartup && is_connection_fast_)
+    budget = std::max(budget, delay * kFastOvershootFraction);
   const double growth = std::min(2 * budget / (delay * delay), std::numbers::ln2 / delay);
   return leaves_headroom_ ? std::min(growth, kMaxGroupGrowth) : growth;
 }
@@ -309,7 +356,11 @@ double DelayTargetController::get_pacing_rate() const {
 
 double DelayTargetController::get_window() const {
   // The smoothed RTT includes the queue on the return path, which must not limit this direction.
-  return rate_ * (rtt_ + kFeedbackMargin + threshold_);
+  const double window = rate_ * (rtt_ + kFeedbackMargin + threshold_);
+  if (mode_ != Mode::kStartup) return window;
+  // On a short path, the rate passes the capacity several times over before a queue shows.
+  return std::min(window,
+                  max_delivery_rate_ * (min_rtt_ + std::max(2 * min_rtt_, kFeedbackMargin)));
 }
 
 }  // namespace roamlink

@@ -35,6 +35,14 @@ class DelayTargetController final : public CongestionController {
     bool is_confirmed = false;
   };
 
+  struct Competition {
+    double max_delay = 0;
+    TimePoint long_queue_time = kDistantPast;  ///< When the queue was last near `max_delay`.
+    double final_rate = 0;                     ///< Where a competition that follows soon starts.
+    bool has_seen_loss = false;
+    unsigned overloaded_interval_count = 0;
+  };
+
   /// The state before a decrease, which is restored if the decrease proves unnecessary.
   struct Checkpoint {
     double rate = 0;
@@ -53,6 +61,7 @@ class DelayTargetController final : public CongestionController {
   void decrease_rate(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void track_standing_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void make_headroom(TimePoint now);
+  void start_competing(double queue_delay, TimePoint now);
   void compete(const AcknowledgementSample& sample, const QueueDelayEstimator& queue,
                double elapsed_time);
   [[nodiscard]] Checkpoint create_checkpoint(TimePoint now) const;
@@ -63,20 +72,22 @@ class DelayTargetController final : public CongestionController {
   [[nodiscard]] double get_steady_growth(const AcknowledgementSample& sample) const;
 
   Mode mode_ = Mode::kStartup;
-
   TimePoint mode_time_;
   double initial_rate_;
   double rate_;
   double recovery_rate_ = 0;  ///< The estimated share when the last queue began.
+  bool is_connection_fast_ = false;
   bool leaves_headroom_ = false;
   TimePoint headroom_time_ = kDistantPast;  ///< Of the last decrease that made headroom.
-  double max_competing_delay_ = 0;
-  unsigned overloaded_interval_count_ = 0;
-  double drain_factor_ = 1;  ///< Scales `rate_` while a queue exists.
+  double max_delivery_rate_ = 0;            ///< Since the mode began.
+  Competition competition_;                 ///< The current or the last one.
+  double drain_factor_ = 1;                 ///< Scales `rate_` while a queue exists.
   double min_rtt_;
   double rtt_;
   double threshold_ = 0;
   TimePoint sample_time_;
+  TimePoint queue_time_ = kDistantPast;  ///< Of the last sample above the threshold.
+  TimePoint unstarved_time_;
   TimePoint decrease_time_ = kDistantPast;
   double decrease_delay_ = 0;  ///< The queueing delay that caused the last decrease.
   std::optional<StandingQueue> standing_queue_;

@@ -14,10 +14,10 @@ constexpr double kMaxCrowdedRate = 500'000;
 /// Before this, a low rate shows only that the transfer is starting.
 constexpr Duration kMinConnectionAge = 6s;
 /// Phones take several seconds to attach and call again. The jitter spreads the restarts.
-constexpr Duration kMinPause = 8s;
-constexpr Duration kPauseJitter = 4s;
-/// A flapping link stops files for at most about half of the time.
-constexpr Duration kMinPauseInterval = 10s;
+constexpr Duration kMinThrottleTime = 8s;
+constexpr Duration kThrottleJitter = 4s;
+/// A flapping link throttles files for at most about half of the time.
+constexpr Duration kMinThrottleInterval = 10s;
 
 }  // namespace
 
@@ -30,10 +30,10 @@ void FailoverGuard::handle_observation(const Observation& observation, RandomSou
   }
   if (detect_failover(observation, link_pairs, now) && observation.is_in_group &&
       observation.remote_rate < kMaxCrowdedRate && now - start_time_ >= kMinConnectionAge &&
-      now - pause_end_ >= kMinPauseInterval) {
-    pause_end_ = now + kMinPause + generate_jitter(random, kPauseJitter);
+      now - throttle_end_ >= kMinThrottleInterval) {
+    throttle_end_ = now + kMinThrottleTime + generate_jitter(random, kThrottleJitter);
   }
-  if (now >= pause_end_) {
+  if (now >= throttle_end_) {
     failed_link_pairs_.reset();
     return;
   }
@@ -41,7 +41,7 @@ void FailoverGuard::handle_observation(const Observation& observation, RandomSou
   if (!has_recovered) return;
   failed_link_pairs_.reset();
   // The previous paths work again, so the outage was packet loss and no call changed its network.
-  if (!observation.has_unused_path) pause_end_ = now;
+  if (!observation.has_unused_path) throttle_end_ = now;
 }
 
 bool FailoverGuard::detect_failover(const Observation& observation, LinkPairSet link_pairs,

@@ -9,9 +9,9 @@
 
 namespace roamlink {
 
-/// Pauses the files of one connection when a network fails under a crowd. All calls of that
-/// network then move to the remaining ones, which they may fill by themselves, and even the lowest
-/// file rate would leave a queue there. See journal/file-headroom.md.
+/// Throttles the files of one connection when a network fails under a group. All calls of that
+/// network then move to the remaining ones, which they may fill by themselves, so files must yield
+/// before a queue appears. See journal/file-headroom.md.
 class FailoverGuard {
  public:
   /// The state of the connection's paths.
@@ -28,8 +28,8 @@ class FailoverGuard {
   explicit FailoverGuard(TimePoint now) : start_time_(now) {}
 
   void handle_observation(const Observation& observation, RandomSource& random, TimePoint now);
-  /// Returns the time until which paths that are not local send no file bytes.
-  [[nodiscard]] TimePoint get_pause_end() const { return pause_end_; }
+  /// Returns whether the paths that are not local must send no more than progress needs.
+  [[nodiscard]] bool is_throttling(TimePoint now) const { return now < throttle_end_; }
 
  private:
   using LinkPairSet = std::bitset<kMaxLinkCount * kMaxLinkCount>;
@@ -38,11 +38,11 @@ class FailoverGuard {
                                      TimePoint now);
 
   LinkPairSet known_link_pairs_;
-  LinkPairSet failed_link_pairs_;  ///< The pairs that have had no path during the current pause.
+  LinkPairSet failed_link_pairs_;  ///< The pairs that have had no path while throttling.
   TimePoint start_time_;
   TimePoint missing_time_ = kNever;  ///< Since when a known pair of links has had no path.
   TimePoint suspicion_time_ = kDistantPast;
-  TimePoint pause_end_ = kDistantPast;
+  TimePoint throttle_end_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -169,6 +169,12 @@ bool IncomingTransfer::handle_segment(const FileSegment& segment) {
   return attempt_->buffer->insert(segment.offset, segment.data);
 }
 
+std::uint64_t IncomingTransfer::get_granted_size() const {
+  const std::uint64_t end =
+      record_.is_size_final ? std::min(attempt_->limit, record_.size) : attempt_->limit;
+  return end - std::min(end, record_.acknowledged.size);
+}
+
 bool IncomingTransfer::has_all_bytes() const {
   return attempt_->final_digest &&
          attempt_->buffer->get_contiguous_offset() >= attempt_->final_digest->size;

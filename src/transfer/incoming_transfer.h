@@ -29,11 +29,13 @@ class IncomingTransfer final : public StoredTransfer {
   void handle_abort(TransferFailure failure, TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
-  // Precondition for the next five methods: an attempt exists.
+  // Precondition for the next six methods: an attempt exists.
   void handle_repeated_offer();
   void handle_query(const TransferQuery& query, TimePoint now);
   /// Returns false if the packet must not be acknowledged.
   bool handle_segment(const FileSegment& segment);
+  /// Returns how many bytes past the durable offset the sender may send.
+  [[nodiscard]] std::uint64_t get_granted_size() const;
   /// Starts a due write and returns a due message. The limit is `window` past the durable offset.
   [[nodiscard]] std::optional<TransferMessage> advance(std::uint64_t window, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;

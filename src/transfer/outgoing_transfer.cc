@@ -48,7 +48,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
       has_reached_peer_(true) {
   if (record_.phase == RecordPhase::kCompleted) {
-    raise_event(TransferCompletedEvent{record_.id, record_.size});
+    raise_completed_event();
   }
 }
 
@@ -88,7 +88,7 @@ void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspecte
   if (record_.phase == RecordPhase::kCompleted) {
     is_running_ = false;
     raise_started_event();
-    if (!is_saving_) raise_event(TransferCompletedEvent{record_.id, record_.size});
+    if (!is_saving_) raise_completed_event();
     return;
   }
   if (record_.kind != TransferKind::kStream) record_ = std::move(*inspected);
@@ -184,7 +184,7 @@ void OutgoingTransfer::handle_record_saved(TransferRecord saved, TimePoint now) 
     raise_event(TransferProgressEvent{current.id, current.acknowledged.size, current.size});
   }
   if (current.phase == RecordPhase::kCompleted) {
-    raise_event(TransferCompletedEvent{current.id, current.size});
+    raise_completed_event();
   }
   save_record(now);
 }
@@ -258,6 +258,10 @@ void OutgoingTransfer::start_sending(const TransferAcceptance& acceptance, TimeP
   raise_started_event();
   save_record(now);
   request_advance();
+}
+
+void OutgoingTransfer::raise_completed_event() {
+  raise_event(TransferCompletedEvent{record_.id, record_.size, record_.peer, record_.name});
 }
 
 void OutgoingTransfer::raise_started_event() {

@@ -91,6 +91,7 @@ class OutgoingTransfer final : public StoredTransfer {
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
   void remove(TimePoint now);
   void raise_started_event();
+  void raise_completed_event();
   [[nodiscard]] bool is_awaiting_answer() const;
 
   std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.

@@ -28,11 +28,16 @@ PathGroup::~PathGroup() {
 
 void PathGroup::advance(TimePoint now) {
   if (now >= refresh_time_) refresh_selection(now);
-  for (PathSender* sender : selected_) sender->handle_timeout(now);
+  for (const auto& sender : senders_) {
+    if (sender) sender->handle_timeout(now, is_selected(*sender));
+  }
 }
 
 void PathGroup::suspend(TimePoint now) {
-  replace_selection({}, now);
+  replace_selection({});
+  for (const auto& sender : senders_) {
+    if (sender) sender->abandon_packets(now);
+  }
   invalidate_paths();
   unmetered_time_ = kNever;
   failover_guard_.reset();
@@ -82,15 +87,24 @@ void PathGroup::refresh_selection(TimePoint now) {
   for (const FilePath& path : paths) {
     if (PathSender* sender = find_sender(path.id)) selection.push_back(sender);
   }
-  replace_selection(selection, now);
+  replace_selection(selection);
   for (const FilePath& path : paths) {
     if (find_sender(path.id) != nullptr) continue;
     selection.push_back(create_sender(path, now));
-    replace_selection(selection, now);
+    replace_selection(selection);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
+  throttle_paths(now);
+}
+
+/// While the guard throttles, progress is left to the responsive path with the shortest round trip.
+void PathGroup::throttle_paths(TimePoint now) {
+  Throttle throttle =
+      failover_guard_->is_throttling(now) ? Throttle::kMinimumRate : Throttle::kNone;
   for (PathSender* sender : selected_) {
-    sender->set_pause_end(sender->is_local() ? kDistantPast : failover_guard_->get_pause_end());
+    sender->set_throttle(sender->is_local() ? Throttle::kNone : throttle, now);
+    if (throttle == Throttle::kMinimumRate && sender->is_responsive())
+      throttle = Throttle::kStopped;
   }
 }
 
@@ -103,15 +117,18 @@ double PathGroup::get_remote_rate(TimePoint now) const {
   return rate;
 }
 
-void PathGroup::replace_selection(std::vector<PathSender*> selection, TimePoint now) {
-  for (PathSender* sender : selected_) {
+void PathGroup::replace_selection(std::vector<PathSender*> selection) {
+  for (const PathSender* sender : selected_) {
     --context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-    if (std::ranges::find(selection, sender) == selection.end()) sender->abandon_packets(now);
   }
   selected_ = std::move(selection);
   for (const PathSender* sender : selected_) {
     ++context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
   }
+}
+
+bool PathGroup::is_selected(const PathSender& sender) const {
+  return std::ranges::find(selected_, &sender) != selected_.end();
 }
 
 PathSender* PathGroup::find_sender(PathId id) const {
@@ -124,9 +141,9 @@ PathSender* PathGroup::find_sender(PathId id) const {
 PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   auto* slot = std::ranges::min_element(senders_, {}, [&](const auto& sender) {
     if (!sender) return TimePoint::min();
-    const bool is_selected = std::ranges::find(selected_, sender.get()) != selected_.end();
-    return is_selected ? kNever : sender->get_data_time();
+    return is_selected(*sender) ? kNever : sender->get_data_time();
   });
+  if (*slot) (*slot)->abandon_packets(now);
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
   auto controller = create_congestion_controller(context_.tuning.file_congestion_control, path.rtt,
@@ -143,7 +160,9 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
   is_peer_in_group_ = message.is_in_group;
   const unsigned path_count =
       context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-  sender->handle_acknowledgement(message, {std::max(path_count, 1U), is_in_group()}, now);
+  LinkUsage usage{std::max(path_count, 1U), is_in_group()};
+  for (const PathSender* selected : selected_) usage.connection_rate += selected->get_pacing_rate();
+  sender->handle_acknowledgement(message, usage, now);
 }
 
 void PathGroup::send_message(const TransferMessage& message, TimePoint now) {
@@ -171,6 +190,10 @@ LinkSet PathGroup::get_used_links(TimePoint now) const {
 
 TimePoint PathGroup::get_next_timeout() const {
   TimePoint timeout = refresh_time_;
+  for (const auto& sender : senders_) {
+    if (sender && sender->has_packets_in_flight())
+      timeout = std::min(timeout, sender->get_next_timeout());
+  }
   for (const PathSender* sender : selected_) {
     timeout = std::min({timeout, sender->get_next_timeout(), sender->get_send_time()});
   }

@@ -50,9 +50,11 @@ class PathGroup {
   [[nodiscard]] std::vector<FilePath> choose_paths(std::span<const FilePath> paths, TimePoint now);
   [[nodiscard]] bool is_in_group() const { return context_.is_in_group || is_peer_in_group_; }
   [[nodiscard]] double get_remote_rate(TimePoint now) const;
+  [[nodiscard]] bool is_selected(const PathSender& sender) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
-  void replace_selection(std::vector<PathSender*> selection, TimePoint now);
+  void throttle_paths(TimePoint now);
+  void replace_selection(std::vector<PathSender*> selection);
 
   static constexpr std::size_t kFileSpaceCount =
       kPacketSpaceCount - to_underlying(PacketSpace::kFirstFile);
@@ -60,7 +62,8 @@ class PathGroup {
   TransferContext& context_;
   PeerChannel& channel_;
   std::vector<LostSegment> lost_segments_;
-  /// Indexed by packet space. A sender outlives its selection until its space is needed.
+  /// Indexed by packet space. A sender outlives its selection until its space is needed, and
+  /// awaits its packets: a queue of 300 ms suspends the lease again and again, but loses nothing.
   std::array<std::unique_ptr<PathSender>, kFileSpaceCount> senders_;
   std::vector<PathSender*> selected_;
   TimePoint refresh_time_ = kDistantPast;

@@ -24,6 +24,11 @@ constexpr Duration kIdleRestartTime = 3s;
 constexpr Duration kMinLossInterval = 400ms;
 constexpr unsigned kMinLossIntervalPacketCount = 20;
 constexpr unsigned kBlackHoleLossCount = 4;
+/// Longer than a burst of loss. Small packets that still pass prevent a timeout.
+constexpr Duration kBlackHoleTime = 500ms;
+/// Together a tenth of a voice stream, with progress more often than every 500 ms.
+constexpr std::size_t kThrottledPacketSize = 200;
+constexpr Duration kThrottledPacketInterval = 330ms;
 
 }  // namespace
 
@@ -43,19 +48,30 @@ PathSender::PathSender(const FilePath& path, PacketSpace space,
       loss_interval_time_(now),
       pacing_time_(now) {}
 
-bool PathSender::is_window_full() const {
-  return static_cast<double>(size_in_flight_) >= controller_->get_window() &&
-         size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
+bool PathSender::is_blocked() const {
+  const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_->get_window() &&
+                              size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
+  return is_window_full || !is_responsive() || throttle_ == Throttle::kStopped;
 }
 
-std::size_t PathSender::get_segment_size(TimePoint now) {
-  if (!is_responsive() || std::max(pacing_time_, pause_end_) > now || is_window_full()) return 0;
+void PathSender::set_throttle(Throttle throttle, TimePoint now) {
+  const Throttle previous = std::exchange(throttle_, throttle);
+  if (throttle == Throttle::kNone && previous == Throttle::kMinimumRate)
+    controller_->handle_restart(now);
+}
+
+std::size_t PathSender::choose_packet_size(TimePoint now) {
+  if (throttle_ != Throttle::kNone) return kThrottledPacketSize;
   const double rate = controller_->get_pacing_rate();
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
   if (rate > kFullPacketRate) sends_small_packets_ = false;
-  next_packet_size_ = sends_small_packets_
-                          ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
-                          : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
+  return sends_small_packets_ ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
+                              : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
+}
+
+std::size_t PathSender::get_segment_size(TimePoint now) {
+  if (pacing_time_ > now || is_blocked()) return 0;
+  next_packet_size_ = choose_packet_size(now);
   return next_packet_size_ - path_.overhead_size - kMaxSegmentHeaderSize;
 }
 
@@ -68,7 +84,8 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
                     .size = data.size() + kMaxSegmentHeaderSize + path_.overhead_size};
   packet.is_mtu_probe = packet.size > mtu_.get_confirmed_size();
-  packet.has_regular_size = packet.size == next_packet_size_ && !packet.is_mtu_probe;
+  packet.has_regular_size =
+      packet.size == next_packet_size_ && !packet.is_mtu_probe && throttle_ == Throttle::kNone;
   if (!send_packet({path_.local_link, handle, offset, data}, packet, now)) {
     lost_segments_.push_back(packet.segment);
     return false;
@@ -79,6 +96,8 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
                                                controller_->get_pacing_rate());
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit) +
                  std::chrono::duration_cast<Duration>(interval);
+  if (throttle_ != Throttle::kNone)
+    pacing_time_ = std::max(pacing_time_, now + kThrottledPacketInterval);
   return true;
 }
 
@@ -139,7 +158,7 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
     if (is_lost) return mtu_.handle_probe_lost(packet.size, now);
     return mtu_.handle_probe_acknowledged(packet.size);
   }
-  if (packet.size > MtuSearch::kBaseSize) large_loss_count_ = is_lost ? large_loss_count_ + 1 : 0;
+  if (packet.size > MtuSearch::kBaseSize) record_large_packet(packet, is_lost);
   // Earlier packets do not reflect the controller's response to the previous interval.
   if (packet.send_time < loss_interval_time_) return;
   ++loss_interval_.packet_count;
@@ -148,6 +167,19 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
     if (std::exchange(latest_lost_number_, packet.number) != packet.number - 1)
       ++loss_interval_.burst_count;
   }
+}
+
+void PathSender::record_large_packet(const SentPacket& packet, bool is_lost) {
+  if (large_loss_count_ == 0) first_large_loss_time_ = packet.send_time;
+  large_loss_count_ = is_lost ? large_loss_count_ + 1 : 0;
+  if (packet.send_time - first_large_loss_time_ >= kBlackHoleTime) detect_black_hole();
+}
+
+/// Returns to the base size if several larger packets were lost in a row.
+void PathSender::detect_black_hole() {
+  if (large_loss_count_ < kBlackHoleLossCount) return;
+  large_loss_count_ = 0;
+  mtu_.handle_black_hole();
 }
 
 void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
@@ -160,7 +192,8 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
   if (!first_delay_us_) first_delay_us_ = delay_us;
   const std::chrono::microseconds one_way_delay(
       static_cast<std::int32_t>(delay_us - *first_delay_us_));
-  queue_.add_sample(to_seconds(one_way_delay), packet.size, packet.send_time, packet.send_gap);
+  queue_.add_sample(to_seconds(one_way_delay), packet.size, packet.send_time, packet.send_gap,
+                    packet.send_rate);
   const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
   controller_->handle_acknowledgement(
       {.now = now,
@@ -221,9 +254,11 @@ TimePoint PathSender::get_silence_time() const {
   return send_time_ + std::min(backoff, kMaxProbeInterval);
 }
 
-void PathSender::handle_timeout(TimePoint now) {
+void PathSender::handle_timeout(TimePoint now, bool is_selected) {
   detect_losses(now);
-  if (now >= get_silence_time()) handle_silence(now);
+  if (now < get_silence_time()) return;
+  if (is_selected) return handle_silence(now);
+  abandon_packets(now);
 }
 
 /// Stops sending file bytes on the path and sends probes instead. The probes stay in flight, so
@@ -231,10 +266,7 @@ void PathSender::handle_timeout(TimePoint now) {
 void PathSender::handle_silence(TimePoint now) {
   constexpr std::size_t kMaxProbesInFlight = 8;
   if (is_responsive() || packets_.size() >= kMaxProbesInFlight) abandon_packets(now);
-  if (large_loss_count_ >= kBlackHoleLossCount) {
-    large_loss_count_ = 0;
-    mtu_.handle_black_hole();
-  }
+  detect_black_hole();
   if (++timeout_count_ > 1) channel_.report_path_timeout(path_.id, now);
   send_packet({path_.local_link, kProbeHandle}, {}, now);
   send_time_ = now;
@@ -254,11 +286,8 @@ TimePoint PathSender::get_next_timeout() const {
 }
 
 TimePoint PathSender::get_send_time() const {
-  const TimePoint ready_time = std::max(pacing_time_, pause_end_);
-  if (!is_responsive() || is_window_full() || application_limited_time_ >= ready_time) {
-    return kNever;
-  }
-  return std::max(ready_time, send_time_ + kPacingQuantum);
+  if (is_blocked() || application_limited_time_ >= pacing_time_) return kNever;
+  return std::max(pacing_time_, send_time_ + kPacingQuantum);
 }
 
 }  // namespace roamlink

@@ -16,6 +16,13 @@ struct LostSegment {
   IntegerRange range;
 };
 
+/// Overrides the congestion controller of a path. See FailoverGuard.
+enum class Throttle : std::uint8_t {
+  kNone,
+  kMinimumRate,  ///< Just enough small packets for regular progress.
+  kStopped,
+};
+
 /// Pacing, loss detection and packet sizing for the file packets of one path, which has a packet
 /// space of its own. Lost bytes are appended to `lost_segments` and may be resent on any path.
 class PathSender {
@@ -26,13 +33,13 @@ class PathSender {
              std::vector<LostSegment>& lost_segments, TimePoint now);
 
   [[nodiscard]] const FilePath& get_path() const { return path_; }
-  [[nodiscard]] PacketSpace get_space() const { return space_; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
   [[nodiscard]] double get_pacing_rate() const { return controller_->get_pacing_rate(); }
   [[nodiscard]] bool is_local() const {
     return to_seconds(std::min(min_rtt_, path_.rtt)) <= kMaxLocalRtt;
   }
+  [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
 
@@ -41,15 +48,14 @@ class PathSender {
   /// Returns false, and reports the bytes as lost, if the path has lost its lease.
   /// Precondition: `data` is not empty and fits `get_segment_size`.
   bool send_segment(TransferHandle handle, std::uint64_t offset, ByteView data, TimePoint now);
-  /// No file bytes are sent before `time`, which replaces the previous value.
-  void set_pause_end(TimePoint time) { pause_end_ = time; }
+  void set_throttle(Throttle throttle, TimePoint now);
   /// Records that the path could have sent, but no transfer had bytes for it.
   void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
 
   void handle_acknowledgement(const PacketAcknowledgement& message, const LinkUsage& link_usage,
                               TimePoint now);
-  /// Detects losses and probes an unresponsive path.
-  void handle_timeout(TimePoint now);
+  /// Detects losses and, if `is_selected`, probes an unresponsive path.
+  void handle_timeout(TimePoint now, bool is_selected);
   /// Reports all bytes in flight as lost, because the path is no longer used.
   void abandon_packets(TimePoint now);
 
@@ -73,6 +79,7 @@ class PathSender {
     TimePoint delivered_time;
   };
 
+  [[nodiscard]] std::size_t choose_packet_size(TimePoint now);
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
   void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
   void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
@@ -81,10 +88,13 @@ class PathSender {
   void detect_losses(TimePoint now);
   void report_loss_interval(TimePoint now);
   void handle_silence(TimePoint now);
+  void record_large_packet(const SentPacket& packet, bool is_lost);
+  void detect_black_hole();
   void drop_resolved_packets();
   [[nodiscard]] TimePoint get_loss_time() const;
   [[nodiscard]] TimePoint get_silence_time() const;
-  [[nodiscard]] bool is_window_full() const;
+  /// Returns whether something other than the pacer prevents sending.
+  [[nodiscard]] bool is_blocked() const;
 
   FilePath path_;
   PacketSpace space_;
@@ -109,8 +119,8 @@ class PathSender {
   std::optional<std::uint64_t> latest_lost_number_;
 
   bool sends_small_packets_ = true;
-  std::size_t next_packet_size_ = 0;
-  TimePoint pause_end_ = kDistantPast;
+  std::size_t next_packet_size_ = kSmallPacketSize;
+  Throttle throttle_ = Throttle::kNone;
   TimePoint pacing_time_;
   TimePoint send_time_ = kDistantPast;
   TimePoint data_time_ = kDistantPast;
@@ -118,6 +128,7 @@ class PathSender {
   unsigned timeout_count_ = 0;
   /// Consecutive lost packets above MtuSearch::kBaseSize, not counting probes.
   unsigned large_loss_count_ = 0;
+  TimePoint first_large_loss_time_;  ///< When the first of these was sent.
 };
 
 }  // namespace roamlink

@@ -26,8 +26,6 @@ struct FilePath {
   std::size_t overhead_size = 0;
   /// The largest payload that fits the local link's MTU and `kMaxDatagramSize`.
   std::size_t max_payload_size = 0;
-  /// When the voice or the checks of any connection last measured a queue on the path's links.
-  TimePoint congestion_time;
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.

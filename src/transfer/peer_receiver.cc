@@ -13,8 +13,10 @@ namespace {
 
 /// Above the sender's limit, because an attempt may linger here after the sender gave it up.
 constexpr std::size_t kMaxAttemptCount = 2 * kMaxActiveTransfersPerPeer;
-/// The transfers of one peer share this much window.
-constexpr std::uint64_t kMaxPeerWindow = 32 << 20;
+/// The transfers of one peer share this much window. A window cannot be taken back, so each also
+/// has a minimum, which makes 32 MiB in all.
+constexpr std::uint64_t kSharedWindow = 24 << 20;
+constexpr std::uint64_t kMinWindow = 256 << 10;
 /// An attempt without packets is dropped; its sender offers it again if it still exists.
 constexpr Duration kAttemptTimeout = 10min;
 
@@ -154,17 +156,29 @@ void PeerReceiver::advance(TimePoint now) {
     message.is_in_group = context_.is_in_group;
     send_message(message, space.route, now);
   }
+  advance_attempts(now);
+}
+
+void PeerReceiver::advance_attempts(TimePoint now) {
+  absl::erase_if(attempts_, [](const auto& entry) {
+    return entry.second.transfer->get_handle() != entry.first;
+  });
+  std::uint64_t granted_size = 0;
+  for (const auto& [handle, attempt] : attempts_)
+    granted_size += attempt.transfer->get_granted_size();
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     IncomingTransfer& transfer = *entry->second.transfer;
-    if (transfer.get_handle() == entry->first) {
-      const std::uint64_t window = std::min(kMaxTransferWindow, kMaxPeerWindow / attempts_.size());
-      if (auto message = transfer.advance(window, now)) send_message(*message, latest_route_, now);
-      // If the last message is lost, the sender's query is rejected and it repeats its offer.
-      if (!transfer.is_receiving() || now >= entry->second.packet_time + kAttemptTimeout) {
-        transfer.end_attempt(now);
-      }
-    }
-    entry = transfer.get_handle() == entry->first ? std::next(entry) : attempts_.erase(entry);
+    granted_size -= transfer.get_granted_size();
+    const std::uint64_t free_size = kSharedWindow - std::min(granted_size, kSharedWindow);
+    const std::uint64_t window = std::clamp(std::min(kSharedWindow / attempts_.size(), free_size),
+                                            kMinWindow, kMaxTransferWindow);
+    if (auto message = transfer.advance(window, now)) send_message(*message, latest_route_, now);
+    granted_size += transfer.get_granted_size();
+    // If the last message is lost, the sender's query is rejected and it repeats its offer.
+    const bool has_ended =
+        !transfer.is_receiving() || now >= entry->second.packet_time + kAttemptTimeout;
+    if (has_ended) transfer.end_attempt(now);
+    entry = has_ended ? attempts_.erase(entry) : std::next(entry);
   }
 }
 

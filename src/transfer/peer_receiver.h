@@ -49,6 +49,7 @@ class PeerReceiver {
     TimePoint packet_time;
   };
 
+  void advance_attempts(TimePoint now);
   void handle_offer(const TransferOffer& offer, TimePoint now);
   void handle_abort(const TransferAbort& abort, TimePoint now);
   [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,

@@ -23,14 +23,18 @@ constexpr double kJitterFactor = 3;
 }  // namespace
 
 void QueueDelayEstimator::add_sample(double delay, std::size_t packet_size, TimePoint send_time,
-                                     Duration send_gap) {
+                                     Duration send_gap, double send_rate) {
   if (!recent_samples_.empty()) {
     const double elapsed_time = std::max(to_seconds(send_time - recent_samples_.back().time), 0.0);
     raise_base(kMaxClockDrift * elapsed_time);
     base_decrease_ /= 1 + elapsed_time / kBaseDecreaseMemory;
   }
   const bool is_small = packet_size <= kSmallPacketSize;
-  if (!is_small && std::exchange(full_size_, packet_size) != packet_size) full_base_.reset();
+  if (!is_small && std::exchange(full_size_, packet_size) != packet_size) {
+    // The first packet of a new size may meet a queue, which must not become part of its base.
+    const double max_serialization_delay = static_cast<double>(packet_size) / send_rate;
+    full_base_ = std::min(delay, small_base_.value_or(delay) + max_serialization_delay);
+  }
   std::optional<double>& base = is_small ? small_base_ : full_base_;
   base_decrease_ += std::max(base.value_or(delay) - delay, 0.0);
   base = std::min(base.value_or(delay), delay);

@@ -18,8 +18,9 @@ inline constexpr Duration kMinJitterGap = 4ms;
 /// include an unknown clock offset. All values are in seconds.
 class QueueDelayEstimator {
  public:
-  /// `send_gap` is the time since the previous packet on the path.
-  void add_sample(double delay, std::size_t packet_size, TimePoint send_time, Duration send_gap);
+  /// `send_gap` is the time since the previous packet on the path, and `send_rate` the pacing rate.
+  void add_sample(double delay, std::size_t packet_size, TimePoint send_time, Duration send_gap,
+                  double send_rate);
   /// Treats `amount` of the current queueing delay as propagation delay from now on.
   void raise_base(double amount);
 

@@ -46,8 +46,14 @@ INSTANTIATE_TEST_SUITE_P(
         Expectation{"ten_senders_after_cubic", 0.8, 30ms},
         Expectation{"twenty_in_groups_90_percent_voice", 0.4, 25ms},
         Expectation{"two_links_in_group", 0.6, 30ms}, Expectation{"beside_cubic", 0.1, 301ms},
-        Expectation{"satellite", 0.75, 300ms}),
+        Expectation{"satellite", 0.75, 300ms}, Expectation{"start_beside_cubic", 0.05, 301ms},
+        Expectation{"phone_to_phone", 0.85, 30ms}, Expectation{"local_link", 0.8, 40ms},
+        Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
     testing::PrintToStringParamName());
+
+TEST(FairShareTest, SmallestOfTenStaggeredSendersGetsTwoThirdsOfTheMean) {
+  EXPECT_GE(run_named_case("ten_senders", FileCongestionControl::kDelayTarget).min_share, 0.67);
+}
 
 TEST(ShortQueueTest, DelayTargetKeepsLossLow) {
   const CongestionResult result =

@@ -125,6 +125,54 @@ TEST_F(DeliveryTest, ProgressContinuesWithin500MsOfSilentLinkFailure) {
   EXPECT_EQ(alice.count_events<TransferStartedEvent>(), 1);
 }
 
+TEST_F(DeliveryTest, ProgressContinuesWhileGroupYieldsAfterFailover) {
+  wifi = wifi_reverse = {1e6, 20ms};
+  lte = lte_reverse = {1e6, 30ms};
+  alice.set_in_group(true);
+  create_and_send("map", kFileSize);
+  network.run_for(20s);
+  wifi.is_down = wifi_reverse.is_down = true;
+  const TimePoint failure_time = get_time();
+  network.schedule(failure_time + 300ms, [&] { alice.remove_path(bob, PathId{0}); });
+  const auto expect_progress_until = [&](Duration elapsed_time) {
+    while (get_time() < failure_time + elapsed_time) {
+      ASSERT_TRUE(wait_for_progress(acknowledged_size + 1, 500ms));
+    }
+  };
+  expect_progress_until(2s);
+  const std::uint64_t sent_size = lte.file_byte_count;
+  expect_progress_until(8s);
+  EXPECT_LT(lte.file_byte_count - sent_size, 4000);
+  expect_progress_until(20s);
+  EXPECT_GT(lte.file_byte_count - sent_size, 100'000);
+}
+
+TEST_F(DeliveryTest, RunsAtMost32TransfersToOnePeerAndDeliversTheOthersLater) {
+  constexpr std::size_t kFileCount = kMaxActiveTransfersPerPeer + 8;
+  for (std::size_t index = 0; index < kFileCount; ++index) {
+    create_and_send(fmt::format("photo{}", index), 500'000 + index);
+  }
+  network.run_for(3s);
+  EXPECT_EQ(alice.count_events<TransferStartedEvent>(), 32);
+  ASSERT_TRUE(wait_for_completion(kFileCount));
+}
+
+TEST_F(DeliveryTest, SlowDiskLimitsOnePeerTo32MiB) {
+  wifi.bits_per_second = 100e6;
+  for (std::size_t index = 0; index < 8; ++index) {
+    create_and_send(fmt::format("map{}", index), 5 * kFileSize + index);
+  }
+  ASSERT_TRUE(wait_for_events<TransferStartedEvent>(alice, 8));
+  bob.get_storage().set_sync_latency(100s);
+  network.run_for(20s);
+  std::uint64_t unacknowledged_size = wifi.file_byte_count + lte.file_byte_count;
+  for (const TransferStatus& status : bob.get_manager().list_transfers(get_time())) {
+    unacknowledged_size -= status.acknowledged_bytes;
+  }
+  EXPECT_GE(unacknowledged_size, 16 << 20);
+  EXPECT_LE(unacknowledged_size, 32 << 20);
+}
+
 TEST_F(DeliveryTest, SlowPathDoesNotStallFastPath) {
   lte = lte_reverse = {200e3, 400ms};
   create_and_send("map", kFileSize);

@@ -19,7 +19,7 @@ class FailoverGuardTest : public testing::Test {
   }
 
   void remove_path() { observation_.paths = std::span(paths_).first(1); }
-  [[nodiscard]] bool is_paused() const { return guard_.get_pause_end() > now_; }
+  [[nodiscard]] bool is_throttling() const { return guard_.is_throttling(now_); }
 
   std::array<FilePath, 2> paths_{{{.local_link = LinkId{0}}, {.local_link = LinkId{1}}}};
   FailoverGuard::Observation observation_{.paths = paths_, .is_in_group = true, .remote_rate = 5e4};
@@ -28,30 +28,30 @@ class FailoverGuardTest : public testing::Test {
   FailoverGuard guard_{now_};
 };
 
-TEST_F(FailoverGuardTest, PausesFor8To12SecondsAfterLinkFailure) {
+TEST_F(FailoverGuardTest, ThrottlesFor8To12SecondsAfterLinkFailure) {
   remove_path();
   observe_for(8s);
-  EXPECT_TRUE(is_paused());
+  EXPECT_TRUE(is_throttling());
   observe_for(5s);
-  EXPECT_FALSE(is_paused());
+  EXPECT_FALSE(is_throttling());
 }
 
-TEST_F(FailoverGuardTest, PausesAtOnceWhenNewPathReplacesUnresponsivePath) {
+TEST_F(FailoverGuardTest, ThrottlesAtOnceWhenNewPathReplacesUnresponsivePath) {
   observation_.has_unresponsive_path = observation_.has_new_path = true;
   observe_for(100ms);
-  EXPECT_TRUE(is_paused());
+  EXPECT_TRUE(is_throttling());
 }
 
 TEST_F(FailoverGuardTest, ResumesWhenPreviousPathRecovers) {
   remove_path();
   observe_for(1s);
-  EXPECT_TRUE(is_paused());
+  EXPECT_TRUE(is_throttling());
   observation_.paths = paths_;
   observe_for(100ms);
-  EXPECT_FALSE(is_paused());
+  EXPECT_FALSE(is_throttling());
 }
 
-TEST_F(FailoverGuardTest, StaysPausedWhenLinkRecoversWithAnotherPath) {
+TEST_F(FailoverGuardTest, KeepsThrottlingWhenLinkRecoversWithAnotherPath) {
   remove_path();
   observe_for(1s);
   observation_.paths = paths_;
@@ -59,7 +59,7 @@ TEST_F(FailoverGuardTest, StaysPausedWhenLinkRecoversWithAnotherPath) {
   observe_for(100ms);
   observation_.has_unused_path = false;
   observe_for(1s);
-  EXPECT_TRUE(is_paused());
+  EXPECT_TRUE(is_throttling());
 }
 
 TEST_F(FailoverGuardTest, IgnoresShortOutageAndAdditionalPath) {
@@ -69,21 +69,21 @@ TEST_F(FailoverGuardTest, IgnoresShortOutageAndAdditionalPath) {
   observe_for(1s);
   observation_.has_new_path = true;
   observe_for(100ms);
-  EXPECT_FALSE(is_paused());
+  EXPECT_FALSE(is_throttling());
 }
 
 TEST_F(FailoverGuardTest, IgnoresFailureOutsideGroup) {
   observation_.is_in_group = false;
   remove_path();
   observe_for(1s);
-  EXPECT_FALSE(is_paused());
+  EXPECT_FALSE(is_throttling());
 }
 
 TEST_F(FailoverGuardTest, IgnoresFailureOnFastLinks) {
   observation_.remote_rate = 1e6;
   remove_path();
   observe_for(1s);
-  EXPECT_FALSE(is_paused());
+  EXPECT_FALSE(is_throttling());
 }
 
 }  // namespace

@@ -83,6 +83,26 @@ TEST_F(RefusalTest, RejectsInvalidArguments) {
               IsError(ErrorCode::kUnavailable, "not complete"));
 }
 
+TEST_F(RefusalTest, DeliversNameOfTheLargestSize) {
+  checks_progress = false;
+  ASSERT_THAT(send_as(std::string(kMaxTransferNameSize, 'x')), IsOk());
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_THAT(list_inbox(), ElementsAre(std::string(255, 'x')));
+}
+
+TEST_F(RefusalTest, FullTableRefusesSubmissionsAndOffers) {
+  // The disk never finishes a task, so these stay stored.
+  bob.get_storage().set_sync_latency(1h);
+  bob.get_disk().put_file("/map", SparseContent(1, 1));
+  const auto submit = [&](std::size_t index) {
+    return bob.get_manager().send_file("alice", "/map", {std::to_string(index)}, get_time());
+  };
+  for (std::size_t index = 0; index < kMaxStoredTransferCount; ++index) ASSERT_TRUE(submit(index));
+  EXPECT_THAT(submit(kMaxStoredTransferCount), IsError(ErrorCode::kLimitExceeded, "200000"));
+  send_file("map");
+  expect_failure(alice, TransferFailure::kTooManyTransfers, "limit of stored transfers");
+}
+
 TEST_F(RefusalTest, SenderWithFullDiskStillSends) {
   alice.get_disk().set_capacity(0);
   send_file("map");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 #include <numeric>
+#include <set>
 
 #include "transfer/testbed/test_device.h"
 
@@ -35,6 +36,29 @@ std::vector<double> get_acknowledged_bits(const std::list<TestDevice>& senders) 
   return bit_counts;
 }
 
+std::vector<TestPath> add_paths(TestNetwork& network, const CongestionCase& scenario) {
+  const auto add_links = [&] {
+    std::vector<TestPath> paths;
+    for (const TestLink& link : scenario.links) {
+      paths.push_back({{&network.add_link(link)}, {&network.add_link(link)}});
+    }
+    return paths;
+  };
+  std::vector<TestPath> sender_links = add_links();
+  if (!scenario.has_mobile_receiver) return sender_links;
+  const std::vector<TestPath> receiver_links = add_links();
+  std::vector<TestPath> paths;
+  for (std::uint8_t local = 0; local < sender_links.size(); ++local) {
+    for (std::uint8_t remote = 0; remote < receiver_links.size(); ++remote) {
+      paths.push_back(
+          {.forward = {sender_links[local].forward[0], receiver_links[remote].forward[0]},
+           .reverse = {receiver_links[remote].reverse[0], sender_links[local].reverse[0]},
+           .links = std::pair(LinkId{local}, LinkId{remote})});
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 std::vector<CongestionCase> list_congestion_cases() {
@@ -45,6 +69,17 @@ std::vector<CongestionCase> list_congestion_cases() {
       {.name = "two_links", .links = make_link_pair(0), .duration = 15s},
       {.name = "two_links_1_percent_loss", .links = make_link_pair(0.01), .duration = 15s},
       {.name = "two_links_5_percent_loss", .links = make_link_pair(0.05), .duration = 15s},
+      {.name = "phone_to_phone",
+       .links = {make_link(20e6, 5ms, 0.005), make_link(10e6, 25ms, 0.005)},
+       .has_mobile_receiver = true,
+       .duration = 15s},
+      {.name = "phone_to_phone_with_jitter",
+       .links = {make_link(20e6, 15ms, 0.005, 4ms), make_link(10e6, 30ms, 0.005, 4ms)},
+       .has_mobile_receiver = true,
+       .duration = 15s},
+      {.name = "local_link", .links = {make_link(10e6, 6ms, 0, 4ms)}, .duration = 4s},
+      {.name = "local_link_of_1_megabit", .links = {make_link(1e6, 2ms)}, .duration = 4s},
+      {.name = "first_4_seconds", .links = {make_link(10e6, 50ms, 0.005, 4ms)}, .duration = 4s},
       {.name = "jitter_8_ms", .links = {make_link(20e6, 50ms, 0.005, 8ms)}, .warmup = 10s},
       {.name = "jitter_20_ms", .links = {make_link(20e6, 30ms, 0.005, 20ms)}, .warmup = 10s},
       {.name = "stalls_of_30_ms",
@@ -95,6 +130,12 @@ std::vector<CongestionCase> list_congestion_cases() {
        .warmup = kChangeTime,
        .duration = 60s,
        .has_cubic_flow = true},
+      {.name = "start_beside_cubic",
+       .links = {make_link(10e6, 20ms)},
+       .start_delay = 10s,
+       .warmup = 10s,
+       .duration = 60s,
+       .has_cubic_flow = true},
       {.name = "ten_senders_after_cubic",
        .links = {make_link(5e6, 20ms)},
        .sender_count = 10,
@@ -117,10 +158,7 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
                                      FileCongestionControl algorithm, std::uint64_t seed) {
   TestNetwork network(seed);
   const TimePoint start_time = network.get_time();
-  std::vector<TestPath> paths;
-  for (const TestLink& link : scenario.links) {
-    paths.push_back({{&network.add_link(link)}, {&network.add_link(link)}});
-  }
+  const std::vector<TestPath> paths = add_paths(network, scenario);
   const TestRoute& first_route = paths.front().forward;
   TestDevice receiver(network, "receiver");
   receiver.start();
@@ -158,7 +196,11 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
   std::ranges::transform(bits, initial_bits, bits.begin(), std::minus());
 
   double capacity = -kVoiceBitsPerSecond * scenario.voice_count;
-  for (const TestPath& path : paths) capacity += path.forward.front()->bits_per_second;
+  std::set<const TestLink*> uplinks;
+  for (const TestPath& path : paths) {
+    if (uplinks.insert(path.forward.front()).second)
+      capacity += path.forward.front()->bits_per_second;
+  }
   const double total_bits = std::reduce(bits.begin(), bits.end());
   return {total_bits / (capacity * to_seconds(scenario.duration)),
           std::ranges::min(bits) * scenario.sender_count / total_bits,

@@ -12,6 +12,8 @@ namespace roamlink::test {
 struct CongestionCase {
   std::string_view name;
   std::vector<TestLink> links;
+  /// The receiver has links like the senders', and each pair of links is a path.
+  bool has_mobile_receiver = false;
   int sender_count = 1;
   Duration start_delay{};
   Duration start_interval = 500ms;  ///< Between senders.

@@ -27,14 +27,20 @@ class TestDevice::Channel final : public PeerChannel {
     });
   }
 
-  void add_path(const TestRoute& forward, const TestRoute& reverse, bool is_metered) {
+  void add_path(const TestPath& path) {
     Duration rtt{};
-    for (const TestLink* link : forward) rtt += link->delay;
-    for (const TestLink* link : reverse) rtt += link->delay;
-    const auto link = static_cast<LinkId>(paths_.size());
-    paths_.push_back({static_cast<PathId>(link), link, link, /*is_relayed=*/false, is_metered, rtt,
-                      kTestOverheadSize, kLinkMtu - kTestOverheadSize});
-    routes_.push_back(forward);
+    for (const TestLink* link : path.forward) rtt += link->delay;
+    for (const TestLink* link : path.reverse) rtt += link->delay;
+    const auto index = static_cast<LinkId>(paths_.size());
+    const auto [local_link, remote_link] = path.links.value_or(std::pair(index, index));
+    paths_.push_back({static_cast<PathId>(index), local_link, remote_link, /*is_relayed=*/false,
+                      path.is_metered, rtt, kTestOverheadSize, kLinkMtu - kTestOverheadSize});
+    leased_paths_.push_back(paths_.back());
+    routes_.push_back(path.forward);
+  }
+
+  void remove_path(PathId id) {
+    std::erase_if(leased_paths_, [&](const FilePath& path) { return path.id == id; });
   }
 
   void open() {
@@ -52,7 +58,7 @@ class TestDevice::Channel final : public PeerChannel {
   }
 
   [[nodiscard]] std::string_view get_peer_name() const override { return peer_.name_; }
-  std::span<const FilePath> get_file_paths(TimePoint /*now*/) override { return paths_; }
+  std::span<const FilePath> get_file_paths(TimePoint /*now*/) override { return leased_paths_; }
 
   std::optional<std::uint64_t> send_file_packet(PathId path, PacketSpace space, ByteView header,
                                                 ByteView data, TimePoint /*now*/) override {
@@ -84,7 +90,8 @@ class TestDevice::Channel final : public PeerChannel {
           if (connection.expired()) return;
           peer_.get_manager().handle_packet(
               compute_device_id(device_.name_),
-              {space, number, payload, static_cast<LinkId>(path), path}, peer_.network_.get_time());
+              {space, number, payload, paths_.at(to_underlying(path)).remote_link, path},
+              peer_.network_.get_time());
         });
     return number;
   }
@@ -92,6 +99,7 @@ class TestDevice::Channel final : public PeerChannel {
   TestDevice& device_;
   TestDevice& peer_;
   std::vector<FilePath> paths_;
+  std::vector<FilePath> leased_paths_;
   std::vector<TestRoute> routes_;
   std::shared_ptr<PacketNumbers> connection_;
   bool is_retained_ = false;
@@ -107,8 +115,15 @@ void TestDevice::add_path(TestDevice& peer, const TestPath& path) {
     channels_[peer.name_] = std::make_unique<Channel>(*this, peer);
     peer.channels_[name_] = std::make_unique<Channel>(peer, *this);
   }
-  channels_.at(peer.name_)->add_path(path.forward, path.reverse, path.is_metered);
-  peer.channels_.at(name_)->add_path(path.reverse, path.forward, path.is_metered);
+  channels_.at(peer.name_)->add_path(path);
+  TestPath reverse_path = path;
+  std::swap(reverse_path.forward, reverse_path.reverse);
+  if (path.links) reverse_path.links.emplace(path.links->second, path.links->first);
+  peer.channels_.at(name_)->add_path(reverse_path);
+}
+
+void TestDevice::remove_path(const TestDevice& peer, PathId path) {
+  channels_.at(peer.name_)->remove_path(path);
 }
 
 void TestDevice::start() {

@@ -20,6 +20,8 @@ struct TestPath {
   TestRoute forward;
   TestRoute reverse;
   bool is_metered = false;
+  /// The links at the two ends. By default, path n uses link n at both.
+  std::optional<std::pair<LinkId, LinkId>> links;
 };
 
 /// A TransferManager with a virtual disk, whose connections are plain routes of a TestNetwork.
@@ -30,8 +32,11 @@ class TestDevice final : public PeerConnector {
   TestDevice& operator=(const TestDevice&) = delete;
   ~TestDevice() override;
 
-  /// Adds a path to `peer` and its reverse. Path n uses link n at both ends.
+  /// Adds a path to `peer` and its reverse.
   void add_path(TestDevice& peer, const TestPath& path);
+
+  /// Takes the lease of one of this device's paths to `peer`.
+  void remove_path(const TestDevice& peer, PathId path);
 
   /// Starts the process with the current settings.
   void start();
