@@ -34,7 +34,8 @@ Round trips that leave over one path and return over another caused three more f
 asymmetric path, and lower the recorded RTT of the slower path for good. Recognizing them by their RTT alone failed
 again and again, so the links of the answer are now compared with those of the path. Bounds are replaced only from a round trip over
 one pair of links that repeats its earlier RTT or matches the delays to the pool. A faster outbound sample counts as a step only on the
-path that set the bounds.
+path that set the bounds, and only if a later round trip agrees: one packet that was in flight during a route change imitated a
+step exactly. A mixed round trip may not raise the estimate at all.
 
 The 6 s in which a base delay over 70 ms is distrusted silenced new calls on 80 ms paths. They now end once the inbound delay
 has stayed within 10 ms for 600 ms, which the queue of an overload does not do.

@@ -1,7 +1,6 @@
 #include "directory/link_bindings.h"
 
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 
 #include "crypto/relay_authentication.h"
@@ -381,9 +380,9 @@ void LinkBindings::handle_probe_response(const BindResponse& response, TimePoint
   }
   if (has_answering_relay() && slots_.size() == kBindingsPerLink) {
     // The relay observes the new address, and the slot then takes a new id.
-    Slot& slot = *std::ranges::max_element(slots_ | std::views::reverse, {}, [](const Slot& each) {
-      return each.state.get_failure_count();
-    });
+    const bool is_first_worse =
+        slots_.front().state.get_failure_count() > slots_.back().state.get_failure_count();
+    Slot& slot = is_first_worse ? slots_.front() : slots_.back();
     slot.family = probe_family_;
     start_request(slot, now);
   } else if (!has_answering_relay() && ++lone_probe_answer_count_ > 1) {

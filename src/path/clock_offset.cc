@@ -47,6 +47,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   update_time_ = now;
   upper_bound_ += drift;
   lower_bound_ -= drift;
+  if (max_mixed_offset_) *max_mixed_offset_ += drift;
 
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
@@ -82,58 +83,98 @@ void ClockOffset::track_stability(TimePoint now) {
       (++stable_packet_count_ >= kMinStablePacketCount && now - stable_time_ >= kMinStableDuration);
 }
 
+/// An outbound packet and the packet that reported its arrival.
+struct ClockOffset::RoundTrip {
+  TimePoint send_time;
+  Duration bound;  ///< The lower bound that it gives.
+  Duration rtt;
+  const PathBaseline& baseline;
+
+  [[nodiscard]] Duration get_pool_rtt() const { return 2 * baseline.pool_delay.value_or(rtt); }
+  /// If so, it met no queue that the links did not also meet when they measured the pool.
+  [[nodiscard]] bool matches_pool() const {
+    return baseline.pool_delay && std::chrono::abs(rtt - get_pool_rtt()) <= kMinJump;
+  }
+  [[nodiscard]] bool repeats_lowest_rtt() const {
+    return baseline.lowest_rtt && std::chrono::abs(rtt - *baseline.lowest_rtt) <= kMinJump &&
+           rtt <= get_pool_rtt() + kMinJump;
+  }
+  /// Returns the RTT without queues. The lowest RTT may be that of an answer over a faster path.
+  [[nodiscard]] Duration get_base_rtt() const {
+    return std::min(
+        {rtt, get_pool_rtt(), matches_pool() ? rtt : baseline.lowest_rtt.value_or(rtt)});
+  }
+};
+
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                                      const PathBaseline& baseline) {
   if (arrival_time < shift_time_) return std::nullopt;
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  // The packet that reported the arrival completes a round trip.
-  const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  // A round trip that matches the delays to the pool met no queue, and did not return over a faster
-  // path. The lowest RTT may be from one that did.
-  const Duration pool_rtt = 2 * baseline.pool_delay.value_or(rtt);
-  const bool matches_pool = baseline.pool_delay && std::chrono::abs(rtt - pool_rtt) <= kMinJump;
-  path_rtt_ = std::min({rtt, pool_rtt, matches_pool ? rtt : baseline.lowest_rtt.value_or(rtt)});
-  const bool repeats_rtt = baseline.lowest_rtt &&
-                           std::chrono::abs(rtt - *baseline.lowest_rtt) <= kMinJump &&
-                           rtt <= pool_rtt + kMinJump;
-  // A step of the local clock leaves the RTT of the fastest path as it was, unlike a new route.
-  const bool has_local_step = bound > lower_bound_ + kMinJump &&
-                              (repeats_rtt || !baseline.pool_delay) &&
-                              std::chrono::abs(upper_bound_ - lower_bound_ - rtt) <= kMinJump;
-  const std::optional<Duration> offset_before_step =
-      std::exchange(offset_before_step_, std::nullopt);
-  const bool has_jumped = offset_before_step || has_local_step;
+  const RoundTrip trip{send_time, bound, std::max(inbound_bound_ - bound, Duration{}), baseline};
+  path_rtt_ = trip.get_base_rtt();
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
-  lower_bound_ = std::max(lower_bound_, bound);
-
-  const bool is_explained = upper_bound_ - lower_bound_ >= get_min_width();
-  if (is_explained && !baseline.is_mixed) explained_time_ = *update_time_;
-  const bool is_outdated =
-      (matches_pool || repeats_rtt) && are_bounds_outdated(matches_pool && repeats_rtt);
-  if (lower_bound_ > upper_bound_ ||
-      (!is_explained && !baseline.is_mixed && (has_jumped || is_outdated))) {
-    // A queue in this round trip may be in either direction, so the estimate moves no further than
-    // it must.
-    lower_bound_ = std::clamp(get_offset() - path_rtt_ / 2, bound, bound + rtt - path_rtt_);
-    // A packet that was too fast is no reason to raise the estimate.
-    if (offset_before_step)
-      lower_bound_ = std::min(lower_bound_, *offset_before_step - path_rtt_ / 2);
-    upper_bound_ = lower_bound_ + path_rtt_;
-    base_delay_ = baseline.pool_delay;
-    explained_time_ = *update_time_;
+  if (baseline.is_mixed && bound <= upper_bound_) {
+    // A fast way out and a slow way back would raise the estimate, which makes frames late.
+    const Duration limit = max_mixed_offset_ ? 2 * *max_mixed_offset_ - upper_bound_ : bound;
+    lower_bound_ = std::max(lower_bound_, std::min(bound, limit));
+    offset_before_step_.reset();
+  } else {
+    apply_round_trip(trip);
+    max_mixed_offset_ = get_offset();
   }
-  if (baseline.pool_delay && !baseline.is_mixed) {
+  return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+void ClockOffset::apply_round_trip(const RoundTrip& trip) {
+  const bool has_local_step = detect_local_step(trip);
+  lower_bound_ = std::max(lower_bound_, trip.bound);
+  if (upper_bound_ - lower_bound_ >= get_min_width()) {
+    explained_time_ = *update_time_;
+  } else if (lower_bound_ > upper_bound_ || suspects_step() || has_local_step ||
+             are_bounds_outdated(trip)) {
+    replace_bounds(trip);
+  }
+  offset_before_step_.reset();
+  if (trip.baseline.pool_delay) {
     const bool has_faster_path = upper_bound_ - lower_bound_ < path_rtt_ - kMinJump;
     excess_offset_ = has_faster_path ? get_excess_offset() : Duration{};
   }
-  return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+bool ClockOffset::detect_local_step(const RoundTrip& trip) {
+  // A step of the local clock leaves the RTT of the fastest path as it was, unlike a new route.
+  const bool has_same_rtt = trip.repeats_lowest_rtt() || !trip.baseline.pool_delay;
+  if (trip.bound > lower_bound_ + kMinJump && has_same_rtt &&
+      std::chrono::abs(upper_bound_ - lower_bound_ - trip.rtt) <= kMinJump) {
+    jump_time_ = *update_time_;
+    return false;
+  }
+  // One packet that is in flight while a route changes looks the same, so a later one must agree.
+  if (trip.send_time < jump_time_) return false;
+  jump_time_ = kNever;
+  return has_same_rtt && trip.bound > lower_bound_ - kMinJump;
+}
+
+void ClockOffset::replace_bounds(const RoundTrip& trip) {
+  // A queue in this round trip may be in either direction, so the estimate moves no further than it
+  // must.
+  lower_bound_ =
+      std::clamp(get_offset() - path_rtt_ / 2, trip.bound, trip.bound + trip.rtt - path_rtt_);
+  // A packet that was too fast is no reason to raise the estimate.
+  if (offset_before_step_)
+    lower_bound_ = std::min(lower_bound_, *offset_before_step_ - path_rtt_ / 2);
+  upper_bound_ = lower_bound_ + path_rtt_;
+  base_delay_ = trip.baseline.pool_delay;
+  explained_time_ = *update_time_;
 }
 
 Duration ClockOffset::get_excess_offset() const {
   return get_offset() - (inbound_bound_ - path_rtt_ / 2);
 }
 
-bool ClockOffset::are_bounds_outdated(bool is_rtt_confirmed) const {
+bool ClockOffset::are_bounds_outdated(const RoundTrip& trip) const {
+  if (!trip.matches_pool() && !trip.repeats_lowest_rtt()) return false;
+  const bool is_rtt_confirmed = trip.matches_pool() && trip.repeats_lowest_rtt();
   // A silent receiver gets frames over the fastest path, but few round trips.
   const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
                                    inbound_bound_ > upper_bound_ + kMinJump;
@@ -157,6 +198,9 @@ Duration ClockOffset::get_deadline_margin() const {
   if (base_delay_ && !is_settled_) {
     base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
   }
+  // The first samples of a local path may all have met a stall. Its frames have time to spare.
+  if (!base_delay_ && !is_settled_ && error <= kMaxErrorMargin + kMaxSettlingMargin)
+    return error + kDeliveryMargin;
   // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
   // A local path has no base delay, so its queue shows only against a path through the pool.
   const Duration queue_error =

@@ -64,6 +64,8 @@ class ClockOffset {
   [[nodiscard]] bool is_distorted_by_queue() const;
 
  private:
+  struct RoundTrip;
+
   [[nodiscard]] Duration get_offset() const {
     return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
   }
@@ -75,10 +77,13 @@ class ClockOffset {
   void track_stability(TimePoint now);
   /// Returns how far the estimate exceeds that of the last round trip, were its path symmetric.
   [[nodiscard]] Duration get_excess_offset() const;
+  void apply_round_trip(const RoundTrip& trip);
+  /// Returns whether `trip`, which has not been applied yet, confirms a step of the local clock.
+  [[nodiscard]] bool detect_local_step(const RoundTrip& trip);
   /// Returns whether the path that set the bounds seems to be gone, so that a step may be hidden.
-  /// `is_rtt_confirmed` says that both the pool delays and an earlier round trip match the last
-  /// one.
-  [[nodiscard]] bool are_bounds_outdated(bool is_rtt_confirmed) const;
+  [[nodiscard]] bool are_bounds_outdated(const RoundTrip& trip) const;
+  /// Widens the bounds to the RTT of `trip` without queues.
+  void replace_bounds(const RoundTrip& trip);
 
   TimePoint handshake_time_;
   TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
@@ -94,6 +99,9 @@ class ClockOffset {
   Duration excess_offset_{};
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime shift_time_{Duration::min()};
+  TimePoint jump_time_ = kNever;  ///< When an outbound sample suggested a step of the local clock.
+  /// The estimate after the last round trip that was not mixed, plus the drift since.
+  std::optional<Duration> max_mixed_offset_;
   std::optional<Duration> offset_before_step_;  ///< While a step is suspected.
   bool is_settled_ = false;                     ///< The base delay is known not to include a queue.
   std::uint16_t stable_packet_count_ = 0;

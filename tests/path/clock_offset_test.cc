@@ -170,6 +170,24 @@ TEST(ClockOffsetTest, RouteThatChangesDuringARoundTripDoesNotRaiseOffset) {
   EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
 }
 
+TEST(ClockOffsetTest, MarginCoversWhatOnlyLooksLikeAStepOrAsymmetry) {
+  const auto expect_covered = [](ClockPair& pair, Duration error) {
+    EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+  };
+  ClockPair stalled_pair;
+  expect_covered(stalled_pair, stalled_pair.exchange_packets(9ms, 66ms));
+
+  ClockPair mixed_pair;
+  mixed_pair.exchange_packets(92ms, 92ms);
+  expect_covered(mixed_pair, mixed_pair.exchange_packets(45ms, 92ms, {.is_mixed = true}));
+
+  ClockPair rerouted_pair;
+  const PathBaseline baseline{.pool_delay = 82ms, .lowest_rtt = 160ms};
+  rerouted_pair.exchange_packets(80ms, 80ms, baseline);
+  rerouted_pair.exchange_packets(54ms, 110ms, baseline);
+  expect_covered(rerouted_pair, rerouted_pair.exchange_packets(110ms, 110ms, baseline));
+}
+
 TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
