@@ -15,6 +15,7 @@ Forwarding frames over the control socket was not built. Python uses ctypes, whi
 | 32 to 73, normal | 4.83 | 1.68, 5.31, 6.34 | 0.99, 0.91, 0.94 |
 | 61 to 70, normal | 1.70 | 0.62, 1.69, 1.49 | 0.90, 0.86, 0.94 |
 | 70 to 76, nice -10 | 0.90 | -0.05, 1.29, 1.49 | 0.87, 0.91, 0.94 |
+| 20 to 40, normal, 5 rounds | 0.91 | 0.73, 1.23, 0.49 | 0.96, 0.93, 0.94 |
 | Idle, normal | 0.36 | -0.02, 0.16, 0.26 | 1.02, 1.02, 1.00 |
 
 The added median was at most 0.05 ms for C, 0.31 ms for Python and 0.25 ms for the CLI. Python and
