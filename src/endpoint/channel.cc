@@ -99,6 +99,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (!payload->frames.empty()) record_voice_activity(now);
   const Arrival arrival = paths_.record_arrival(packet.link, packet.source, payload->sender_link);
   arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival, now);
+  if (!payload->frames.empty()) paths_.record_frame_arrival(arrival, send_time, now);
+  if (payload->is_urgent) paths_.record_urgent_arrival(arrival, now);
   paths_.handle_answers(*payload, send_time, now);
   if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
   update_selection(now);

@@ -45,6 +45,28 @@ class DurationEstimator {
   std::uint8_t sample_count_ = 0;  ///< Stops at 2.
 };
 
+/// Detects a queue on the route of the peer's frames, a round trip before feedback could.
+class InboundQueueDetector {
+ public:
+  /// `transit_time` includes the unknown clock offset. Returns whether this packet and the one
+  /// before it have both met a queue.
+  bool add_sample(Duration transit_time, TimePoint now) {
+    if (now - sample_time_ > 1s) base_ = latest_ = transit_time;
+    // The base rises by 10 ms per second, so a slower route soon stops counting as a queue.
+    base_ = std::min(transit_time, base_ + (now - sample_time_) / 100);
+    sample_time_ = now;
+    const Duration queue_delay = std::min(transit_time, latest_) - base_;
+    noise_ += (std::chrono::abs(transit_time - std::exchange(latest_, transit_time)) - noise_) / 16;
+    return queue_delay > std::max<Duration>(9ms, 4 * noise_);
+  }
+
+ private:
+  Duration base_{};
+  TimePoint sample_time_ = kDistantPast;
+  Duration latest_{};
+  Duration noise_ = 2ms;  ///< The mean difference between consecutive samples.
+};
+
 /// The delay and loss of one path, in the direction from this device to the peer.
 class PathEstimate {
  public:

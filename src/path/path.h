@@ -64,6 +64,8 @@ struct Path {
   TimePoint awaited_challenge_time = kDistantPast;
   TimePoint challenge_timeout = kNever;
   TimePoint peer_challenge_time = kDistantPast;
+  /// When an urgent packet last arrived between the two links of this path, by any route.
+  TimePoint urgent_arrival_time = kDistantPast;
   TimePoint file_time = kDistantPast;
   /// The flap penalty is proportional to the time that remains until this.
   TimePoint penalty_end_time = kDistantPast;
@@ -113,7 +115,10 @@ struct Path {
   /// Records the one-way delay of a packet on this path.
   void record_delay(Duration delay, TimePoint now) {
     estimate.add_delay_sample(delay, now);
-    if (!estimate.is_congested() && !estimate.is_return_congested()) return;
+    if (estimate.is_congested() || estimate.is_return_congested()) record_congestion(now);
+  }
+
+  void record_congestion(TimePoint now) const {
     remote->congestion_time = now;
     // A wired link has thousands of peers, one of which is always congested.
     if (local->config.kind != LinkKind::kWired) local->congestion_time = now;

@@ -20,6 +20,8 @@ constexpr Duration kUrgentReturnChallengeAge = 500ms;
 // Doubted media carries a challenge if its lease would lapse this soon after the expected answer.
 constexpr Duration kRescueChallengeLead = 100ms;
 constexpr Duration kMinRescueChallengeAge = 30ms;
+// While a route carries a talkspurt, its packets are at most this far apart.
+constexpr Duration kMaxFrameSpacing = 90ms;
 
 }  // namespace
 
@@ -77,6 +79,26 @@ Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketA
   return arrival;
 }
 
+void PathManager::record_frame_arrival(const Arrival& arrival, PeerTime send_time, TimePoint now) {
+  if (arrival != frame_arrival_) {
+    if (now - frame_arrival_time_ < kMaxFrameSpacing) return;  // A copy over a standby.
+    frame_arrival_ = arrival;
+    inbound_queue_ = {};
+  }
+  frame_arrival_time_ = now;
+  if (!inbound_queue_.add_sample(now.time_since_epoch() - send_time.since_origin, now)) return;
+  for (Path& path : table_.get_paths()) {
+    if (arrival.has_links_of(path)) path.record_congestion(now);
+  }
+}
+
+void PathManager::record_urgent_arrival(const Arrival& arrival, TimePoint now) {
+  for (Path& path : table_.get_paths()) {
+    if (arrival.has_links_of(path)) path.urgent_arrival_time = now;
+  }
+  if (selector_.get_recovery_time() != kNever) selector_.invalidate_selection();
+}
+
 void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_time,
                                  TimePoint now) {
   receive_time_ = now;
@@ -97,8 +119,7 @@ Path* PathManager::select_return_path(const Arrival& arrival, bool must_be_rever
     // Replies alternate between the bindings, so that a failed relay loses only half of them.
     absl::InlinedVector<Path*, 2> paths;
     for (Path& path : table_.get_paths()) {
-      if (path.is_relayed() && path.local->get_id() == arrival.link &&
-          path.remote->link == arrival.sender_link) {
+      if (path.is_relayed() && arrival.has_links_of(path)) {
         paths.push_back(&path);
       }
     }

@@ -20,6 +20,10 @@ struct Arrival {
   /// The reverse of the packet's path, unless it came through a relay.
   std::optional<PathId> direct_path;
 
+  [[nodiscard]] bool has_links_of(const Path& path) const {
+    return path.local->get_id() == link && path.remote->link == sender_link;
+  }
+
   friend bool operator==(const Arrival&, const Arrival&) = default;
 };
 
@@ -69,6 +73,11 @@ class PathManager {
   /// Describes the arrival of an authenticated packet. A new direct source becomes a candidate.
   [[nodiscard]] Arrival record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
                                        LinkId sender_link);
+  /// Records the timestamp of a packet with frames. Crewmates share their links, so a queue on its
+  /// way is probably also on the way back.
+  void record_frame_arrival(const Arrival& arrival, PeerTime send_time, TimePoint now);
+  /// Records which links still work for a peer that doubts its paths.
+  void record_urgent_arrival(const Arrival& arrival, TimePoint now);
   /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
   void handle_answers(const RealtimePayload& payload, PeerTime send_time, TimePoint now);
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
@@ -127,6 +136,9 @@ class PathManager {
   std::uint8_t return_count_ = 0;
   std::vector<DeferredResponse> deferred_responses_;
   Arrival deferred_arrival_;
+  Arrival frame_arrival_;  ///< The route that `inbound_queue_` watches.
+  TimePoint frame_arrival_time_ = kDistantPast;
+  InboundQueueDetector inbound_queue_;
 };
 
 }  // namespace roamlink

@@ -31,6 +31,8 @@ constexpr Duration kPeerChoiceBonus = 14ms;
 constexpr Duration kStandbyBonus = 6ms;
 constexpr Duration kFailureOverlapCost = 10ms;
 constexpr Duration kStandbyOverlapCost = 40ms;
+// In a recovery, for links over which the peer has just been heard. More than any overlap.
+constexpr Duration kHeardBonus = 500ms;
 constexpr Duration kDependentCost = 600ms;  // More than any overlap, less than being late.
 // Replaces it for a standby through a crewmate: less than the overlap of one shared link.
 constexpr Duration kNeighborStandbyCost = 60ms;
@@ -92,6 +94,9 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (std::min(delay, estimate.get_optimistic_delay(now) + 4ms) >
       demand_.delay_limit - kDelayLimitMargin)
     cost += kLateCost;
+  if (path.urgent_arrival_time >= get_recovery_time() && active_ != nullptr &&
+      !path.has_same_links(*active_))
+    cost -= kHeardBonus;
   if (path.is_overdue()) cost += kOverdueCost;
   return path.has_silent_link() ? cost + kSilentLinkCost : cost;
 }

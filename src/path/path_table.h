@@ -36,7 +36,14 @@ class PathTable {
 
   /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
   [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
-  void mark_disturbance(TimePoint time) { disturbance_time_ = std::max(disturbance_time_, time); }
+  /// Returns the first of the disturbances that have followed each other closely up to the last.
+  [[nodiscard]] TimePoint get_disturbance_onset_time() const { return onset_time_; }
+  void mark_disturbance(TimePoint time) {
+    // The system's report of a link failure comes up to this long after the failure was noticed.
+    constexpr Duration kMaxEpisodeGap = 5s;
+    if (time > disturbance_time_ + kMaxEpisodeGap) onset_time_ = time;
+    disturbance_time_ = std::max(disturbance_time_, time);
+  }
 
   /// Replaces the announced candidates with those of `set`. Returns whether the peer has lost a
   /// link or its addresses.
@@ -74,6 +81,7 @@ class PathTable {
   std::uint32_t revision_ = 0;
   std::pair<LinkId, LinkId> arrival_links_;
   TimePoint disturbance_time_ = kDistantPast;
+  TimePoint onset_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -23,7 +23,7 @@ class FrameSender {
         queue_(queue),
         arrivals_(arrivals),
         events_(events),
-        policy_(paths.get_selector(), tuning),
+        policy_(paths.get_selector(), paths.get_sender().get_context()),
         overload_(paths, tuning),
         sent_packets_(paths) {}
 

@@ -13,8 +13,10 @@ constexpr Duration kPairingTolerance = 2ms;
 constexpr Duration kPairSlack = 24ms;
 // The slowest streams have about 10 ms of slack, and senders hear of a queue 200 ms late. While the
 // storm of checks lasts, they therefore yield a little to a queue that jitter could still explain.
-constexpr Duration kOnsetDuration = 4s;
+constexpr Duration kOnsetDuration = 3500ms;
 constexpr Duration kEarlyQueueMargin = 3ms;
+// A queue that another connection or the peer's frames met this recently counts as measured.
+constexpr Duration kFreshCongestionAge = 100ms;
 // If all senders returned to the full rate together, the queue would form again at once.
 constexpr Duration kReleaseDuration = 500ms;
 // A queue that grows at a tenth of the link's rate delays feedback by this much beyond its timeout.
@@ -64,16 +66,18 @@ std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration tim
   const PathEstimate& estimate = active.estimate;
   const bool can_pair = estimate.get_current_delay() + kPairSlack <= time_left;
   const Duration excess = estimate.is_stale(now) ? Duration::min() : estimate.get_queue_excess();
+  const bool is_onset = now - paths_.get_table().get_disturbance_onset_time() < kOnsetDuration;
+  const Duration congestion_age = now - active.get_congestion_time();
+  const bool has_queue = is_onset ? excess > Duration{} || congestion_age < kFreshCongestionAge
+                                  : excess > Duration{} && estimate.is_congested();
   // Even a frame that will be late is sent, so that the gap ends as soon as the queue has drained.
-  if (excess > Duration{})
-    return can_pair || estimate.get_optimistic_delay(now) > time_left ? 2 : 1;
-  if (now - paths_.get_table().get_disturbance_time() >= kOnsetDuration) return 0;
+  if (has_queue) return can_pair || estimate.get_optimistic_delay(now) > time_left ? 2 : 1;
 
   const auto skip_one_in = [&](std::uint64_t period) -> std::uint8_t {
     return sequence % period < (can_pair ? 2U : 1U) ? 1 : 0;
   };
-  if (excess > -kEarlyQueueMargin) return skip_one_in(4);
-  return now - active.get_congestion_time() < kReleaseDuration ? skip_one_in(6) : 0;
+  if (excess > (is_onset ? -kEarlyQueueMargin : 0ms)) return skip_one_in(4);
+  return is_onset && congestion_age < kReleaseDuration ? skip_one_in(6) : 0;
 }
 
 Duration OverloadPolicy::get_feedback_allowance(TimePoint now) const {

@@ -16,7 +16,8 @@ constexpr Duration kConfirmationSlack = 120ms;
 // If the first standby has not answered after this long, frames fan out over all pairs of links.
 constexpr Duration kFanOutDelay = 50ms;
 // Two links at each end with two bindings each give eight paths, which one copy per frame would
-// take up to 320 ms to try. Without a queue, several are tried with each frame at first.
+// take up to 320 ms to try. Without a queue, several are tried with each frame at first. In a
+// crew, whose phones fail together, that raised the longest gap at the peak from 300 to 760 ms.
 constexpr std::size_t kWideFanOutCount = 3;
 constexpr Duration kWideFanOutDuration = 170ms;
 // A recovery that outlasts this many frames is more likely an overload, which copies would worsen.
@@ -124,7 +125,7 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
              std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
     });
     others.erase(unusable.begin(), unusable.end());
-    const bool is_wide = now - recovery_time >= kFanOutDelay &&
+    const bool is_wide = !context_.is_in_group && now - recovery_time >= kFanOutDelay &&
                          now - recovery_time < kWideFanOutDuration &&
                          !choice.primary->is_near_congestion(now);
     for (std::size_t count = std::min(others.size(), is_wide ? kWideFanOutCount : 1); count > 0;

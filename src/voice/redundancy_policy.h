@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "path/packet_sender.h"
 #include "path/path_selector.h"
 #include "roamlink/tuning.h"
 
@@ -31,8 +32,8 @@ struct FramePlan {
 /// the gap at n - 1 frames for 1/n of the bytes of full duplication.
 class RedundancyPolicy {
  public:
-  RedundancyPolicy(const PathSelector& selector, const Tuning& tuning)
-      : selector_(selector), tuning_(tuning) {}
+  RedundancyPolicy(const PathSelector& selector, const PathContext& context)
+      : selector_(selector), context_(context), tuning_(context.tuning) {}
 
   /// Plans a frame that must arrive within `time_left`. `is_active_doubted` says that the peer's
   /// frames over the links of the active path are overdue. With `tolerates_queue`, a frame that
@@ -61,6 +62,7 @@ class RedundancyPolicy {
   void plan_steady(const Choice& choice, FramePlan& plan);
 
   const PathSelector& selector_;
+  const PathContext& context_;
   const Tuning& tuning_;
   std::uint32_t frames_since_request_ = 0;
   std::uint32_t unconfirmed_frame_count_ = 0;
