@@ -45,13 +45,83 @@ A quarter left a link that is 90% voice with too little for files (0.39 against 
 Alone, turning pairing off raised p99 from 120 to 1,300 ms (scale 0.2, seed 1, no gateways), and it lowers the bytes from 1.32
 to 1.26 times one SRTP stream.
 
+## Second round: the reaction to a queue
+
+At full scale, 9 to 53 streams per run still exceeded 300 ms. I tagged every datagram with the reason for which it was sent,
+and traced the worst streams. One Wi-Fi uplink went 10% over its capacity for half a second and stayed congested for 1.3 s.
+A sender whose direct path was too slow moved to the relay paths on the same radios, whose estimates were stale, and sent
+every frame, 16 bytes larger. Only the slowest streams had been skipping frames, and they cannot drain a queue alone.
+
+`peak_tower_failure --scale 0.2`, 8 seeds, cumulative:
+
+| Change | Gap p99 | Gaps over 300 ms | On time |
+|---|---|---|---|
+| Start | 240 | 83 | 0.9795 |
+| No move to a relay on the same radios in a queue; a late stream keeps one frame in three | 170 | 57 | 0.9801 |
+| Every stream skips, not only the slow ones | 105 | 15 | 0.9802 |
+| A link loss counts for all connections of a phone | 98 | 4 | 0.9805 |
+| 30 ms more for feedback without a standby; pairing with 4 ms less headroom | 98 | 3 | 0.9804 |
+
+Such counts are too small to compare designs, so I wrote `stress_overload` (one region, links a tenth smaller, 12 CPU
+seconds per seed). Gaps over 300 ms in 60 seeds, each change by itself unless it says otherwise:
+
+| Change | Gaps over 300 ms |
+|---|---|
+| Start (two variants that differ only in probes) | 311, 425 |
+| Skip whenever a crew has a queue, with no link loss | 271 |
+| Skip half of the frames, not a third | 156 |
+| That, and one frame in six for 500 to 1,000 ms after the queue (80 seeds) | 33 to 92 |
+| That, and react at 7 ms of queue, not 10 | 7 to 24 |
+| Slower optional checks in a queue | no change |
+
+Without the gradual release, all senders returned to the full rate together and the load swung between 85 and 115%.
+
+The receiver sees a queue about 150 ms before the sender's feedback does. Using it, on a milder variant of that scenario (50
+seeds), gave 52 gaps without, 28 when it only slowed checks and started the release, and 9 when it made the phone skip at once.
+
+Four ways to make a false recovery cheaper in a queue (no challenge in reply, 60 ms more for feedback, half the copies, a later
+search) changed nothing measurable, singly or together, so they are gone.
+
+**The price is the on-time ratio.** A link at 90% has queues of 7 ms by chance. Reacting to them with half of the frames
+throughout cost 0.3 points (0.9794 to 0.9765), and limiting that to the first 3.5 s and one frame in four costs about 0.1. The
+300 ms are a promise and 0.98 is a target, so the gap won.
+
+## Second round: two failures at once
+
+The other long gaps were a link and a relay failing within a second, which `stress_double_failure` makes frequent. In every
+trace a working path existed, but its lease had been suspended because half of the feedback went through the dead relay, or
+because a copy from the dead link had gone unanswered. Gaps over 300 ms per 40 seeds:
+
+| Change, cumulative | Gaps | Longest |
+|---|---|---|
+| Start | 26 | 960 |
+| The receiver's cadence ignores pairing (its reports had come 100 ms late); the fan-out includes overdue paths | 19 | 960 |
+| Doubted copies carry a challenge, and urgent responses take both relays | 8 | 500 |
+| A suspended binding is challenged from every link | 3 to 5 | 420 |
+| Links over which the peer was just heard come first (talking streams' p99 162 to 148) | 3 | 380 |
+
+Wrong guesses: ranking standbys on the failed path's links last (worse when the relay was at fault: p99 165 against 133),
+avoiding that kind of network for 3 s, renewing a spare binding before it lapses, and probing a link whose standby is overdue.
+
+## Repairing silent connections later
+
+Announcements after a move are half of the checks on a fallback link, so I spread those of silent connections at random
+(`--scale 0.05`, 3 seeds):
+
+| Spread | Check share | On time | Reattach p99 | Redundancy p99 |
+|---|---|---|---|---|
+| none | 0.42 | 0.9767 | 382 | 975 |
+| 2.5 s | 0.36 | 0.9742 | 595 | 4,528 |
+| 6 s | 0.33 | 0.9712 | 649 | 8,345 |
+
+It stays far from 15% and breaks two targets that hold, so there is no switch for it. The link is emptiest while phones attach.
+
 ## Trade-offs
 
-- **Gateways.** A standby gateway moves the voice of every stranded phone onto a crewmate's Wi-Fi in the very second in which
-  that link is fullest. That saved a second of audio for those phones and cost far more for everyone else. A crew's phone now
-  uses a gateway only after 4 to 5 s without an uplink. `GatewaySettings::is_always_eager` restores the standby.
-- **Skipping frames** drops frames that might have arrived. It is limited to crews, to 15 s after a link loss and to paths
-  with little slack, where the alternative is that the slowest paths get nothing until the queue drains. Unpairing under a
+- **Gateways.** A standby gateway moves the voice of stranded phones onto a crewmate's Wi-Fi in the second in which that link
+  is fullest; see [crew-gateway.md](crew-gateway.md).
+- **Skipping frames** drops frames that might have arrived. It is limited to crews and to 15 s after a link loss, where
+  the alternative is that the slowest paths get nothing until the queue drains. Unpairing under a
   queue, the earlier behaviour, raised the load by a third at the worst moment.
 - **Not tried:** a shorter authentication tag (8 bytes less of 138, but weaker), and three frames per packet.
 
