@@ -16,6 +16,9 @@ inline constexpr double kMinFileRate = 1000;
 /// A shorter round trip stays within one local network, where calls have delay to spare.
 inline constexpr double kMaxLocalRtt = 0.035;
 
+/// No radio loses packets at random in more bursts per packet.
+inline constexpr double kMaxRandomBurstRatio = 0.1;
+
 /// What else uses the links of a path.
 struct LinkUsage {
   /// The number of paths that are sending on the same local link; at least 1.

@@ -49,7 +49,6 @@ constexpr double kFlatGradient = 0.01;
 /// A policer, or a queue too short to measure, shows only as loss: more than any radio loses at
 /// random, or in clearly more bursts than this path has below its capacity.
 constexpr double kMaxRandomLossRatio = 0.25;
-constexpr double kMaxRandomBurstRatio = 0.1;
 constexpr double kMinExcessBurstRatio = 0.01;
 constexpr double kMinExcessBurstCount = 3;
 constexpr double kRandomLossGain = 1.0 / 16;
@@ -58,23 +57,6 @@ constexpr double kRandomLossGain = 1.0 / 16;
 constexpr Duration kStandingQueueTimeout = 4s;
 /// A larger constant delay is more likely a full queue.
 constexpr double kMaxRouteChange = 0.100;
-/// A sender competes once a queue has kept it below 64 kbit/s for this long, and the queue is long.
-/// At each of TCP's decreases, the queue may seem to vanish for a moment.
-constexpr Duration kStarvationTimeout = 2s;
-/// In a group, the queue is more likely an overload by calls.
-constexpr Duration kGroupStarvationTimeout = 4s;
-constexpr double kMaxStarvedRate = 8 * kMinFileRate;
-constexpr Duration kMaxStarvedQueueGap = 700ms;
-constexpr double kMinCompetingDelay = 0.050;
-/// Competing senders could keep each other's queue standing, so each one tests for that again.
-constexpr Duration kMaxCompetingTime = 30s;
-/// After TCP's decreases, the queue is back at this part of its maximum within this time.
-constexpr double kLongQueueFraction = 0.6;
-constexpr Duration kTcpRecoveryTime = 3s;
-constexpr double kTcpPacketSize = 1500;
-constexpr double kMaxCompetingGrowth = 0.6;
-constexpr double kCompetingLossFactor = 0.8;
-constexpr unsigned kMaxOverloadedIntervalCount = 3;
 
 // In a group, a queue is the rare exception: the rate falls far below the capacity, and takes about
 // twenty seconds to return. See journal/file-headroom.md.
@@ -100,10 +82,10 @@ DelayTargetController::DelayTargetController(double initial_rate, double rtt, Ti
     : mode_time_(now),
       initial_rate_(initial_rate),
       rate_(initial_rate),
+      competition_(now),
       min_rtt_(rtt),
       rtt_(rtt),
-      sample_time_(now),
-      unstarved_time_(now) {}
+      sample_time_(now) {}
 
 void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& sample,
                                                    QueueDelayEstimator& queue) {
@@ -117,37 +99,46 @@ void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& 
       std::min(to_seconds(sample.now - sample_time_),
                2 * std::max(get_feedback_delay(), get_packet_interval(sample)));
   sample_time_ = sample.now;
-  if (rate_ > kMaxStarvedRate || sample.now - queue_time_ > kMaxStarvedQueueGap)
-    unstarved_time_ = sample.now;
-  if (mode_ == Mode::kCompeting) return compete(sample, queue, elapsed_time);
-
-  const double excess_delay = queue.get_queue_delay() - threshold_;
-  if (excess_delay <= 0) {
-    // A queue that vanishes before the decrease can reach it was a stall, not this sender's excess.
-    // Dense packets wait for each other's jitter, which keeps the delay near the threshold.
-    const bool is_dense = get_packet_interval(sample) < to_seconds(kMinJitterGap);
-    if (queue_checkpoint_ && sample.send_time < queue_checkpoint_->time &&
-        (is_dense || queue.get_queue_delay() < threshold_ / 2)) {
-      restore_checkpoint(*std::exchange(queue_checkpoint_, std::nullopt));
-    }
-    standing_queue_.reset();
-    drain_factor_ = 1;
-    // A base that keeps falling shows a queue that this sender has never seen empty.
-    if (!queue.is_base_falling()) increase_rate(sample, elapsed_time);
-    return;
+  const double queue_delay = queue.get_queue_delay();
+  if (mode_ == Mode::kCompeting) {
+    compete(sample, queue_delay, elapsed_time);
+  } else if (competition_.detect_starvation(rate_, queue, leaves_headroom_, sample.now)) {
+    rate_ =
+        competition_.start(std::max(recovery_rate_ / 2, initial_rate_), queue_delay, sample.now);
+    enter_mode(Mode::kCompeting, sample.now);
+  } else if (queue_delay <= threshold_) {
+    handle_empty_queue(sample, queue, elapsed_time);
+  } else {
+    handle_queue(sample, queue);
   }
-  queue_time_ = sample.now;
+}
+
+void DelayTargetController::handle_empty_queue(const AcknowledgementSample& sample,
+                                               const QueueDelayEstimator& queue,
+                                               double elapsed_time) {
+  // A queue that vanishes before the decrease can reach it was a stall, not this sender's excess.
+  // Dense packets wait for each other's jitter, which keeps the delay near the threshold.
+  const bool is_dense = get_packet_interval(sample) < to_seconds(kMinJitterGap);
+  if (queue_checkpoint_ && sample.send_time < queue_checkpoint_->time &&
+      (is_dense || queue.get_queue_delay() < threshold_ / 2)) {
+    restore_checkpoint(*std::exchange(queue_checkpoint_, std::nullopt));
+  }
+  standing_queue_.reset();
+  drain_factor_ = 1;
+  // A base that keeps falling shows a queue that this sender has never seen empty.
+  if (!queue.is_base_falling()) increase_rate(sample, elapsed_time);
+}
+
+void DelayTargetController::handle_queue(const AcknowledgementSample& sample,
+                                         QueueDelayEstimator& queue) {
   const double drain_time = std::max(2 * get_feedback_delay(), kMinDrainTime);
   drain_factor_ = std::max(1 - queue.get_queue_delay() / drain_time, kMinDrainFactor);
   if (sample.send_time > decrease_time_ + kDecreaseSettlingTime) decrease_rate(sample, queue);
   // A long queue keeps the bottleneck busy, so the delivery rate is this sender's whole share.
-  if (excess_delay > kLongQueueDelay && queue.get_gradient() > -kFlatGradient)
+  if (queue.get_queue_delay() > threshold_ + kLongQueueDelay &&
+      queue.get_gradient() > -kFlatGradient)
     rate_ = std::max(std::min(rate_, sample.delivery_rate), kMinFileRate);
   track_standing_queue(sample, queue);
-  const Duration timeout = leaves_headroom_ ? kGroupStarvationTimeout : kStarvationTimeout;
-  if (sample.now - unstarved_time_ >= timeout && queue.get_queue_delay() > kMinCompetingDelay) {
-    start_competing(queue.get_queue_delay(), sample.now);
-  }
 }
 
 void DelayTargetController::increase_rate(const AcknowledgementSample& sample,
@@ -240,33 +231,15 @@ void DelayTargetController::make_headroom(TimePoint now) {
   loss_test_.reset();
 }
 
-void DelayTargetController::start_competing(double queue_delay, TimePoint now) {
-  const bool is_resumed = now - competition_.long_queue_time < kMaxCompetingTime;
-  rate_ = std::max({recovery_rate_ / 2, initial_rate_, is_resumed ? competition_.final_rate : 0});
-  competition_ = {queue_delay, now};
-  unstarved_time_ = now;
-  enter_mode(Mode::kCompeting, now);
-}
-
-void DelayTargetController::compete(const AcknowledgementSample& sample,
-                                    const QueueDelayEstimator& queue, double elapsed_time) {
-  competition_.max_delay = std::max(competition_.max_delay, queue.get_queue_delay());
-  if (queue.get_queue_delay() >= competition_.max_delay * kLongQueueFraction)
-    competition_.long_queue_time = sample.now;
-  if (sample.now - competition_.long_queue_time > kTcpRecoveryTime ||
-      sample.now - mode_time_ > kMaxCompetingTime) {
-    competition_.final_rate = rate_ * kCompetingLossFactor;
-    decrease_time_ = sample.now;
-    return enter_mode(Mode::kSteady, sample.now);
+void DelayTargetController::compete(const AcknowledgementSample& sample, double queue_delay,
+                                    double elapsed_time) {
+  if (const auto rate =
+          competition_.handle_acknowledgement(rate_, sample, queue_delay, elapsed_time)) {
+    rate_ = *rate;
+    return;
   }
-  // Growth into a short queue would replace the TCP flow that may have ended.
-  if (sample.is_application_limited || competition_.long_queue_time != sample.now) return;
-  // As in TCP Reno: exponential until the first loss, then one packet per round trip.
-  const double exponential_slope = kMaxCompetingGrowth * rate_;
-  const double linear_slope = kTcpPacketSize / (rtt_ * rtt_);
-  rate_ +=
-      (competition_.has_seen_loss ? std::min(linear_slope, exponential_slope) : exponential_slope) *
-      elapsed_time;
+  decrease_time_ = sample.now;
+  enter_mode(Mode::kSteady, sample.now);
 }
 
 void DelayTargetController::handle_loss_interval(const LossInterval& interval, TimePoint now) {
@@ -280,18 +253,9 @@ void DelayTargetController::handle_loss_interval(const LossInterval& interval, T
       loss_ratio > kMaxRandomLossRatio ||
       interval.burst_count > kMaxRandomBurstRatio * interval.packet_count + kMinExcessBurstCount;
   if (mode_ == Mode::kCompeting) {
-    if (loss_ratio > 0) {
-      rate_ *= kCompetingLossFactor;
-      competition_.has_seen_loss = true;
-    }
-    // TCP does not cause this much loss. The link is overloaded by traffic that cannot yield.
-    competition_.overloaded_interval_count =
-        burst_ratio > kMaxRandomBurstRatio ? competition_.overloaded_interval_count + 1 : 0;
-    if (competition_.overloaded_interval_count >= kMaxOverloadedIntervalCount) {
-      rate_ = kMinFileRate;
-      unstarved_time_ = now;
-      enter_mode(Mode::kSteady, now);
-    }
+    const std::optional<double> rate = competition_.handle_loss_interval(rate_, interval);
+    rate_ = rate.value_or(kMinFileRate);
+    if (!rate) enter_mode(Mode::kSteady, now);
   } else if (mode_ == Mode::kStartup && !is_overloaded) {
     // Startup passes a policer's rate so quickly that the loss soon exceeds any random ratio.
     random_burst_ratio_ = burst_ratio;
@@ -314,7 +278,7 @@ void DelayTargetController::handle_loss_interval(const LossInterval& interval, T
 
 void DelayTargetController::handle_restart(TimePoint now) {
   rate_ = std::max(rate_ / 4, initial_rate_);
-  unstarved_time_ = sample_time_ = now;
+  sample_time_ = now;
   enter_mode(Mode::kStartup, now);
 }
 
@@ -336,6 +300,7 @@ void DelayTargetController::enter_mode(Mode mode, TimePoint now) {
   drain_factor_ = 1;
   standing_queue_.reset();
   loss_test_.reset();
+  competition_.reset_starvation(now);
 }
 
 double DelayTargetController::get_feedback_delay() const { return min_rtt_ + kFeedbackMargin; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transfer/congestion_controller.h"
+#include "transfer/tcp_competition.h"
 
 namespace roamlink {
 
@@ -23,8 +24,7 @@ class DelayTargetController final : public CongestionController {
   enum class Mode : std::uint8_t {
     kStartup,
     kSteady,
-    /// Other traffic keeps a queue that is too long for voice anyway, so only loss counts.
-    kCompeting,
+    kCompeting,  ///< TcpCompetition sets the rate.
   };
 
   /// A period in which the queue stayed above the threshold.
@@ -33,14 +33,6 @@ class DelayTargetController final : public CongestionController {
     double min_delay = 0;
     double max_delay = 0;
     bool is_confirmed = false;
-  };
-
-  struct Competition {
-    double max_delay = 0;
-    TimePoint long_queue_time = kDistantPast;  ///< When the queue was last near `max_delay`.
-    double final_rate = 0;                     ///< Where a competition that follows soon starts.
-    bool has_seen_loss = false;
-    unsigned overloaded_interval_count = 0;
   };
 
   /// The state before a decrease, which is restored if the decrease proves unnecessary.
@@ -57,13 +49,14 @@ class DelayTargetController final : public CongestionController {
     double burst_ratio = 0;
   };
 
+  void handle_empty_queue(const AcknowledgementSample& sample, const QueueDelayEstimator& queue,
+                          double elapsed_time);
+  void handle_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void increase_rate(const AcknowledgementSample& sample, double elapsed_time);
   void decrease_rate(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void track_standing_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void make_headroom(TimePoint now);
-  void start_competing(double queue_delay, TimePoint now);
-  void compete(const AcknowledgementSample& sample, const QueueDelayEstimator& queue,
-               double elapsed_time);
+  void compete(const AcknowledgementSample& sample, double queue_delay, double elapsed_time);
   [[nodiscard]] Checkpoint create_checkpoint(TimePoint now) const;
   void restore_checkpoint(const Checkpoint& checkpoint);
   void enter_mode(Mode mode, TimePoint now);
@@ -80,14 +73,12 @@ class DelayTargetController final : public CongestionController {
   bool leaves_headroom_ = false;
   TimePoint headroom_time_ = kDistantPast;  ///< Of the last decrease that made headroom.
   double max_delivery_rate_ = 0;            ///< Since the mode began.
-  Competition competition_;                 ///< The current or the last one.
-  double drain_factor_ = 1;                 ///< Scales `rate_` while a queue exists.
+  TcpCompetition competition_;
+  double drain_factor_ = 1;  ///< Scales `rate_` while a queue exists.
   double min_rtt_;
   double rtt_;
   double threshold_ = 0;
   TimePoint sample_time_;
-  TimePoint queue_time_ = kDistantPast;  ///< Of the last sample above the threshold.
-  TimePoint unstarved_time_;
   TimePoint decrease_time_ = kDistantPast;
   double decrease_delay_ = 0;  ///< The queueing delay that caused the last decrease.
   std::optional<StandingQueue> standing_queue_;

@@ -13,6 +13,8 @@ constexpr Duration kRefreshInterval = 100ms;
 constexpr Duration kMeteredDelay = 1s;
 /// Longer than it takes to confirm that a path has failed.
 constexpr Duration kRecentUseTime = 2s;
+/// Longer than the packet interval of a throttled path.
+constexpr Duration kRecentAnswerTime = 500ms;
 constexpr Duration kDefaultRtt = 100ms;
 
 }  // namespace
@@ -83,6 +85,8 @@ void PathGroup::refresh_selection(TimePoint now) {
        .is_in_group = is_in_group(),
        .remote_rate = get_remote_rate(now)},
       context_.random, now);
+  std::vector<PathId> previous_paths;
+  for (const PathSender* sender : selected_) previous_paths.push_back(sender->get_path().id);
   std::vector<PathSender*> selection;
   for (const FilePath& path : paths) {
     if (PathSender* sender = find_sender(path.id)) selection.push_back(sender);
@@ -94,7 +98,22 @@ void PathGroup::refresh_selection(TimePoint now) {
     replace_selection(selection);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
+  verify_added_paths(previous_paths, now);
   throttle_paths(now);
+}
+
+/// After a link fails, its other leases are selected one by one. Each would take the next bytes,
+/// and so stop the acknowledged offset for one timeout.
+void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimePoint now) {
+  const auto has_answered = [&](const PathSender* sender) {
+    return sender->is_usable() && now - sender->get_answer_time() < kRecentAnswerTime;
+  };
+  if (std::ranges::none_of(selected_, has_answered)) return;
+  for (PathSender* sender : selected_) {
+    const bool is_added =
+        std::ranges::find(previous_paths, sender->get_path().id) == previous_paths.end();
+    if (is_added && sender->is_usable() && !has_answered(sender)) sender->verify_path(now);
+  }
 }
 
 /// While the guard throttles, progress is left to the responsive path with the shortest round trip.
@@ -103,8 +122,7 @@ void PathGroup::throttle_paths(TimePoint now) {
       failover_guard_->is_throttling(now) ? Throttle::kMinimumRate : Throttle::kNone;
   for (PathSender* sender : selected_) {
     sender->set_throttle(sender->is_local() ? Throttle::kNone : throttle, now);
-    if (throttle == Throttle::kMinimumRate && sender->is_responsive())
-      throttle = Throttle::kStopped;
+    if (throttle == Throttle::kMinimumRate && sender->is_usable()) throttle = Throttle::kStopped;
   }
 }
 
@@ -169,7 +187,7 @@ void PathGroup::send_message(const TransferMessage& message, TimePoint now) {
   std::optional<PathId> path;
   for (std::size_t count = 0; count < selected_.size() && !path; ++count) {
     const PathSender& sender = *selected_[message_count_++ % selected_.size()];
-    if (sender.is_responsive()) path = sender.get_path().id;
+    if (sender.is_usable()) path = sender.get_path().id;
   }
   send_transfer_message(channel_, path, message, now);
 }

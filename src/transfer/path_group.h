@@ -53,6 +53,7 @@ class PathGroup {
   [[nodiscard]] bool is_selected(const PathSender& sender) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
+  void verify_added_paths(std::span<const PathId> previous_paths, TimePoint now);
   void throttle_paths(TimePoint now);
   void replace_selection(std::vector<PathSender*> selection);
 

@@ -51,7 +51,11 @@ PathSender::PathSender(const FilePath& path, PacketSpace space,
 bool PathSender::is_blocked() const {
   const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_->get_window() &&
                               size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
-  return is_window_full || !is_responsive() || throttle_ == Throttle::kStopped;
+  return is_window_full || !is_usable() || throttle_ == Throttle::kStopped;
+}
+
+void PathSender::verify_path(TimePoint now) {
+  is_verifying_ = send_packet({path_.local_link, kProbeHandle}, {}, now);
 }
 
 void PathSender::set_throttle(Throttle throttle, TimePoint now) {
@@ -135,6 +139,8 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
   }
   if (largest_packet != nullptr) {
     largest_acknowledged_ = std::max(largest, largest_acknowledged_.value_or(0));
+    answer_time_ = now;
+    is_verifying_ = false;
     channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
     // One timeout is usually the loss of the last packets, not an outage.
     if (std::exchange(timeout_count_, 0) > 1) controller_->handle_restart(now);
@@ -249,7 +255,11 @@ TimePoint PathSender::get_silence_time() const {
   if (packets_.empty() && is_responsive()) return kNever;
   const Duration timeout = std::max(smoothed_rtt_, latest_rtt_) + kMaxAcknowledgementDelay +
                            std::max(4 * rtt_deviation_, kMinTimeoutMargin);
-  if (is_responsive()) return send_time_ + timeout;
+  if (is_responsive()) {
+    // One unanswered packet may be a random loss, unless it is the only one.
+    const SentPacket& packet = packets_[std::min<std::size_t>(packets_.size() - 1, 1)];
+    return std::min(send_time_, std::max(packet.send_time, answer_time_)) + timeout;
+  }
   const Duration backoff = timeout * (1 << std::min(timeout_count_ - 1, 4U));
   return send_time_ + std::min(backoff, kMaxProbeInterval);
 }
@@ -278,6 +288,7 @@ void PathSender::abandon_packets(TimePoint now) {
     if (!packet.is_resolved) resolve_packet(packet, /*is_lost=*/true, now);
   }
   packets_.clear();
+  is_verifying_ = false;
   loss_interval_ = interval;  // An outage is not congestion.
 }
 

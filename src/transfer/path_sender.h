@@ -42,6 +42,12 @@ class PathSender {
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
+  /// Returns whether the path is responsive and no `verify_path` is pending.
+  [[nodiscard]] bool is_usable() const { return is_responsive() && !is_verifying_; }
+  /// Returns when the last acknowledgement arrived.
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  /// Sends a probe, and no file bytes until the next acknowledgement.
+  void verify_path(TimePoint now);
 
   /// Returns how many file bytes the next packet may carry, or 0 if none may be sent now.
   [[nodiscard]] std::size_t get_segment_size(TimePoint now);
@@ -125,6 +131,8 @@ class PathSender {
   TimePoint send_time_ = kDistantPast;
   TimePoint data_time_ = kDistantPast;
   TimePoint application_limited_time_ = kDistantPast;
+  TimePoint answer_time_ = kDistantPast;
+  bool is_verifying_ = false;
   unsigned timeout_count_ = 0;
   /// Consecutive lost packets above MtuSearch::kBaseSize, not counting probes.
   unsigned large_loss_count_ = 0;

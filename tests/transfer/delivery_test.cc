@@ -147,6 +147,18 @@ TEST_F(DeliveryTest, ProgressContinuesWhileGroupYieldsAfterFailover) {
   EXPECT_GT(lte.file_byte_count - sent_size, 100'000);
 }
 
+TEST_F(DeliveryTest, AddedPathCarriesNoBytesUntilItAnswers) {
+  create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(kFileSize / 4));
+  TestLink& added_link = network.add_link({.delay = 1ms, .is_down = true});
+  alice.add_path(bob, {{&added_link}, {&network.add_link({.delay = 1ms})}});
+  network.run_for(500ms);
+  EXPECT_EQ(added_link.file_byte_count, 0);
+  added_link.is_down = false;
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_GT(added_link.file_byte_count, 0);
+}
+
 TEST_F(DeliveryTest, RunsAtMost32TransfersToOnePeerAndDeliversTheOthersLater) {
   constexpr std::size_t kFileCount = kMaxActiveTransfersPerPeer + 8;
   for (std::size_t index = 0; index < kFileCount; ++index) {
