@@ -180,8 +180,8 @@ void DirectoryClient::start_lookup(DeviceId peer, TimePoint now) {
   implementation_->finish_input(now);
 }
 
-void DirectoryClient::request_certificate(DeviceId peer, TimePoint now) {
-  implementation_->relays_.request_certificate(peer);
+void DirectoryClient::request_certificate(DeviceId peer, bool uses_gateways, TimePoint now) {
+  implementation_->relays_.request_certificate(peer, uses_gateways);
   query_local_links(peer, now);
 }
 

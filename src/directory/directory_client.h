@@ -104,9 +104,10 @@ class DirectoryClient {
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
   void start_lookup(DeviceId peer, TimePoint now);
-  /// Asks the peer's home relays and the local links for its certificate, once, on every link.
-  /// Needs no registry quorum. The caller repeats the request.
-  void request_certificate(DeviceId peer, TimePoint now);
+  /// Asks the peer's home relays and the local links for its certificate, once, on every link;
+  /// on those of crew gateways only if `uses_gateways`. Needs no registry quorum. The caller
+  /// repeats the request.
+  void request_certificate(DeviceId peer, bool uses_gateways, TimePoint now);
 
   /// Asks only the local links for the certificate and the address of `peer`.
   void query_local_links(DeviceId peer, TimePoint now);

@@ -76,7 +76,7 @@ bool RelayClient::has_answering_relay(LinkId link) const {
   return bindings != nullptr && bindings->has_answering_relay();
 }
 
-void RelayClient::request_certificate(DeviceId peer) {
+void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
   const HomeServers servers = context_.get_pool_map().get_home_servers(peer);
   const CertificateRequest request{peer, context_.get_identity().certificate.serial,
                                    kCertificatePaddingSize};
@@ -85,6 +85,7 @@ void RelayClient::request_certificate(DeviceId peer) {
     const auto link = static_cast<LinkId>(link_index);
     const LinkReachability& reachability = get_reachability(link);
     if (reachability.bindings.empty()) continue;  // The link has no route to the pool.
+    if (is_gateway_link(link) && !uses_gateways) continue;
     for (std::size_t count = 0; count < std::min(kCertificateServerCount, servers.size());
          ++count) {
       send_message(link, servers[(first_index + count) % servers.size()],

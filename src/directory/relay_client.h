@@ -32,7 +32,7 @@ class RelayClient {
   /// Returns whether some relay answered the last request that it was sent on `link`.
   [[nodiscard]] bool has_answering_relay(LinkId link) const;
 
-  void request_certificate(DeviceId peer);
+  void request_certificate(DeviceId peer, bool uses_gateways);
   bool send_to_binding(LinkId link, const RelayBinding& binding, TrafficClass traffic_class,
                        ByteView packet);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,

@@ -55,8 +55,16 @@ void HandshakeInitiator::create_initiation(TimePoint now) {
   first_send_time_ = now;
 }
 
+bool HandshakeInitiator::should_use_gateways() const {
+  return attempt_count_ > 0 ||
+         std::ranges::none_of(context_.links.get_links(), [](const LocalLink* link) {
+           return link->reaches_pool() && !link->is_silent() && !is_virtual_link(link->get_id());
+         });
+}
+
 void HandshakeInitiator::send_initiation(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
+    if (is_gateway_link(link->get_id()) && !should_use_gateways()) continue;
     for (std::size_t index = 0; link->reaches_pool() && index < kHomeServerCount; ++index) {
       if (!uses_all_homes_ && index != select_home_index(attempt_count_)) continue;
       context_.directory.send_to_device(link->get_id(), peer_, index, TrafficClass::kHandshake,
@@ -78,7 +86,7 @@ void HandshakeInitiator::advance(TimePoint now) {
       std::ranges::any_of(context_.links.get_links(), &LocalLink::reaches_pool);
   if (!certificate_ || (!reaches_pool && addresses_.empty()) ||
       attempt_count_ % kCertificateRefreshPeriod == 2) {
-    context_.directory.request_certificate(peer_, now);
+    context_.directory.request_certificate(peer_, should_use_gateways(), now);
   }
   if (certificate_ && !noise_) create_initiation(now);
   if (noise_) send_initiation(now);

@@ -47,6 +47,8 @@ class HandshakeInitiator {
   };
 
   void create_initiation(TimePoint now);
+  /// The first attempt spares a crewmate's uplink if one of the device's own seems to work.
+  [[nodiscard]] bool should_use_gateways() const;
   void send_initiation(TimePoint now);
 
   const PathContext& context_;

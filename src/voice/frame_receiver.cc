@@ -111,7 +111,14 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
            (path->remote->link == frame_arrival_.sender_link ? 1 : 0);
   };
   PathSelector::Paths paths = selector.get_fallback_paths(now);
-  if (selector.get_active() != nullptr) paths.insert(paths.begin(), selector.get_active());
+  Path* const active = selector.get_active();
+  // On a local path, a burst of loss is far likelier than a failure, so it spares a crewmate's
+  // uplink.
+  if (report_count_ == 1 && active != nullptr && active->estimate.is_local()) {
+    const auto unused = std::ranges::remove_if(paths, &Path::uses_neighbor);
+    paths.erase(unused.begin(), unused.end());
+  }
+  if (active != nullptr) paths.insert(paths.begin(), active);
   // The first report takes the path that is most independent of the frames' route.
   if (report_count_ == 1) std::ranges::stable_sort(paths, {}, count_shared_links);
   paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));

@@ -319,7 +319,7 @@ TEST_F(RelayClientTest, RebindsAndResendsItsCertificateAfterARelayRestart) {
   run_for(4500ms);
   EXPECT_EQ(count_working_bindings(), 2);
   for (int count = 0; count < 3; ++count) {
-    client_.request_certificate(identity_->device_id);
+    client_.request_certificate(identity_->device_id, /*uses_gateways=*/true);
     run_for(60ms);
     EXPECT_EQ(take_events<directory_event::CertificateFound>().at(0).certificate,
               identity_->certificate);
