@@ -38,9 +38,68 @@ the one uplink that was already full. Nine phones in ten had nothing to say. The
 the IPv6 probe of a new link; the two changes were not measured apart, and the difference between on
 and off there is within the spread of seeds.
 
-The price is that a second failure within 15 s finds no standby.
+The price is that a second failure within 15 s finds no standby. The delay is now spread over 8 to 15 s, and a
+phone with no route at all never waits.
 
-## Not built
+## A standby by default
 
-A standby to a second gateway, and a standby through a third phone for every mesh pair. Each would
-bring its case from about 700 ms to under 300 ms, at the cost of checks on every mesh in steady state.
+The default had become "no standby with more than three peers", because a standby on every phone took the peak's gap
+p99 from 140 to 620 ms. Real crews have seven phones, so they waited 4 to 5 s for a gateway.
+
+The standby's leases were not the cost: they are taken once per binding. The cost was that the rest of the protocol
+treated the gateway as one more radio. It sent copies of frames and files over it, checked it every 1.5 s while talking,
+and stopped pairing frames because a standby existed.
+
+Simulated `peak_tower_failure`, scale 0.2, 8 seeds per figure. Other changes moved the baseline between the groups, so each
+has its own row without gateways. "Audible" counts the streams that only a gateway could carry.
+
+| Group | Build | Gap p99 | P2 violations | Audible |
+|---|---|---|---|---|
+| 1 | No standby in crews | 140 | 76 | |
+| 1 | The old standby on every phone | 620 | 282 | |
+| 1 | A standby carries no copies, checks or files, and does not stop pairing | 280 | 125 | 55 of 1,477 |
+| 1 | It also ranks as a standby by independence | 340 | 182 | 768 of 1,477 |
+| 2 | No gateways | 100, 100 | 8, 8 | 0 |
+| 2 | As the last row of group 1 | 120, 140 | 31, 19 | 764, 700 |
+| 3 | No gateways | 80, 80 | 2, 10 | 0 |
+| 3 | Its link is probed only on suspicion (bind requests through gateways: 1,646 to 613) | 120, 120 | 17, 22 | 768, 683 |
+| 4 | No gateways | 120 | 3 | 0 |
+| 4 | First handshake attempts, first overdue reports, validation and replies avoid it; announcements take the mesh | 120, 100 | 23, 2 | 708, 638 |
+
+The ranking mattered most for the stranded phones. With the 600 ms cost of a last resort, a dispatcher's three standbys
+were all other routes to the same dead LTE link, and the gap was 280 to 320 ms; it became 160 at most.
+
+Announcing a new link over the mesh raised the p99 of `redundancy_ms` from 980 to 2,500 ms, probably because a silent
+connection waits 2.5 s for the reply that validates the link. It was dropped.
+
+The standby is the default although a cost remains: about 5% of the Wi-Fi backhaul for two seconds, mostly checks and
+feedback, on a link that is then 95% full. It buys about 50 audible streams for each P2 violation that it adds elsewhere (group 3).
+
+### What did not work
+
+- **Shedding at the gateway.** In `stress_overload`, 64 runs, P2 violations were 19 without gateways and 298 with them.
+  Dropping everything while the uplink had a queue gave 239, dropping the checks of silent clients 247, and both 212. Senders
+  repeat what is dropped, and inbound packets have already crossed the link. That scenario also overstates the cost: its calls
+  open within 5 s, and gateways add 10% to a link that is then 73% full.
+- **The guess that loss bursts on the mesh sent rescues through gateways.** Such copies were 74 of about 560 voice packets.
+- **A variant in which every crew has a mesh.** The scenario sizes shared links by the voice that crosses them, and they then
+  collapsed with or without gateways.
+
+### Why only 32 of 1,222 streams had been rescued
+
+The delay of 4 to 5 s lost most of the 10 s window. And nine in ten of those streams belong to phones without a mesh,
+which no gateway can reach. The simulator now counts the others separately: 264 of 353 are audible.
+
+## A gateway's own failure
+
+A gateway's death cost 640 to 680 ms, the time to notice it, solicit another, bind and announce. Only a lease taken in advance
+avoids those round trips to the pool, so a phone with a session and no uplink keeps two gateways. The gap is 0 to 60 ms in the lab.
+
+Two phones that moved apart on a mesh lost 780 to 840 ms, of which 700 were the wait for the hold. A standby through a third
+phone was rejected on paper: a crew of seven would open dozens of tunnels per phone, and the third may be out of range after
+the move too. The search now starts 45 ms into a recovery that has no standby, and every hop is local. The gap is 40 to 80 ms.
+
+## The file queue needs an age limit
+
+The queue was limited to 150 ms at the current rate. After a cut of the rate, packets left up to 3.4 s later, when their
+destination's address could belong to another phone. They now expire after 150 ms.

@@ -43,3 +43,7 @@ would send media to an unproven address. So a new address must first return the 
 Requests start only after a relay has observed another address than the link's, so a machine without a NAT
 sends none. miniupnpd refuses every reserved public address, and its test needs an unreserved one inside the
 lab. Debian 12 has no PCP client library.
+
+miniupnpc reports socket errors with `perror`, 303 times in 300 s on a phone whose address kept changing. Redirecting stderr
+would have taken the application's own output, and a helper process is too much for a library. The UPnP thread instead
+unshares its descriptor table and points its own descriptor 2 at `/dev/null`.
