@@ -25,10 +25,12 @@ constexpr double kFastRetriesPerSecond = 0.2;
 /// What an acknowledgement earns. With a whole retry each, an overload would sustain its own
 /// duplicates.
 constexpr double kFastRetriesPerUpdate = 0.25;
-/// Tries every pair three times, so that a loss on the only pair that works needs no backoff. The
-/// budget is full again within seconds of an outage.
+/// A lookup has one second, so each of its retries tries every pair at once. Three of them leave
+/// room for losses on the only pair that works.
 constexpr double kFastLookupRetryCount = 3 * kFastRetryCount;
-constexpr double kFastLookupRetriesPerSecond = 4;
+/// One retry for each lookup of a crew, and full again within 6 s of an outage.
+constexpr double kLookupBudget = 8 * kFastRetryCount;
+constexpr double kFastLookupRetriesPerSecond = kLookupBudget / 6;
 /// An RTT estimate that exceeds the minimum by more than this comes from a server that was paused
 /// or waited for a quorum, or from a queue that a retry on another link avoids.
 constexpr Duration kMaxQueueingDelay = 200ms;
@@ -55,7 +57,7 @@ RetryScheduler::RetryScheduler(RandomSource& random, bool is_naive)
     : random_(random),
       is_naive_(is_naive),
       update_budget_(kFastRetriesPerSecond, kFastRetryCount),
-      lookup_budget_(kFastLookupRetriesPerSecond, kFastLookupRetryCount) {}
+      lookup_budget_(kFastLookupRetriesPerSecond, kLookupBudget) {}
 
 bool RetryScheduler::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
   const Link* known = find_link(link);
@@ -123,11 +125,16 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
 }
 
 std::size_t RetryScheduler::take_fast_retries(const RetryState& state, TimePoint now) {
-  TokenBucket& budget = get_budget(state);
   // A request that has failed for long would take every token from the new ones.
-  if (state.backoff_count > 0 || state.datagram_count > budget.get_capacity()) return 0;
-  if (!budget.try_consume(1, now)) return 0;
-  return budget.try_consume(1, now) ? 2 : 1;
+  if (state.backoff_count > 0 ||
+      state.datagram_count > (state.is_lookup ? kFastLookupRetryCount : kFastRetryCount)) {
+    return 0;
+  }
+  const std::size_t max_count =
+      state.is_lookup ? kHomeServerCount * std::min<std::size_t>(links_.size(), 2) : 2;
+  std::size_t count = 0;
+  while (count < max_count && get_budget(state).try_consume(1, now)) ++count;
+  return count;
 }
 
 TokenBucket& RetryScheduler::get_budget(const RetryState& state) {

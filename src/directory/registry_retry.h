@@ -91,7 +91,7 @@ class RetryScheduler {
   /// Most links of a host with many, such as bridges, have no route. Until a server has answered on
   /// one, the first three retries use all of them, outside the budget.
   [[nodiscard]] bool should_try_all_links(const RetryState& state) const;
-  /// Returns how many datagrams the budget allows after a timeout: 0, 1 or 2.
+  /// Returns how many datagrams the budget allows after a timeout.
   [[nodiscard]] std::size_t take_fast_retries(const RetryState& state, TimePoint now);
   [[nodiscard]] TokenBucket& get_budget(const RetryState& state);
   [[nodiscard]] Link* find_link(LinkId id);

@@ -77,6 +77,21 @@ TEST_F(ClientTest, ReplyOfPausedServerDoesNotDelayLaterRetries) {
   EXPECT_LT(pool.now - start_time, 400ms);
 }
 
+TEST_F(ClientTest, LookupNeedsOneRetryWithAnyDeadLinkAndAnyDeadServer) {
+  const std::uint64_t version = pool.run_update(writer);
+  for (int trial = 0; trial < 6; ++trial) {
+    pool.start_device(reader);
+    reader.client->add_link(LinkId{1}, make_link_config(LinkKind::kCellular), pool.now);
+    pool.should_hold = [&](const Packet& packet) {
+      return packet.has_endpoint(trial % 3) ||
+             (!packet.is_replication() && to_underlying(packet.device_link) == trial % 2);
+    };
+    const TimePoint start_time = pool.now;
+    EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+    EXPECT_LT(pool.now - start_time, 150ms) << "trial " << trial;
+  }
+}
+
 TEST_F(ClientTest, FindsOnlyWorkingLinkAmongManyAtFirstRetry) {
   for (std::uint8_t working_link = 0; working_link < 15; ++working_link) {
     TestDevice& device = pool.add_device(/*needs_handshake=*/true);
