@@ -33,3 +33,7 @@ All but the last. That one looked free, but it makes every phone react in the sa
 
 A dual-stack link keeps one binding in each address family, so a rebind leaves it reachable with no reaction at all. That costs
 8 bit/s per connection at the peak. A third binding for IPv6 would have cost half as much again as all proofs together.
+
+When two links were new, only the first announced itself, through whichever servers were next in the rotation. If that link or
+those servers failed, the peer learned of the second too late (3 of 100,000 seeds). Now each new link announces itself, first
+through the two servers on which the peer is most likely to be bound.

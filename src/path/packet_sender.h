@@ -55,6 +55,8 @@ class PacketSender {
   /// one each time. Precondition: `payload` has no frames.
   void send_addressed_realtime(const LocalLink& link, RealtimePayload& payload, TimePoint now);
   void send_addressed_transfer_control(const LocalLink& link, ByteView payload, TimePoint now);
+  /// Makes them start again with the two servers on which the peer is most likely to be bound.
+  void restart_home_rotation() { addressed_count_ = 0; }
 
  private:
   class Packet;

@@ -43,6 +43,7 @@ void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint n
   if (change == CandidateChange::kAddition) has_deferred_addition_ = true;
   if (change != CandidateChange::kReachability) return;
   schedule_announcement(now);
+  sender_.restart_home_rotation();
   candidate_send_time_ = kDistantPast;
   reachable_version_ = context_.links.get_candidate_set().version;
 }
@@ -82,13 +83,9 @@ void StateAnnouncer::attach_all_state(RealtimePayload& payload, TimePoint now) {
   attach_state(payload, now);
 }
 
-const LocalLink* StateAnnouncer::find_unannounced_link() const {
-  const auto& links = context_.links.get_links();
-  const auto link = std::ranges::find_if(links, [this](const LocalLink* candidate) {
-    return candidate->binding_version > acknowledged_.candidate_version &&
-           candidate->reaches_pool() && !candidate->is_silent();
-  });
-  return link == links.end() ? nullptr : *link;
+bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
+  return link.binding_version > acknowledged_.candidate_version && link.reaches_pool() &&
+         !link.is_silent();
 }
 
 void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
@@ -125,10 +122,14 @@ void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint n
   attach_all_state(payload, now);
   // A new link suggests that the old ones have failed, so it announces itself. The home servers
   // copy the packet to all of the peer's links, which may have changed too.
-  const LocalLink* new_link = find_unannounced_link();
+  const auto& links = context_.links.get_links();
+  const bool has_new_link =
+      std::ranges::any_of(links, [this](const LocalLink* link) { return is_unannounced(*link); });
   Path* active = selector.get_active();
-  if (new_link != nullptr && (attempt_count_ % 3 != 2 || active == nullptr)) {
-    sender_.send_addressed_realtime(*new_link, payload, now);
+  if (has_new_link && (attempt_count_ % 3 != 2 || active == nullptr)) {
+    for (const LocalLink* link : links) {
+      if (is_unannounced(*link)) sender_.send_addressed_realtime(*link, payload, now);
+    }
   } else if (active != nullptr) {
     const PathSelector::Paths& standbys = selector.get_standbys();
     const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();

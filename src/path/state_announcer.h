@@ -33,7 +33,7 @@ class StateAnnouncer {
  private:
   [[nodiscard]] bool has_new_candidates() const;
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
-  [[nodiscard]] const LocalLink* find_unannounced_link() const;
+  [[nodiscard]] bool is_unannounced(const LocalLink& link) const;
   /// Encodes the candidate set, without the addresses that the peer has acknowledged.
   [[nodiscard]] ByteView encode_candidate_update();
   void schedule_announcement(TimePoint time);
