@@ -44,3 +44,16 @@ the recovery, the wait for the handoff, and the two rules above.
 
 Not modelled: a second joint map before the first is complete, and a joining server whose addition
 is cancelled. The random schedules of `random_fault_test.cc` cover both.
+
+## Telling the devices
+
+A device first learned of a new map only from the reply to a request of its own. In 3 of 10 runs of
+the membership fault test, one device of 2,000 sent nothing during the 9 s in which all three
+servers of its map were replaced, and stayed in epoch 1 for good.
+
+| Option | Why not, or why |
+|---|---|
+| A pause in the test | It was committed once and reverted: an operator who stops a server when the command succeeds has the same fault. |
+| `pool remove` waits for one keepalive interval | Costs 25 s each time, and `--lost` cannot wait. |
+| Servers track which devices have confirmed the map | A device that is off never confirms, so this needs a timeout too. |
+| Three unacknowledged notices to each device that was heard recently, paced | Chosen. 0 of 20 runs failed. The registry's NAT mapping of an idle phone has expired, so the relay also asks every binding for a proof, whose answer has the epoch. |

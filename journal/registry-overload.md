@@ -25,8 +25,8 @@ capacity it takes all of the core. Clients make that worse: most dropped request
 retry-after, because sending one costs more than receiving the request, so each phone first spends
 its six fast retries.
 
-Now the shedder also computes the share of requests that is worth reading, and a socket filter drops
-the rest at random in the kernel. Urgent requests are exempt. In the same change, an update that
+In the second design the shedder also computed the share of requests that is worth reading, and a socket filter dropped
+the rest at random in the kernel. Urgent requests were exempt. In the same change, an update that
 replaces a pending one keeps its backoff; the two were not measured apart. 100,000 phones, 250,000
 updates per second offered, an idle machine, alternating runs:
 
@@ -36,16 +36,41 @@ updates per second offered, an idle machine, alternating runs:
 | Socket filter, and backoff kept | 22,400, 21,500, 18,100 |
 | The same, at 50,000 offered | 23,400, 26,900, 20,600 |
 
+## The socket filter closed too far
+
+On a busy machine the servers used only 0.61 to 0.64 of their core under the filter, and still read
+and dropped four requests for each one that they served. The filter's share changed ten times per
+second, while the phones' retries changed the arrival rate faster.
+
+A short socket queue needs no estimate of the arrival rate. The kernel drops at its tail, so the
+thread reads only what it will serve, and is never idle. The shedder now sets the receive buffer to
+10 ms of requests. A tail drop cannot spare urgent requests, so they have a second socket, chosen by
+a steering program. In the same change, an acknowledged update earns a quarter of a fast retry
+instead of one; the two were not measured apart. One 8-core virtual machine on a busy host, 100,000
+phones, one run each:
+
+| Offered per second | Socket filter | Short queue |
+|---|---|---|
+| 30,000 | 17,300 | 22,200 |
+| 200,000 | 14,600 | 16,200 |
+
+With a short queue, a server sends retry-after only for the requests that are late all the same.
+
 ## What is still lost
 
-The best single second was 36,000, so the target is missed. The causes were not profiled apart.
-The candidates:
+On an idle 32-core machine with 300,000 phones, the pool serves 39,600 of 40,000 per second, and
+30,900 to 34,600 at five times that. The target of 90% is missed in two runs of three.
 
-- Each phone replaces its update 2.5 times per second here, and an acknowledgement of a replaced one
-  does not count.
-- A fast retry goes to two servers, and both may serve it.
-- Servers that share a core wait for it, which looks like a queue and closes the filter too far.
+- A phone replaces its update 0.66 times per second at that load, and an acknowledgement of a
+  replaced update does not count. With a round trip of 100 ms that is 6% (computed). The benchmark
+  had 100,000 phones at first, where it was over 20% and hid every other cause.
+- Just above the capacity, a fast retry goes to two servers and both serve it: at 25,000 offered on
+  a busy machine, servers acknowledged 37,100 requests for a goodput of 24,000. In one idle run,
+  40,000 offered tipped into that state and gave 34,700, the same as five times the load.
 
 One retry datagram instead of two would halve the second loss. It was not tried: with one of three
 servers dead and 1% loss each way, over 1% of the phones would need a third attempt, and the p99 of
 the storm would pass 300 ms (computed).
+
+A wrong measurement: a generator with 7 cores fell 0.8 to 7 s behind at 150,000 per second, and its
+goodput then described the generator. Check `generator_lag_ms` first.

@@ -56,7 +56,7 @@ later series, in which each row differs from the first only:
 | Read every 8 ms, commit every 16 ms, client timeout 25 ms longer | 58, 57, 59 | 229, 229, 233 |
 | Huge pages for the heap | 65, 71, 69 | 197, 198, 250 |
 
-The longer intervals save 15% for 30 ms of the 300 ms that a registration may take on a congested
+Those intervals save 15% for 30 ms of the 300 ms that a registration may take on a congested
 link, so they are not the default. `RegistryOptions::commit_interval` and
 `RegistryServiceConfig::poll_interval` set them.
 
@@ -68,9 +68,26 @@ On an idle machine the default takes 33 to 35 microseconds, 0.074 of etcd's CPU 
 Redis. On the busy one it took 0.2 of etcd's: our cost grew, while etcd's fell, probably because its
 backlog made its batches larger.
 
+A third series, on an 8-core virtual machine whose host was busy. The last two rows differ from
+the third only:
+
+| Variant | Runs | `registration_ms` p50 / p99 |
+|---|---|---|
+| As above | 55, 59, 50 | 77 / 193 |
+| A record in one allocation instead of two | 52, 51, 48 | 77 / 192 |
+| That, and a prefetch of the records of each batch | 49, 52, 43 | 77 / 192 |
+| Commit every 16 ms | 42, 40, 43 | 81 / 195 |
+| Read every 6 ms, commit every 12 ms | 38, 41, 46 | 83 / 196 |
+
+The prefetch was removed: its gain was within the noise, and it needed a second entry point. The
+last row's intervals are the default, with the client's timeout unchanged. On an idle machine the
+difference vanished: 34.4, 26.6 and 27.6 before, and 29.7, 26.0 and 29.2 after, alternating. The
+likely reason is that a wakeup of a virtual CPU is expensive only when the host is busy.
+
 ## Recovery
 
 The merge lists versions first and then fetches only what is missing, in random order, so that two
 peers do not send the same records. With 256 records in flight per peer, an empty disk took 7.1,
 7.1 and 6.7 s for 400,000 records. With a window that grows to 3,072 records, and 96 list pages per
-request instead of 32, it took 4.4 and 4.6 s.
+request instead of 32, it took 4.4 and 4.6 s. Those runs were at a load average of 80. An idle
+machine takes 2.0 s, and the recovering thread needs about 1.4 s of CPU.

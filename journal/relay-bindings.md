@@ -24,3 +24,17 @@ room for about two round trips. Each binding must also be proven again within 5 
 One message serves for binding and renewal: 62 IP bytes per binding every 4 s. In
 `peak_tower_failure` at scale 0.02, that was 469 kB in 8 s for 4,800 connection ends, or about
 100 bit/s per end. An estimate of 195 bit/s, made from the same count, was an arithmetic error.
+
+## Reaching an idle phone after servers fail
+
+An idle phone speaks every 20 to 25 s, and only then noticed that its relays were dead or had
+restarted. A new call took 29 to 35 s with two of three home servers dead, and the connect timeout
+had been raised to cover that.
+
+| Option | Result | Kept |
+|---|---|---|
+| A shorter keepalive interval | Wakes the radios more often. Not built. | No |
+| Three announced bindings | Every peer would check the third, also at the peak. Not built. | No |
+| A spare binding on the third home server, only while idle | One more datagram in each burst. The lab test with two dead servers takes 7 s in all, with the caller also trying every home server once a lookup has failed. | Yes |
+| Running relays wake the phones of one that restarted | Does not cover a restart of the whole pool. Not built. | No |
+| A relay appends its bound addresses to a file, and asks them for a proof at its start | The lab test that restarts every server takes 3 s in all. The file is never synchronized, so after a power loss the keepalive is the fallback. | Yes |
