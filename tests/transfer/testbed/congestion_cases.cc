@@ -48,12 +48,12 @@ std::vector<TestPath> add_paths(TestNetwork& network, const CongestionCase& scen
   if (!scenario.has_mobile_receiver) return sender_links;
   const std::vector<TestPath> receiver_links = add_links();
   std::vector<TestPath> paths;
-  for (std::uint8_t local = 0; local < sender_links.size(); ++local) {
-    for (std::uint8_t remote = 0; remote < receiver_links.size(); ++remote) {
+  for (std::size_t local = 0; local < sender_links.size(); ++local) {
+    for (std::size_t remote = 0; remote < receiver_links.size(); ++remote) {
       paths.push_back(
           {.forward = {sender_links[local].forward[0], receiver_links[remote].forward[0]},
            .reverse = {receiver_links[remote].reverse[0], sender_links[local].reverse[0]},
-           .links = std::pair(LinkId{local}, LinkId{remote})});
+           .links = std::pair(static_cast<LinkId>(local), static_cast<LinkId>(remote))});
     }
   }
   return paths;
