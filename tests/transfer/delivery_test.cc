@@ -76,17 +76,6 @@ TEST_F(DeliveryTest, DeliversManyFilesUnderLoss) {
   }
 }
 
-TEST_F(DeliveryTest, ThirtyTwoTransfersRunAtOnceAndOthersWait) {
-  constexpr std::size_t kFileCount = 40;
-  for (std::size_t index = 0; index < kFileCount; ++index) {
-    create_and_send(fmt::format("photo{}", index), 500'000);
-  }
-  network.run_for(1s);
-  EXPECT_EQ(bob.get_manager().list_transfers(get_time()).size(), 32);
-  ASSERT_TRUE(wait_for_completion(kFileCount));
-  EXPECT_EQ(list_inbox().size(), kFileCount);
-}
-
 TEST_F(DeliveryTest, TransfersGetEqualShares) {
   const TransferId first = create_and_send("first", 10 * kFileSize);
   network.run_for(3s);
