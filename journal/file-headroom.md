@@ -37,8 +37,8 @@ A lossy link can also lose every path for 600 ms, which stopped files for the wh
 before. On seeds 1 to 5 this changed the on-time ratio by at most 0.001, and the longest gaps from 100,
 40, 900, 320 and 40 ms to 200, 80, 720, 320 and 40 ms.
 
-## Open
+## Senders whose own paths do not fail
 
-Senders whose own paths do not fail get no signal, and keep about 7% of the shared Wi-Fi uplink while
-the calls arrive. Single runs still show one gap of 140 to 260 ms where the run without files has 60
-to 100 ms.
+They got no signal, and kept their share of the Wi-Fi uplink while the calls arrived. A link loss that any call of the
+phone notices now throttles them too. At `--scale 0.05`, 3 seeds, the on-time ratio rose from 0.9756 to 0.9773, and the
+files' utilization fell from 0.277 to 0.265.

@@ -28,7 +28,9 @@ void FailoverGuard::handle_observation(const Observation& observation, RandomSou
     link_pairs.set(to_underlying(path.local_link) * kMaxLinkCount +
                    to_underlying(path.remote_link));
   }
-  if (detect_failover(observation, link_pairs, now) && observation.is_in_group &&
+  // The calls of a crewmate that failed over arrive even if these paths never fail.
+  const bool is_disturbed = now - observation.disturbance_time < kFailureConfirmationTime;
+  if ((detect_failover(observation, link_pairs, now) || is_disturbed) && observation.is_in_group &&
       observation.remote_rate < kMaxCrowdedRate && now - start_time_ >= kMinConnectionAge &&
       now - throttle_end_ >= kMinThrottleInterval) {
     throttle_end_ = now + kMinThrottleTime + generate_jitter(random, kThrottleJitter);

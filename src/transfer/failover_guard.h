@@ -21,6 +21,7 @@ class FailoverGuard {
     bool has_new_path = false;
     bool has_unused_path = false;  ///< One of `paths`, selected or not, has never carried files.
     bool is_in_group = false;
+    TimePoint disturbance_time = kDistantPast;  ///< See PeerChannel::get_disturbance_time.
     /// The sum of the pacing rates of the paths that were recently used and are not local.
     double remote_rate = 0;
   };

@@ -83,6 +83,7 @@ void PathGroup::refresh_selection(TimePoint now) {
        .has_new_path = std::ranges::any_of(paths, is_new),
        .has_unused_path = std::ranges::any_of(available_paths, is_new),
        .is_in_group = is_in_group(),
+       .disturbance_time = channel_.get_disturbance_time(),
        .remote_rate = get_remote_rate(now)},
       context_.random, now);
   std::vector<PathId> previous_paths;

@@ -43,6 +43,9 @@ class PeerChannel {
  public:
   virtual ~PeerChannel() = default;
 
+  /// Returns when either end or a crewmate began to lose links, as their calls noticed.
+  [[nodiscard]] virtual TimePoint get_disturbance_time() const { return kDistantPast; }
+
   [[nodiscard]] virtual std::string_view get_peer_name() const = 0;
   /// Returns the best responsive leased path of each pair of a local and a remote link, best
   /// first. The view is valid until the next call of this method.
