@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/time_util.h"
 #include "roamlink/call_types.h"
 #include "roamlink/error.h"
 #include "roamlink/link.h"
