@@ -47,7 +47,51 @@ Wrong guesses:
 - Ten phones added 41 ms in the lab against 21 ms here. The call reacted to the files' queue by
   pairing frames, which costs 20 ms and only gives the files more capacity. Without it: 23 to 25 ms.
 
+## Fair shares
+
+The smallest of ten staggered senders got 0.36 of the mean in the first minute.
+
+| Change | Smallest share | Voice p99 |
+|---|---|---|
+| No quick return after a deep decrease | 0.35 | 22 ms |
+| Additive growth below 1 Mbit/s (chosen) | 0.75 | 24 ms |
+| And a third more growth | 0.78 | 26 ms; 29 ms if all start together |
+| And a decrease of 8% instead of 4% | 0.81 | 24 ms, but two links lose 2 points |
+
+## Startup
+
+Phone to phone used 0.83 in the lab. A trace showed the whole loss in the start: with 10 ms of allowed
+overshoot, the path with a 100 ms round trip needs 3.5 s to reach 10 Mbit/s.
+
+| Change | Phone to phone | Voice p99, ten senders at once | Twenty senders at 90% voice |
+|---|---|---|---|
+| None | 0.85 | 25 ms | 37 ms |
+| Measure the capacity with 8 ms bursts, and grow faster while far below it | 0.88 | 69 ms | 304 ms |
+| The same, up to a quarter of the capacity | 0.86 | 34 ms | 88 ms |
+| An overshoot of an eighth of the feedback delay, and twice the initial rate | 0.88 | 23 ms | 96 or 304 ms, by seed |
+| A larger overshoot only once the connection sends 1 Mbit/s (chosen) | 0.86; 0.88 in the lab | 26 ms | 39 ms |
+
+The bursts measure the capacity well, but not how many others are starting. At 304 ms, senders that
+start late take the others' queue as their base delay and keep it standing, until all compete.
+
+On short paths the startup overshot, because the queue shows 45 ms later than one round trip. A window
+from the measured delivery rate took the voice p99 from 68 to 39 ms at 10 Mbit/s, and from 184 to 106 ms
+at 1 Mbit/s. Leaving the startup at no more than 1.25 times that rate took the latter to 42 ms.
+
+## Beside the kernel's CUBIC
+
+The testbed's 0.26 was misleading: in the lab the transfer got 0.009. There were two causes.
+
+- CUBIC's queue makes the round trip longer than 300 ms, which suspends the lease on every flight. The
+  sender then declared its packets lost and moved to a relay, so it never had a sample. It now awaits
+  them. A longer limit for the lease would weaken P1 and was not built.
+- A sender that starts second takes the bottom of CUBIC's sawtooth as its base, so "4 s of unbroken
+  queue" never happened. It now competes once it is starved, and grows exponentially until a loss.
+
+Together they give 0.15; MPTCP with BBR gets 0.40. In the testbed, which has no leases, the second
+gives 0.08 to a sender that starts second, and 0.34 to one that starts first.
+
 ## Open
 
-Shares between different senders converge slowly: the smallest of ten staggered senders gets 0.4 of
-the mean in the first minute. With 5% loss the controller stays 2 to 3 points below MPTCP.
+Ten competing senders can keep each other's queue for up to 30 s after the TCP flow has ended. A
+transfer on one path with a 100 ms round trip uses 0.26 of it in its first 4 s.

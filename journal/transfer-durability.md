@@ -10,7 +10,7 @@ delivered once, and no disk operation may delay a voice frame.
 | Option | Result |
 |---|---|
 | An asynchronous interface with operations such as "commit" and "publish", implemented for POSIX and again for the simulator | Rejected on paper. The crash tests would test the second implementation. |
-| Blocking logic over a 13-method file system, run as tasks on one worker | Chosen. The same `PartialFile` and `RecordFile` run on both disks, and FIFO order makes locks unnecessary. |
+| Blocking logic over a 13-method file system, run as tasks in order | Chosen. The same `PartialFile` and `RecordFile` run on both disks, and the order within a transfer makes locks unnecessary. |
 
 ## Content hash
 
@@ -46,9 +46,23 @@ its successor took as durable. Ancestors are now synced once per start.
 | The sender does not compare the prefix | 1 |
 | No sync of loaded records | 0 at first; `RecordFileTest` was added and fails |
 
-## Throughput
+## Real power loss
 
-Of the CPU time on loopback, ChaCha20-Poly1305 takes 43% at the sender and 47% at the receiver, the
-kernel 33% and 36%, and all of Roamlink's own code 11% and 13%. A faster cipher is the only large gain
-left. Goodput was at first 0.5 Gbit/s on an overloaded machine: each
-scheduling stall cut the rate, and it returned too slowly (see file-congestion-control.md).
+`tests/transfer/test_transfer_storage.py` shuts down real ext4 file systems without a flush, under files
+and under a stream. Both tests fail without the sync of the bytes. Between two virtual machines, 2,502
+files of 903 MB arrived intact through four power losses at each end. 129 transfers resumed in the
+middle, and none below its acknowledged offset.
+
+## Expiry
+
+Expiry first followed the record's modification time, so a clock that jumped forward deleted
+acknowledged bytes at the next start.
+
+| Option | Result |
+|---|---|
+| Count from each start | Rejected on paper. Nothing expires on a phone that restarts weekly. |
+| Save each record's idle time | Rejected on paper. It rewrites up to 200,000 files at each check. |
+| One uptime counter per device, copied into each saved record | Chosen. A lost counter only delays expiry. |
+
+A sender that is switched off now keeps its transfer longer than the receiver would remember delivering
+it. The receiver therefore keeps each peer's last 32 deliveries without a time limit.

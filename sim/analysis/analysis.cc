@@ -27,8 +27,8 @@ Summary analyze_run(const World& world, const RunRecord& record) {
   summary.ratios["file_link_utilization"];
   for (const char* name :
        {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "lost_frame_count",
-        "resume_ms", "gap_recovery_ms", "reattach_ms", "check_link_share", "registration_ms",
-        "redundancy_ms", "call_setup_ms"}) {
+        "resume_ms", "gap_recovery_ms", "file_stall_ms", "reattach_ms", "check_link_share",
+        "registration_ms", "redundancy_ms", "call_setup_ms"}) {
     summary.distributions[name];
   }
   for (const ObserverRecord& observer : record.observers)
