@@ -113,7 +113,9 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
   for (PathSender* sender : selected_) {
     const bool is_added =
         std::ranges::find(previous_paths, sender->get_path().id) == previous_paths.end();
-    if (is_added && sender->is_usable() && !has_answered(sender)) sender->verify_path(now);
+    // A path that returns from a suspended lease would spend the new one on the probe.
+    const bool was_in_use = now - sender->get_answer_time() < kRecentUseTime;
+    if (is_added && !was_in_use && sender->is_usable()) sender->verify_path(now);
   }
 }
 
