@@ -46,6 +46,8 @@ asked for it. The generator now also combines a partition, an address change and
 | A hold ends 27 to 30 s into an outage | A relay died or a NAT rebound during a silence, so the last answer was 6 to 9 s older than the outage. | Fixed: hearing the peer extends the hold by up to 3 s. |
 | Both ends stay held after two relays die | Each refresh of the bindings restarted their timeout, so the failure count never reached the value at which the third home server is tried. | Fixed. |
 | Gaps of up to 1 s when Wi-Fi fails just after LTE returned or rebound | An unused link was proved only every 4 s, and 100 ms into a recovery. | Fixed: see [successive-faults.md](successive-faults.md). |
+| Two of three frames are skipped on an idle path | A corrected clock offset raised every delay sample, which looked like a queue. | Fixed: a queue must show in the RTT too. |
+| A silent receiver drops frames of 53 ms until its next renewal | A link had measured the pool through its radio's wake-up, so a round trip with the same wake-up counted as free of queues. | Fixed: a drop requests a check if the path has had a much shorter RTT. |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
 
 Four more findings were faults of the simulator: overlapping faults gave one address to two links;

@@ -189,6 +189,11 @@ bool ClockOffset::is_distorted_by_queue() const {
   return get_deadline_margin() > kMaxErrorMargin + kDeliveryMargin;
 }
 
+bool ClockOffset::is_improvable(const PathBaseline& baseline) const {
+  return baseline.lowest_rtt &&
+         upper_bound_ - lower_bound_ > *baseline.lowest_rtt * 3 / 2 + kMinJump;
+}
+
 Duration ClockOffset::get_deadline_margin() const {
   if (!update_time_) return kMaxErrorMargin + kDeliveryMargin;
   const Duration error = (upper_bound_ - lower_bound_) / 2;

@@ -62,6 +62,8 @@ class ClockOffset {
   [[nodiscard]] Duration get_deadline_margin() const;
   /// Returns whether the margin exceeds its usual limit.
   [[nodiscard]] bool is_distorted_by_queue() const;
+  /// Returns whether a round trip on the path of `baseline` is likely to tighten the bounds a lot.
+  [[nodiscard]] bool is_improvable(const PathBaseline& baseline) const;
 
  private:
   struct RoundTrip;

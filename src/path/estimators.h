@@ -145,6 +145,11 @@ class PathEstimate {
     // The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
     const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
+    // A queue lengthens the round trip too. Without that, the clock offset has changed.
+    if (std::exchange(has_new_rtt_, false)) {
+      const Duration delay_without_queue = delay - (latest_rtt_ - lowest_rtt_);
+      if (delay_without_queue > base_delay_ + 14ms) base_delay_ = delay_without_queue;
+    }
     sample_time_ = now;
     if (delay_.is_settled())
       sample_noise_ += (std::chrono::abs(delay - latest_delay_) - sample_noise_) / 32;
@@ -156,6 +161,7 @@ class PathEstimate {
   void add_rtt_sample(Duration rtt, TimePoint now) {
     const bool is_sparse = is_stale(now);
     latest_rtt_ = rtt;
+    has_new_rtt_ = rtt >= lowest_rtt_;
     lowest_rtt_ = std::min(lowest_rtt_, rtt);
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
@@ -182,6 +188,7 @@ class PathEstimate {
   TimePoint sample_time_ = kDistantPast;
   float loss_ratio_ = 0;
   bool is_pool_delay_known_ = false;
+  bool has_new_rtt_ = false;  ///< The next delay sample comes from the packet of `latest_rtt_`.
 };
 
 }  // namespace roamlink

@@ -42,7 +42,10 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
   // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
   const bool is_late_by_margin = now > expiry_time && clock.is_distorted_by_queue() &&
                                  now <= submit_time + call->entry.options.deadline;
-  if ((now > expiry_time + 500ms || is_late_by_margin || clock.suspects_step()) &&
+  const bool is_late_by_error = now > expiry_time && active != nullptr &&
+                                clock.is_improvable(active->estimate.get_baseline());
+  if ((now > expiry_time + 500ms || is_late_by_margin || is_late_by_error ||
+       clock.suspects_step()) &&
       active != nullptr) {
     paths_.request_check(*active, now);
   }

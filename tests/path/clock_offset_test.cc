@@ -237,5 +237,17 @@ TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
   }
 }
 
+TEST(ClockOffsetTest, BoundsThatIncludeARadioWakeUpAreImprovable) {
+  const PathBaseline baseline{.pool_delay = 243ms, .lowest_rtt = 105ms};
+  ClockPair pair;
+  pair.exchange_packets(50ms, 50ms);
+  EXPECT_FALSE(pair.clock.is_improvable(baseline));
+  pair.now += 16s;
+  pair.exchange_packets(430ms, 53ms, baseline);
+  EXPECT_TRUE(pair.clock.is_improvable(baseline));
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(53ms, 53ms, baseline)), 2ms);
+  EXPECT_FALSE(pair.clock.is_improvable(baseline));
+}
+
 }  // namespace
 }  // namespace roamlink
