@@ -63,6 +63,7 @@ just given up counted as an established call.
 | `slow_recovery` | New: no stream is without audio for 5 s while a path exists. | `slow_resume` is off when several servers fail, and liveness was checked only after they had returned. |
 | `stray_media` | Weaker: a stray packet does not start the 300 ms if a later packet reached the peer. | Seed 96277: a packet on a slow uplink met a paused relay, and the next one, 8 ms later on Wi-Fi, passed and was answered. The limit counts from the first unanswered media, and the sender had newer evidence. It stopped 288 ms after the next packet. |
 | `call_stuck` | Weaker: frames that stalls and radio wake-ups can delay do not count. | Seed 23075: both radios take up to 250 ms to wake, so the first 350 ms of each short talkspurt are late on the only path. |
+| `call_stuck` | Weaker: one longest loss burst at each end does not count. | Seed 1362: the only links each lose 8% in bursts of up to 150 ms, and the network dropped 28 of the only 54 frames. |
 | `call_stuck` | Weaker: liveness starts 27 s instead of 20 s after a silent rebind. | Seed 123763: a phone with no session sends a keepalive every 20 to 25 s by design, and is unreachable until then. |
 | `slow_resume`, `slow_recovery`, `call_stuck` | The exemption for the clock margin also counts the asymmetry of a crewmate's uplink, the relay's 2 ms and 1 ms of transmission time, and `slow_resume` applies it to the settled paths only. | Seed 31758: the lowest-RTT path went through a gateway, 27 ms asymmetric, and the checker knew only the two phones' own links. Seed 7201: a flapping link, up for 0.3 s, cancelled the exemption of the only lasting path. |
 | `late_frame` | Weaker: the mean jitter counts toward the 30 ms of asymmetry. | Seed 8731: 25 ms of asymmetry and 10 ms of jitter per link made the fastest samples so far differ by 32 ms, and a frame came at 110.2 ms. This allows 2.5 ms on such links, and nothing with 4 ms of jitter. |

@@ -213,7 +213,7 @@ class CallChecker {
     });
   }
 
-  /// Returns how many frames of `interval` the stalls and wake-ups of links can make late.
+  /// Returns how many frames of `interval` stalls, wake-ups and a loss burst at each end can cost.
   [[nodiscard]] std::size_t count_delayed_frames(const Interval& interval) const {
     std::int64_t talkspurt_count = 0;
     for (std::size_t frame = history_.find_frame(interval.start);
@@ -228,8 +228,9 @@ class CallChecker {
         const std::int64_t stall_count = profile.stall_interval == Duration{}
                                              ? 0
                                              : interval.get_length() / profile.stall_interval + 1;
-        longest = std::max(
-            longest, stall_count * profile.max_stall + talkspurt_count * profile.wake_delay.high);
+        longest = std::max(longest, stall_count * profile.max_stall +
+                                        talkspurt_count * profile.wake_delay.high +
+                                        (profile.loss > 0 ? profile.max_loss_burst : Duration{}));
       }
       total += longest;
     }
