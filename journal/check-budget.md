@@ -25,3 +25,10 @@ Simulated, `peak_36_pairs --scale 0.1`, seed 1, no transfers, no gateways:
   starts after 2.5 s.
 - Answering an urgent challenge over both relays. It doubled the replies exactly when links were full.
 - A renewal every 4.2 s gave 744 bits/s. 4.35 s, with standby checks every 1.5 s instead of 1 s while talking, gave 698.
+
+## One direct standby
+
+With 36 pairs, the checks had grown to 763 bit/s per connection end once each dual-stack link was bound over both families. Over
+half were renewals of three direct paths, one per kind of link. A relay lease on the same links needs no renewal per connection,
+so the second direct standby is now kept only where no relay serves its links in time: 611 bit/s (`peak_36_pairs --scale 0.02`).
+`stress_double_failure` did not change (24 seeds: p99 135 against 138 ms).

@@ -292,9 +292,16 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
     uncovered = uncovered.intersect(FailureDomains(*standby));
     standby_overlap += domains.get_overlap(FailureDomains(*standby));
   }
-  // A direct lease costs renewals, so only the first standby may be direct without independence.
-  if (!path.is_relayed() && (path.has_same_links(*active_) ||
-                             (!standbys_.empty() && active_overlap + standby_overlap > 0))) {
+  // A direct lease costs renewals, so a further direct standby must be independent, and between
+  // links that no relay serves in time.
+  const auto is_substitute = [&](const Path& other) {
+    return other.is_relayed() && other.has_same_links(path) && other.is_healthy(now) &&
+           get_cost(other, now) < demand_.delay_limit + kRelayCost;
+  };
+  if (!path.is_relayed() &&
+      (path.has_same_links(*active_) ||
+       (!standbys_.empty() && (active_overlap + standby_overlap > 0 ||
+                               std::ranges::any_of(table_.get_paths(), is_substitute))))) {
     return std::nullopt;
   }
   Duration cost = get_cost(path, now);
