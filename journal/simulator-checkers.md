@@ -48,6 +48,7 @@ asked for it. The generator now also combines a partition, an address change and
 | Gaps of up to 1 s when Wi-Fi fails just after LTE returned or rebound | An unused link was proved only every 4 s, and 100 ms into a recovery. | Fixed: see [successive-faults.md](successive-faults.md). |
 | Two of three frames are skipped on an idle path | A corrected clock offset raised every delay sample, which looked like a queue. | Fixed: a queue must show in the RTT too. |
 | A silent receiver drops frames of 53 ms until its next renewal | A link had measured the pool through its radio's wake-up, so a round trip with the same wake-up counted as free of queues. | Fixed: a drop requests a check if the path has had a much shorter RTT. |
+| A frame is delivered after 117 ms | The bounds had just widened to a slow path. A fast challenge with a stalled answer then tightened only one of them. | Fixed: on an established connection such a round trip cannot make frames look younger. |
 | Every frame is dropped on a 78 ms path | 14 ms of error from asymmetry, the 16 ms margin and jitter exceed the deadline. | Inherent; counted as `gaps_beyond_clock_margin`. |
 
 Four more findings were faults of the simulator: overlapping faults gave one address to two links;

@@ -113,7 +113,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   const RoundTrip trip{send_time, bound, std::max(inbound_bound_ - bound, Duration{}), baseline};
   path_rtt_ = trip.get_base_rtt();
   if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
-  if (baseline.is_mixed && bound <= upper_bound_) {
+  if ((baseline.is_mixed || has_inbound_queue(trip)) && bound <= upper_bound_) {
     // A fast way out and a slow way back would raise the estimate, which makes frames late.
     const Duration limit = max_mixed_offset_ ? 2 * *max_mixed_offset_ - upper_bound_ : bound;
     lower_bound_ = std::max(lower_bound_, std::min(bound, limit));
@@ -123,6 +123,12 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     max_mixed_offset_ = get_offset();
   }
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+bool ClockOffset::has_inbound_queue(const RoundTrip& trip) const {
+  // On a new connection the estimate itself may be distorted, so every sample must count.
+  return *update_time_ - handshake_time_ > kMaxQueueDuration && !suspects_step() &&
+         trip.rtt > path_rtt_ + 2 * kMinJump && inbound_bound_ > upper_bound_ + 2 * kMinJump;
 }
 
 void ClockOffset::apply_round_trip(const RoundTrip& trip) {

@@ -79,6 +79,8 @@ class ClockOffset {
   void track_stability(TimePoint now);
   /// Returns how far the estimate exceeds that of the last round trip, were its path symmetric.
   [[nodiscard]] Duration get_excess_offset() const;
+  /// Returns whether the answer of `trip` was delayed, so that it says nothing of symmetry.
+  [[nodiscard]] bool has_inbound_queue(const RoundTrip& trip) const;
   void apply_round_trip(const RoundTrip& trip);
   /// Returns whether `trip`, which has not been applied yet, confirms a step of the local clock.
   [[nodiscard]] bool detect_local_step(const RoundTrip& trip);

@@ -237,6 +237,12 @@ TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
   }
 }
 
+TEST(ClockOffsetTest, StalledAnswerOnAFasterPathDoesNotMakeFramesLookYounger) {
+  ClockPair pair;
+  for (int round = 0; round < 5; ++round, pair.now += 4s) pair.exchange_packets(88ms, 88ms);
+  EXPECT_GT(pair.exchange_packets(33ms, 261ms, {.pool_delay = 36ms, .lowest_rtt = 66ms}), -3ms);
+}
+
 TEST(ClockOffsetTest, BoundsThatIncludeARadioWakeUpAreImprovable) {
   const PathBaseline baseline{.pool_delay = 243ms, .lowest_rtt = 105ms};
   ClockPair pair;
