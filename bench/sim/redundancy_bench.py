@@ -54,7 +54,7 @@ def write_plot(outcomes: dict[str, Outcome], title: str, path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(
-        prog="python3 -m bench.sim.redundancy_bench", description=__doc__
+        prog="/usr/bin/python3 -m bench.sim.redundancy_bench", description=__doc__
     )
     parser.add_argument("--scale", default="0.0125", help="default: one region of 500 phones")
     parser.add_argument("--runs", default="3", help="seeds whose samples are pooled")
