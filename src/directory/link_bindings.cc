@@ -51,6 +51,19 @@ AddressFamily select_initial_family(const LinkConfig& config) {
   return has_only_native_ipv6 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
 }
 
+/// Adds a reflexive address. A second address of one family shows whether the NAT is symmetric.
+void add_observation(LinkReachability& reachability, const std::optional<SocketAddress>& address) {
+    if (!address) return;
+    auto& addresses = reachability.reflexive_addresses;
+    const auto* known =
+        std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
+    if (known != addresses.end()) {
+      reachability.has_symmetric_nat = *known != *address;
+    } else {
+      addresses.push_back(*address);
+    }
+}
+
 }  // namespace
 
 LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& context,
@@ -145,6 +158,10 @@ Duration LinkBindings::get_request_timeout(unsigned failure_count) const {
   return std::min(base * (1 << doubling_count), kMaxTimeout);
 }
 
+BindingState LinkBindings::create_binding(ServerId server) {
+  return {server, context_.get_identity().device_id, context_.get_random()};
+}
+
 void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
   family_ = preferred_family_ = find_local_address(family) ? family : get_other_family(family);
   slots_.clear();
@@ -171,7 +188,7 @@ void LinkBindings::renew_spare(TimePoint now) {
   const std::optional<ServerId> server = find_unbound_server();
   if (!server || pool_.has_sessions || is_isolated()) return spare_.reset();
   if (!spare_ || spare_->get_binding().server != *server) {
-    spare_.emplace(*server, context_.get_identity().device_id, context_.get_random());
+    spare_.emplace(create_binding(*server));
   }
   send_request(*spare_, *find_relay_address(*server), now);
 }
@@ -191,7 +208,7 @@ bool LinkBindings::add_slot(AddressFamily family, bool is_speculative, TimePoint
   const std::optional<ServerId> chosen = find_unbound_server();
   if (!chosen) return false;
   spare_.reset();  // A relay keeps one binding per link.
-  slots_.push_back({BindingState(*chosen, context_.get_identity().device_id, context_.get_random()),
+  slots_.push_back({create_binding(*chosen),
                     find_relay_address(*chosen, family)->get_family(), is_speculative});
   start_request(slots_.back(), now);
   return true;
@@ -260,7 +277,7 @@ void LinkBindings::send_probe(TimePoint now) {
   if (is_bound(server)) server = servers[probe_count_++ % servers.size()];
   const std::optional<SocketAddress> relay = find_relay_address(server, probe_family_);
   if (!relay || relay->get_family() != probe_family_) return;
-  probe_.emplace(server, context_.get_identity().device_id, context_.get_random());
+  probe_.emplace(create_binding(server));
   send_request(*probe_, *relay, now);
 }
 
@@ -330,35 +347,27 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
     return true;
   }
   Slot* slot = find_slot(response.binding);
-  if (slot == nullptr) return false;
-  const std::optional<SocketAddress> old_address = slot->state.get_observed_address();
+  return slot != nullptr && handle_slot_response(*slot, response, now);
+}
+
+bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response, TimePoint now) {
+  const std::optional<SocketAddress> old_address = slot.state.get_observed_address();
   const bool was_unreachable = !has_answering_relay();
-  const auto answer = slot->state.handle_response(response, context_.get_random(), now);
+  const auto answer = slot.state.handle_response(response, context_.get_random(), now);
   if (!answer) return false;
   record_rtt(answer->rtt);
   reachability_.queueing_delay = answer->queueing_delay;
   lone_probe_answer_count_ = 0;
-  const bool is_replaced = answer->outcome == BindingState::Outcome::kReplaced;
-  if (is_replaced) {
-    slot->is_speculative = true;
-    if (slot->family == probe_family_) restart_probes();
+  if (answer->outcome == BindingState::Outcome::kReplaced) {
+    slot.is_speculative = true;
+    if (slot.family == probe_family_) restart_probes();
   }
-  if (needs_next_request(slot->state)) start_request(*slot, now);
+  if (needs_next_request(slot.state)) start_request(slot, now);
 
   const bool has_new_mapping =
       old_address && old_address->get_family() == response.observed_address.get_family() &&
       old_address != response.observed_address;
-  for (Slot& other : slots_) {
-    if (&other == slot) continue;
-    // A NAT that changed one mapping, or a link that has just returned, affects every binding.
-    const bool is_affected =
-        has_new_mapping && other.family == slot->family && other.state.is_proven();
-    if (is_affected) other.state.invalidate_observation();
-    if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
-        now - other.state.get_send_time() > answer->rtt + kHedgeDelay) {
-      start_request(other, now);
-    }
-  }
+  refresh_other_slots(slot, has_new_mapping, was_unreachable, answer->rtt, now);
   const std::size_t slot_count = slots_.size();
   remove_surplus_slot();
   update_reachability();
@@ -369,6 +378,20 @@ bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) 
     context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
   return true;
+}
+
+void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable, Duration rtt, TimePoint now) {
+  for (Slot& other : slots_) {
+    if (&other == &slot) continue;
+    // A NAT that changed one mapping, or a link that has just returned, affects every binding.
+    const bool is_affected =
+        has_new_mapping && other.family == slot.family && other.state.is_proven();
+    if (is_affected) other.state.invalidate_observation();
+    if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
+        now - other.state.get_send_time() > rtt + kHedgeDelay) {
+      start_request(other, now);
+    }
+  }
 }
 
 void LinkBindings::handle_probe_response(const BindResponse& response, TimePoint now) {
@@ -446,27 +469,15 @@ bool LinkBindings::is_advertised(const Slot& slot) const {
   return slot.is_speculative && !is_failing;
 }
 
-void LinkBindings::update_reachability() {
-  family_ = select_working_family();
+LinkReachability LinkBindings::compute_reachability() const {
   LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
                            .server_rtt = reachability_.server_rtt,
                            .queueing_delay = reachability_.queueing_delay};
-  const auto add_observation = [&](const std::optional<SocketAddress>& address) {
-    if (!address) return;
-    auto& addresses = updated.reflexive_addresses;
-    const auto* known =
-        std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
-    if (known != addresses.end()) {
-      updated.has_symmetric_nat = *known != *address;
-    } else {
-      addresses.push_back(*address);
-    }
-  };
   for (const Slot& slot : slots_) {
     if (is_advertised(slot)) updated.bindings.push_back(slot.state.get_binding());
-    add_observation(slot.state.get_observed_address());
+    add_observation(updated, slot.state.get_observed_address());
   }
-  add_observation(probed_address_);
+  add_observation(updated, probed_address_);
   std::ranges::sort(updated.reflexive_addresses, {}, &SocketAddress::get_family);
   if (config_.is_relay_only) {
     // Servers observe the far end of a tunnel, which peers cannot use.
@@ -478,7 +489,12 @@ void LinkBindings::update_reachability() {
                           std::ranges::none_of(slots_, [](const Slot& slot) {
                             return slot.state.get_failure_count() >= kUnresponsiveFailureCount;
                           });
+  return updated;
+}
 
+void LinkBindings::update_reachability() {
+  family_ = select_working_family();
+  LinkReachability updated = compute_reachability();
   const auto get_fields = [](const LinkReachability& value) {
     return std::tie(value.reflexive_addresses, value.has_symmetric_nat, value.bindings,
                     value.is_responsive);

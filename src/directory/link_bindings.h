@@ -81,7 +81,10 @@ class LinkBindings {
   [[nodiscard]] bool has_slot(AddressFamily family) const;
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;
+  [[nodiscard]] LinkReachability compute_reachability() const;
 
+  /// Returns an unproven binding on `server` with a new random id.
+  [[nodiscard]] BindingState create_binding(ServerId server);
   void restart_bindings(AddressFamily family, TimePoint now);
   void fill_slots(TimePoint now);
   /// Returns the best home server that the link can reach and has no slot on.
@@ -94,6 +97,10 @@ class LinkBindings {
   void send_request(BindingState& state, const SocketAddress& relay, TimePoint now);
   void send_probe(TimePoint now);
   void restart_probes();
+  bool handle_slot_response(Slot& slot, const BindResponse& response, TimePoint now);
+  /// Proves the other slots again if the response to `slot` shows a new NAT mapping, or that the
+  /// link has returned. A request that may still be answered within `rtt` is not repeated.
+  void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable, Duration rtt, TimePoint now);
   void handle_probe_response(const BindResponse& response, TimePoint now);
   void handle_failures(TimePoint now);
   void record_rtt(Duration rtt);

@@ -44,7 +44,7 @@ class Channel {
   [[nodiscard]] FileChannel& get_file_channel() { return file_channel_; }
   /// Returns false until a path is confirmed, and while one is being recovered.
   [[nodiscard]] bool has_confirmed_path() const {
-    return paths_.get_selector().get_recovery_time() == kNever;
+    return !paths_.get_selector().is_recovering();
   }
   /// Returns whether voice is recovering from the failure of a mesh path, with no standby.
   [[nodiscard]] bool has_lost_mesh_path(TimePoint now) const;

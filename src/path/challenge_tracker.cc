@@ -4,9 +4,16 @@
 
 #include "base/random.h"
 
+#include "path/check_policy.h"
+
 namespace roamlink {
 namespace {
 
+// A renewal rides on another packet if it would be due within this time.
+constexpr Duration kRenewalLead = 700ms;
+// Doubted media carries a challenge if its lease would lapse this soon after the expected answer.
+constexpr Duration kRescueChallengeLead = 100ms;
+constexpr Duration kMinRescueChallengeAge = 30ms;
 // Covers two satellite hops in each direction.
 constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxPendingCount = 128;
@@ -42,6 +49,16 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
                            (path.is_near_congestion(now) ? kQueueAllowance : Duration{}) +
                            (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
   timeout_ = std::min(timeout_, path.challenge_timeout);
+}
+
+void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
+                                 bool is_in_doubt) {
+  const bool is_due = !path.is_relayed() && path.role != PathRole::kOther &&
+                      now - path.challenge_time > kRenewalInterval - kRenewalLead;
+  const bool may_lapse =
+      is_in_doubt && now - path.challenge_time > kMinRescueChallengeAge &&
+      path.get_lease().get_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
+  if (is_due || may_lapse) attach_challenge(path, payload, now);
 }
 
 bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTime send_time,

@@ -19,6 +19,9 @@ class ChallengeTracker {
 
   /// Adds a fresh challenge to `payload`, which the caller must send on `path` and nowhere else.
   void attach_challenge(Path& path, RealtimePayload& payload, TimePoint now);
+  /// Adds a challenge to `payload` if the lease of `path` is nearly due for renewal, or if
+  /// `is_in_doubt` and unanswered media may soon suspend it.
+  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now, bool is_in_doubt);
   /// Grants the lease of the path that `response` answers, whichever path it arrived on.
   /// `send_time` is the timestamp of its packet. Returns false if no such challenge is pending.
   bool handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);

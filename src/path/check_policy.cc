@@ -6,6 +6,7 @@
 namespace roamlink {
 namespace {
 
+// The end that follows its peer renews this much later, so that the peer's exchange serves both.
 constexpr Duration kFollowerDelay = 150ms;
 // While this device talks, a standby that carries no copies is checked this often.
 constexpr Duration kTalkingStandbyInterval = 1500ms;
@@ -16,6 +17,14 @@ constexpr Duration kBusyExplorationDelay = 2500ms;
 constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
 constexpr Duration kRelayReplacementInterval = 10s;
+
+// A direct path with a silent link is tried at most this often.
+constexpr Duration kSilentLinkRetryInterval = 10s;
+constexpr Duration kMinRenewalSpacing = 200ms;
+// The bounds on the interval at which a failed path is tried again.
+constexpr Duration kMinTalkingRetryInterval = 500ms;
+constexpr Duration kMinSilentRetryInterval = 3s;
+constexpr Duration kMaxRetryInterval = 30s;
 
 // The delay after each number of unanswered challenges. The first attempts punch holes in
 // NATs. The delays have no jitter, so that both ends keep trying at about the same times.
@@ -31,8 +40,8 @@ Duration get_backoff(const std::array<Duration, Size>& delays, std::size_t attem
 TimePoint plan_retry(const Path& path, const PathDemand& demand) {
   const TimePoint failure_time = path.was_answered() ? path.answered_send_time : path.overdue_time;
   const Duration outage = path.challenge_time - std::min(failure_time, path.challenge_time);
-  return path.challenge_time +
-         std::clamp<Duration>(outage / 4, demand.is_talking ? 500ms : 3s, 30s);
+  const Duration min_interval = demand.is_talking ? kMinTalkingRetryInterval : kMinSilentRetryInterval;
+  return path.challenge_time + std::clamp(outage / 4, min_interval, kMaxRetryInterval);
 }
 
 }  // namespace
@@ -58,8 +67,7 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
 
 TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
   // A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
-  const TimePoint recovery_time = selector_.get_recovery_time();
-  if (demand_.needs_path && recovery_time != kNever)
+  if (demand_.needs_path && selector_.is_recovering())
     return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
   const bool is_busy = demand_.has_voice || demand_.has_transfers;
   return std::max(time, table_.get_disturbance_time() +
@@ -67,9 +75,9 @@ TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
-  const bool is_exposed =
-      selector_.get_recovery_time() != kNever || selector_.get_standbys().empty();
-  return demand_.needs_path && is_exposed ? CheckPurpose::kUrgent : purpose;
+  const bool lacks_redundancy =
+      selector_.is_recovering() || selector_.get_standbys().empty();
+  return demand_.needs_path && lacks_redundancy ? CheckPurpose::kUrgent : purpose;
 }
 
 PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
@@ -95,7 +103,7 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
     const TimePoint time = path.answered_send_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
-  check.time = std::max(check.time, path.challenge_time + 200ms);
+  check.time = std::max(check.time, path.challenge_time + kMinRenewalSpacing);
   return check;
 }
 
@@ -104,7 +112,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
   // Any local link may be the one that has failed, so each of them tries.
-  if (demand_.needs_path && selector_.get_recovery_time() != kNever &&
+  if (demand_.needs_path && selector_.is_recovering() &&
       path.get_lease().has_unanswered_media()) {
     return {path.challenge_time + get_backoff(kValidationBackoff, path.unanswered_challenge_count),
             CheckPurpose::kUrgent};
@@ -125,7 +133,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
   const std::size_t attempt_count = path.unanswered_challenge_count;
   if (path.has_silent_link()) {
-    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + 10s)
+    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + kSilentLinkRetryInterval)
                                : kNever;
   }
   bool has_direct_sibling = false;

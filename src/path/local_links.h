@@ -123,6 +123,8 @@ class LocalLinks {
 
  private:
   [[nodiscard]] LinkCandidates describe_link(const LocalLink& link, TimePoint now) const;
+  /// Replaces the candidates of `link` with its current description, and returns how they changed.
+  [[nodiscard]] CandidateChange update_candidates(LocalLink& link, TimePoint now);
 
   DirectoryClient& directory_;
   std::array<std::unique_ptr<LocalLink>, kMaxLinkCount> slots_;

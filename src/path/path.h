@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "path/estimators.h"
+#include "path/path_estimate.h"
 #include "path/lease.h"
 #include "path/local_links.h"
 #include "roamlink/status.h"

@@ -6,26 +6,14 @@
 
 #include "path/challenge_tracker.h"
 #include "path/clock_offset.h"
+#include "path/inbound_queue_detector.h"
 #include "path/packet_sender.h"
+#include "path/reply_sender.h"
 #include "path/path_checker.h"
 #include "path/path_selector.h"
 #include "path/state_announcer.h"
 
 namespace roamlink {
-
-/// How a packet arrived.
-struct Arrival {
-  LinkId link{};
-  LinkId sender_link{};
-  /// The reverse of the packet's path, unless it came through a relay.
-  std::optional<PathId> direct_path;
-
-  [[nodiscard]] bool has_links_of(const Path& path) const {
-    return path.local->get_id() == link && path.remote->link == sender_link;
-  }
-
-  friend bool operator==(const Arrival&, const Arrival&) = default;
-};
 
 /// The paths of one established connection: composes their discovery, checks and selection.
 class PathManager {
@@ -81,14 +69,18 @@ class PathManager {
   /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
   void handle_answers(const RealtimePayload& payload, PeerTime send_time, TimePoint now);
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
-  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
-                  TimePoint now);
+  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply, TimePoint now) {
+ replies_.send_reply(arrival, payload, reply, demand_.has_voice, now);
+}
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
-  void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
-  /// Adds a challenge to `payload` if the lease of `path` is nearly due for renewal, or if
-  /// `is_in_doubt` and unanswered media may soon suspend it.
+  void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now) {
+ replies_.send_return(arrival, payload, now);
+}
+  /// See `ChallengeTracker::attach_renewal`.
   void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
-                      bool is_in_doubt = false);
+                      bool is_in_doubt) {
+ challenges_.attach_renewal(path, payload, now, is_in_doubt);
+}
 
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);
@@ -107,18 +99,6 @@ class PathManager {
   [[nodiscard]] std::vector<PathStatus> get_path_statuses(TimePoint now) const;
 
  private:
-  struct DeferredResponse {
-    ChallengeToken token{};
-    TimePoint arrival_time;
-  };
-
-  [[nodiscard]] Path* select_return_path(const Arrival& arrival, bool must_be_reverse);
-  [[nodiscard]] bool should_challenge_back(const Path& path, const RealtimePayload& payload,
-                                           TimePoint now) const;
-  void attach_deferred_responses(RealtimePayload& payload, TimePoint now);
-  /// Sends the answers in `reply` through the other relays of `path`, in case its relay is dead.
-  void repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now);
-  void send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now);
   void revoke_stale_leases(TimePoint now);
 
   const PathContext& context_;
@@ -129,13 +109,11 @@ class PathManager {
   ChallengeTracker challenges_;
   StateAnnouncer announcer_;
   PathChecker checker_;
+  ReplySender replies_;
   PathDemand demand_;
   TimePoint evidence_time_;
   TimePoint receive_time_ = kDistantPast;
   bool are_leases_revoked_ = false;
-  std::uint8_t return_count_ = 0;
-  std::vector<DeferredResponse> deferred_responses_;
-  Arrival deferred_arrival_;
   Arrival frame_arrival_;  ///< The route that `inbound_queue_` watches.
   TimePoint frame_arrival_time_ = kDistantPast;
   InboundQueueDetector inbound_queue_;

@@ -17,6 +17,8 @@ constexpr Duration kMaxAnswerAge = 5s;
 // The two ends estimate the clock offset separately, so the receiver may find a frame this much
 // later.
 constexpr Duration kDelayLimitMargin = 3ms;
+// Makes an optimistic delay comparable with a mean delay plus its jitter.
+constexpr Duration kTypicalJitter = 4ms;
 // For this long after a failure, unconfirmed paths in its failure domains are avoided.
 constexpr Duration kFailureMemory = 10s;
 
@@ -76,11 +78,18 @@ Path* find_cheapest_path(const PathTable& table, const CostFunction& get_cost) {
 
 }  // namespace
 
+template <typename Predicate>
+Path* PathSelector::find_cheapest_eligible_path(TimePoint now, const Predicate& is_eligible) const {
+  return find_cheapest_path(table_, [&](const Path& path) {
+    return is_eligible(path) ? std::optional(get_cost(path, now)) : std::nullopt;
+  });
+}
+
 Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   const PathEstimate& estimate = path.estimate;
+  const Duration delay_without_queue = estimate.get_optimistic_delay(now) + kTypicalJitter;
   // The queue that a check met long ago says nothing about the path now.
-  const Duration delay = estimate.is_outdated(now) ? estimate.get_optimistic_delay(now) + 4ms
-                                                   : estimate.get_delay() + estimate.get_jitter();
+  const Duration delay = estimate.is_outdated(now) ? delay_without_queue : estimate.get_delay() + estimate.get_jitter();
   const auto loss_cost =
       std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
   Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
@@ -91,7 +100,7 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (last_failure_ && path.answered_send_time < last_failure_->time) {
     cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
   }
-  if (std::min(delay, estimate.get_optimistic_delay(now) + 4ms) >
+  if (std::min(delay, delay_without_queue) >
       demand_.delay_limit - kDelayLimitMargin)
     cost += kLateCost;
   if (path.urgent_arrival_time >= get_recovery_time() && active_ != nullptr &&
@@ -199,17 +208,13 @@ void PathSelector::select_active(TimePoint now) {
 
 void PathSelector::recover_active(TimePoint now) {
   const auto is_confirmed = [&](const Path& path) {
-    return path.has_lease(now) && !path.is_overdue() && path.was_answered() &&
-           path.answered_send_time >= recovery_->failure_time;
+    return path.is_healthy(now) && path.was_answered() && path.answered_send_time >= recovery_->failure_time;
   };
-  if (active_ != nullptr && is_confirmed(*active_) && !active_->has_silent_link()) {
+  if (active_ != nullptr && is_confirmed(*active_)) {
     recovery_.reset();
     return;
   }
-  Path* confirmed = find_cheapest_path(table_, [&](const Path& path) {
-    return is_confirmed(path) && !path.has_silent_link() ? std::optional(get_cost(path, now))
-                                                         : std::nullopt;
-  });
+  Path* confirmed = find_cheapest_eligible_path(now, is_confirmed);
   if (active_ != nullptr && active_->has_lease(now) && !active_->has_silent_link()) {
     if (!active_->is_overdue() && confirmed == nullptr) return;
     const TimePoint failover_time =
@@ -229,21 +234,16 @@ void PathSelector::recover_active(TimePoint now) {
   if (active_ != nullptr && active_->is_overdue() && active_->was_answered()) {
     last_failure_.emplace(*active_);
   }
-  switch_active(find_cheapest_path(table_,
-                                   [&](const Path& path) {
-                                     return path.has_lease(now) ? std::optional(get_cost(path, now))
-                                                                : std::nullopt;
-                                   }),
-                now);
+  const auto has_lease = [now](const Path& path) { return path.has_lease(now); };
+  switch_active(find_cheapest_eligible_path(now, has_lease), now);
 }
 
 void PathSelector::improve_active(TimePoint now) {
-  Path* cheapest = find_cheapest_path(table_, [&](const Path& path) {
+  Path* cheapest = find_cheapest_eligible_path(now, [&](const Path& path) {
     // A path over the same radios has the same queue, even if it has not been measured there.
     const bool shares_queue = &path != active_ && active_->estimate.is_congested() &&
                               !path.avoids_radio_link(*active_) && path.is_relayed();
-    return path.is_healthy(now) && !shares_queue ? std::optional(get_cost(path, now))
-                                                 : std::nullopt;
+    return path.is_healthy(now) && !shares_queue;
   });
   if (get_cost(*cheapest, now) + kSwitchHysteresis >= get_cost(*active_, now)) return;
   // Beside a crewmate's path, even the untried paths of the link that has just failed are cheap.

@@ -54,6 +54,7 @@ class PathSelector {
   [[nodiscard]] const Paths& get_standbys() const { return standbys_; }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
+  [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
   /// Returns when the current recovery started, or `kNever`.
   [[nodiscard]] TimePoint get_recovery_time() const {
     return recovery_ ? recovery_->start_time : kNever;
@@ -83,9 +84,8 @@ class PathSelector {
                                           Duration (*get_bias)(const Path&,
                                                                TimePoint) = nullptr) const;
   /// Returns the leased paths that may work if the active one has failed, the likeliest first and
-  /// then
-  /// one of every pair of links. A path that was overdue before the failure is
-  /// included, because only the answer may have been lost.
+  /// then one of every pair of links. A path that was overdue before the failure is included,
+  /// because only the answer may have been lost.
   [[nodiscard]] Paths get_fallback_paths(TimePoint now) const;
 
  private:
@@ -103,6 +103,9 @@ class PathSelector {
         : domains(path), time(path.overdue_send_time), is_local(path.estimate.is_local()) {}
   };
 
+  /// Returns the path with the lowest `get_cost` among those that satisfy `is_eligible`, or null.
+  template <typename Predicate>
+  [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now, const Predicate& is_eligible) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
   void select_active(TimePoint now);
   void recover_active(TimePoint now);

@@ -92,7 +92,7 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
                              TimePoint now) {
   if (has_deferred_addition_ && (demand.has_voice || demand.has_transfers)) {
     has_deferred_addition_ = false;
-    const bool is_recovering = demand.has_voice && selector.get_recovery_time() != kNever;
+    const bool is_recovering = demand.has_voice && selector.is_recovering();
     announce_time_ = std::min(announce_time_, is_recovering ? now : now + kAdditionDelay);
   }
   if (now < announce_time_) return;
@@ -109,7 +109,7 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   }
   const bool is_urgent = demand.has_voice || has_new_calls();
   // While paths are searched, those packets carry the state.
-  if (attempt_count_ < 2 || is_urgent || selector.get_recovery_time() == kNever)
+  if (attempt_count_ < 2 || is_urgent || !selector.is_recovering())
     send_announcement(selector, now);
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "path/estimators.h"
+#include "path/duration_estimator.h"
 
 namespace roamlink {
 

@@ -12,15 +12,18 @@ constexpr Duration kPairingTolerance = 2ms;
 // A path with this much slack sends pairs.
 constexpr Duration kPairSlack = 24ms;
 // The slowest streams have about 10 ms of slack, and senders hear of a queue 200 ms late. While the
-// storm of checks lasts, they therefore yield a little to a queue that jitter could still explain.
+// burst of checks lasts, they therefore yield a little to a queue that jitter could still explain.
 constexpr Duration kOnsetDuration = 3500ms;
 constexpr Duration kEarlyQueueMargin = 3ms;
 // A queue that another connection or the peer's frames met this recently counts as measured.
 constexpr Duration kFreshCongestionAge = 100ms;
 // If all senders returned to the full rate together, the queue would form again at once.
 constexpr Duration kReleaseDuration = 500ms;
+// One packet in this many frames is followed by a skip, with a short queue and during the release.
+constexpr std::uint64_t kShortQueueSkipPeriod = 4;
+constexpr std::uint64_t kReleaseSkipPeriod = 6;
 // A queue that grows at a tenth of the link's rate delays feedback by this much beyond its timeout.
-constexpr Duration kStormFeedbackAllowance = 30ms;
+constexpr Duration kOverloadFeedbackAllowance = 30ms;
 
 }  // namespace
 
@@ -28,24 +31,24 @@ bool OverloadPolicy::is_disturbed(TimePoint now) const {
   return now - paths_.get_table().get_disturbance_time() < kDisturbanceMemory;
 }
 
-bool OverloadPolicy::is_in_storm(TimePoint now) const {
+bool OverloadPolicy::is_mass_failover(TimePoint now) const {
   return paths_.is_crew_call() && is_disturbed(now);
 }
 
 bool OverloadPolicy::is_shedding_allowed(TimePoint now) const {
-  return tuning_.thins_frames && is_in_storm(now);
+  return tuning_.thins_frames && is_mass_failover(now);
 }
 
 bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint now) const {
   const PathSelector& selector = paths_.get_selector();
   const Path* active = selector.get_active();
-  if (!tuning_.pairs_frames || active == nullptr || selector.get_recovery_time() != kNever)
+  if (!tuning_.pairs_frames || active == nullptr || selector.is_recovering())
     return false;
   const PathEstimate& estimate = active->estimate;
   const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
   const bool is_disturbed = this->is_disturbed(now);
   const bool is_in_group = paths_.is_in_group();
-  // In a storm the headroom is being used, and single frames would only lengthen the queue.
+  // In a mass failover the headroom is being used, and single frames would only lengthen the queue.
   const Duration delay = is_congested && is_disturbed
                              ? estimate.get_current_delay()
                              : estimate.get_pessimistic_delay() - kPairingTolerance;
@@ -55,8 +58,8 @@ bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, Ti
   if (!is_in_group && !is_disturbed && !estimate.is_overloaded()) return false;
   // Pairing slows the detection of a failure, which matters while a standby could take over.
   // A crew that has lost a tower is exposed only where it still uses cellular links.
-  const bool is_settled = is_in_group && is_disturbed && !active->uses_cellular_link();
-  return !selector.has_independent_standby() || estimate.is_overloaded() || is_settled;
+  const bool is_off_cellular = is_in_group && is_disturbed && !active->uses_cellular_link();
+  return !selector.has_independent_standby() || estimate.is_overloaded() || is_off_cellular;
 }
 
 std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration time_left,
@@ -73,16 +76,16 @@ std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration tim
   // Even a frame that will be late is sent, so that the gap ends as soon as the queue has drained.
   if (has_queue) return can_pair || estimate.get_optimistic_delay(now) > time_left ? 2 : 1;
 
-  const auto skip_one_in = [&](std::uint64_t period) -> std::uint8_t {
+  const auto get_periodic_skip_count = [&](std::uint64_t period) -> std::uint8_t {
     return sequence % period < (can_pair ? 2U : 1U) ? 1 : 0;
   };
-  if (excess > (is_onset ? -kEarlyQueueMargin : 0ms)) return skip_one_in(4);
-  return is_onset && congestion_age < kReleaseDuration ? skip_one_in(6) : 0;
+  if (excess > (is_onset ? -kEarlyQueueMargin : 0ms)) return get_periodic_skip_count(kShortQueueSkipPeriod);
+  return is_onset && congestion_age < kReleaseDuration ? get_periodic_skip_count(kReleaseSkipPeriod) : 0;
 }
 
 Duration OverloadPolicy::get_feedback_allowance(TimePoint now) const {
-  return is_in_storm(now) && !paths_.get_selector().has_independent_standby()
-             ? kStormFeedbackAllowance
+  return is_mass_failover(now) && !paths_.get_selector().has_independent_standby()
+             ? kOverloadFeedbackAllowance
              : Duration{};
 }
 

@@ -10,6 +10,8 @@ constexpr Duration kFrameInterval = 20ms;
 constexpr Duration kOverdueMargin = 10ms;
 // Feedback is requested this often if that lets a rescue save every frame, otherwise less often.
 constexpr std::uint32_t kFastFeedbackPeriod = 2;
+constexpr std::int64_t kMinSlowFeedbackPeriod = 3;
+constexpr std::int64_t kMaxSlowFeedbackPeriod = 6;
 
 // The active path counts as confirmed until this long after its next feedback was due.
 constexpr Duration kConfirmationSlack = 120ms;
@@ -29,7 +31,7 @@ constexpr float kMaxUnprotectedLoss = 0.03F;
 std::uint32_t get_slow_feedback_period(const Path& path) {
   const Duration spare_time = kUnansweredMediaLimit - path.estimate.get_base_rtt();
   return static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), 3, 6));
+      std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), kMinSlowFeedbackPeriod, kMaxSlowFeedbackPeriod));
 }
 
 /// Returns by how many frames a copy precedes the request for feedback, so that it arrives first
@@ -81,7 +83,7 @@ FramePlan RedundancyPolicy::plan_frame(Duration time_left, bool is_active_doubte
   FramePlan plan;
   Choice choice = choose_paths(time_left, tolerates_queue, now);
   if (choice.primary == nullptr) return plan;
-  const bool is_recovering = selector_.get_recovery_time() != kNever || is_active_doubted;
+  const bool is_recovering = selector_.is_recovering() || is_active_doubted;
   if (!is_recovering) {
     const auto unused = std::ranges::remove_if(choice.alternatives, &Path::uses_neighbor);
     choice.alternatives.erase(unused.begin(), unused.end());
@@ -114,26 +116,31 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
   if (index % copy_period != 0) return;
   if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
     plan.copies.push_back({choice.alternatives.front()});
-  const TimePoint recovery_time = selector_.get_recovery_time();
-  if (recovery_time != kNever && now - recovery_time >= (has_other_radio ? kFanOutDelay : 0ms)) {
+  if (selector_.is_recovering() && now - selector_.get_recovery_time() >= (has_other_radio ? kFanOutDelay : 0ms)) {
+    plan_fan_out(choice, plan, now);
+  }
+  for (FrameCopy& copy : plan.copies)
+    copy.requests_feedback = copy.is_urgent = copy.renews_lease = true;
+}
+
+void RedundancyPolicy::plan_fan_out(const Choice& choice, FramePlan& plan, TimePoint now) {
+ const bool is_near_congestion = choice.primary->is_near_congestion(now);
     PathSelector::Paths others = selector_.get_fallback_paths(now);
     const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
       // Over the same radios, a copy would wait in the queue that may be the cause.
       return (!path->avoids_radio_link(*choice.primary) &&
-              choice.primary->is_near_congestion(now)) ||
+              is_near_congestion) ||
              !can_meet_deadline(*path, choice.time_left, now) ||
              std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
     });
     others.erase(unusable.begin(), unusable.end());
-    const bool is_wide = !context_.is_in_group && now - recovery_time >= kFanOutDelay &&
-                         now - recovery_time < kWideFanOutDuration &&
-                         !choice.primary->is_near_congestion(now);
-    for (std::size_t count = std::min(others.size(), is_wide ? kWideFanOutCount : 1); count > 0;
-         --count)
+    const Duration recovery_age = now - selector_.get_recovery_time();
+    const bool is_wide = !context_.is_in_group && recovery_age >= kFanOutDelay &&
+                         recovery_age < kWideFanOutDuration &&
+                         !is_near_congestion;
+    const std::size_t copy_count = std::min(others.size(), is_wide ? kWideFanOutCount : 1);
+ for (std::size_t index = 0; index < copy_count; ++index)
       plan.copies.push_back({others[fan_out_count_++ % others.size()]});
-  }
-  for (FrameCopy& copy : plan.copies)
-    copy.requests_feedback = copy.is_urgent = copy.renews_lease = true;
 }
 
 void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now) {

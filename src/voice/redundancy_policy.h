@@ -58,6 +58,8 @@ class RedundancyPolicy {
 
   [[nodiscard]] Choice choose_paths(Duration time_left, bool tolerates_queue, TimePoint now) const;
   void plan_recovery(const Choice& choice, FramePlan& plan, TimePoint now);
+  /// Adds copies on the next fallback paths in rotation. Precondition: the selector is recovering.
+  void plan_fan_out(const Choice& choice, FramePlan& plan, TimePoint now);
   void plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now);
   void plan_steady(const Choice& choice, FramePlan& plan);
 

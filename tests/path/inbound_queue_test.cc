@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "path/estimators.h"
+#include "path/inbound_queue_detector.h"
 
 namespace roamlink {
 namespace {

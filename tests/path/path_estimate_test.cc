@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "path/estimators.h"
+#include "path/path_estimate.h"
 
 namespace roamlink {
 namespace {

@@ -1,71 +1,14 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
 #include <optional>
 #include <utility>
 
 #include "base/time_util.h"
 #include "path/clock_offset.h"
+#include "path/duration_estimator.h"
 
 namespace roamlink {
-
-/// A smoothed duration and its mean deviation, with the gains of RFC 6298.
-class DurationEstimator {
- public:
-  DurationEstimator(Duration initial_mean, Duration initial_deviation)
-      : mean_(initial_mean), deviation_(initial_deviation) {}
-
-  [[nodiscard]] bool has_sample() const { return sample_count_ > 0; }
-  /// Returns whether there is more than the first sample, which may include a one-time wait.
-  [[nodiscard]] bool is_settled() const { return sample_count_ > 1; }
-  [[nodiscard]] Duration get_mean() const { return mean_; }
-  [[nodiscard]] Duration get_deviation() const { return deviation_; }
-
-  /// Sets the mean that is reported until the first sample.
-  void set_initial_mean(Duration mean) {
-    if (!has_sample()) mean_ = mean;
-  }
-
-  void add_sample(Duration sample) {
-    if (!is_settled()) mean_ = sample_count_++ == 0 ? sample : std::min(mean_, sample);
-    deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / 4;
-    mean_ += (sample - mean_) / 8;
-  }
-
-  /// Adds a sample that is far newer than the others, and therefore outweighs them.
-  void add_sparse_sample(Duration sample) {
-    if (is_settled()) mean_ += (sample - mean_) / 2;
-    add_sample(sample);
-  }
-
- private:
-  Duration mean_;
-  Duration deviation_;
-  std::uint8_t sample_count_ = 0;  ///< Stops at 2.
-};
-
-/// Detects a queue on the route of the peer's frames, a round trip before feedback could.
-class InboundQueueDetector {
- public:
-  /// `transit_time` includes the unknown clock offset. Returns whether this packet and the one
-  /// before it have both met a queue.
-  bool add_sample(Duration transit_time, TimePoint now) {
-    if (now - sample_time_ > 1s) base_ = latest_ = transit_time;
-    // The base rises by 10 ms per second, so a slower route soon stops counting as a queue.
-    base_ = std::min(transit_time, base_ + (now - sample_time_) / 100);
-    sample_time_ = now;
-    const Duration queue_delay = std::min(transit_time, latest_) - base_;
-    noise_ += (std::chrono::abs(transit_time - std::exchange(latest_, transit_time)) - noise_) / 16;
-    return queue_delay > std::max<Duration>(9ms, 4 * noise_);
-  }
-
- private:
-  Duration base_{};
-  TimePoint sample_time_ = kDistantPast;
-  Duration latest_{};
-  Duration noise_ = 2ms;  ///< The mean difference between consecutive samples.
-};
 
 /// The delay and loss of one path, in the direction from this device to the peer.
 class PathEstimate {
@@ -73,8 +16,9 @@ class PathEstimate {
   [[nodiscard]] bool is_measured() const { return delay_.has_sample(); }
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
   /// Returns whether no recent sample exists.
-  [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > 500ms; }
-  [[nodiscard]] bool is_outdated(TimePoint now) const { return now - sample_time_ > 6s; }
+  [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > kStaleAge; }
+  /// Returns whether even a periodic renewal would have given a newer sample.
+  [[nodiscard]] bool is_outdated(TimePoint now) const { return now - sample_time_ > kOutdatedAge; }
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
   [[nodiscard]] Duration get_base_delay() const { return base_delay_; }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
@@ -88,18 +32,18 @@ class PathEstimate {
     // The first challenge may have waited for a binding's proof, for ARP or for a radio to wake.
     if (!delay_.is_settled()) return std::min(get_delay(), initial_delay_);
     if (is_stale(now)) return base_delay_;
-    return get_current_delay() - std::min<Duration>(get_jitter(), 3ms);
+    return get_current_delay() - std::min(get_jitter(), kMaxOptimisticMargin);
   }
   /// Returns the delay that few packets exceed.
   [[nodiscard]] Duration get_pessimistic_delay() const {
-    return std::max(get_delay(), latest_delay_) + std::max<Duration>(3 * get_jitter(), 4ms);
+    return std::max(get_delay(), latest_delay_) + std::max(3 * get_jitter(), kMinPessimisticMargin);
   }
   /// Returns the time that packets spend in queues.
   [[nodiscard]] Duration get_queue_delay() const {
     return std::max(get_current_delay() - base_delay_, Duration{});
   }
   /// Returns whether the path is within one local network, where capacity is not scarce.
-  [[nodiscard]] bool is_local() const { return get_delay() < 20ms; }
+  [[nodiscard]] bool is_local() const { return get_delay() < kMaxLocalDelay; }
   /// Returns whether the path has a queue that jitter does not explain.
   [[nodiscard]] bool is_congested() const { return get_queue_delay() > get_queue_threshold(); }
   /// Returns by how much the last sample exceeds what jitter explains, which is negative without a
@@ -109,10 +53,11 @@ class PathEstimate {
   }
   /// Returns whether the queue is longer than transfers make it, so that copies should stay away.
   [[nodiscard]] bool is_overloaded() const {
-    return get_queue_delay() > get_queue_threshold() + 12ms;
+    return get_queue_delay() > get_queue_threshold() + kOverloadMargin;
   }
+  /// Returns whether the last round trip met a queue on its way back from the peer.
   [[nodiscard]] bool is_return_congested() const {
-    return latest_rtt_ - latest_delay_ > base_delay_ + get_queue_threshold() + 35ms;
+    return latest_rtt_ - latest_delay_ > base_delay_ + get_queue_threshold() + kReturnQueueMargin;
   }
   /// Returns the delay of the route through the pool, if both links have measured their part.
   [[nodiscard]] std::optional<Duration> get_pool_delay() const {
@@ -130,7 +75,7 @@ class PathEstimate {
   }
   /// Returns the time after which an immediate reply is overdue.
   [[nodiscard]] Duration get_reply_timeout() const {
-    return std::max(get_rtt(), latest_rtt_) + std::max<Duration>(4 * rtt_.get_deviation(), 5ms);
+    return std::max(get_rtt(), latest_rtt_) + std::max(4 * rtt_.get_deviation(), kMinReplyMargin);
   }
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
 
@@ -142,17 +87,16 @@ class PathEstimate {
 
   void add_delay_sample(Duration delay, TimePoint now) {
     const bool is_sparse = is_stale(now);
-    // The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
-    const Duration risen_delay = base_delay_ + (now - sample_time_) / 1000;
+    const Duration risen_delay = base_delay_ + (now - sample_time_) / kBaseRiseDivisor;
     base_delay_ = is_measured() ? std::min(delay, risen_delay) : delay;
     // A queue lengthens the round trip too. Without that, the clock offset has changed.
     if (std::exchange(has_new_rtt_, false)) {
       const Duration delay_without_queue = delay - (latest_rtt_ - lowest_rtt_);
-      if (delay_without_queue > base_delay_ + 14ms) base_delay_ = delay_without_queue;
+      if (delay_without_queue > base_delay_ + kMinOffsetChange) base_delay_ = delay_without_queue;
     }
     sample_time_ = now;
     if (delay_.is_settled())
-      sample_noise_ += (std::chrono::abs(delay - latest_delay_) - sample_noise_) / 32;
+      sample_noise_ += (std::chrono::abs(delay - latest_delay_) - sample_noise_) / kNoiseSampleCount;
     previous_delay_ = std::exchange(latest_delay_, delay);
     is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
   }
@@ -166,18 +110,40 @@ class PathEstimate {
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
 
-  void add_loss_sample(bool is_lost) { loss_ratio_ += ((is_lost ? 1.F : 0.F) - loss_ratio_) / 128; }
+  void add_loss_sample(bool is_lost) { loss_ratio_ += ((is_lost ? 1.F : 0.F) - loss_ratio_) / kLossSampleCount; }
   /// Discounts old losses, because a check was answered.
-  void decay_loss() { loss_ratio_ *= 0.75F; }
+  void decay_loss() { loss_ratio_ *= kLossDecayFactor; }
 
  private:
+  static constexpr Duration kDefaultDelay = 60ms;  ///< Assumed until anything is measured.
+  static constexpr Duration kStaleAge = 500ms;
+  static constexpr Duration kOutdatedAge = 6s;
+  static constexpr Duration kMaxLocalDelay = 20ms;
+  // Bounds on the margins that jitter gives.
+  static constexpr Duration kMaxOptimisticMargin = 3ms;
+  static constexpr Duration kMinPessimisticMargin = 4ms;
+  static constexpr Duration kMinReplyMargin = 5ms;
+  // The lowest queue threshold, and what an overload and a queue on the way back add to it. The
+  // way back may be a slower path.
+  static constexpr Duration kMinQueueDelay = 10ms;
+  static constexpr Duration kOverloadMargin = 12ms;
+  static constexpr Duration kReturnQueueMargin = 35ms;
+  /// The base delay rises by 1 ms per second, so a lasting change stops counting as a queue.
+  static constexpr int kBaseRiseDivisor = 1000;
+  /// A smaller rise of the delay without a rise of the RTT is taken for jitter.
+  static constexpr Duration kMinOffsetChange = 14ms;
+  // The time constants of the moving averages, in samples.
+  static constexpr int kNoiseSampleCount = 32;
+  static constexpr float kLossSampleCount = 128;
+  static constexpr float kLossDecayFactor = 0.75F;
+
   [[nodiscard]] Duration get_queue_threshold() const {
-    return std::max<Duration>(10ms, 3 * sample_noise_);
+    return std::max(kMinQueueDelay, 3 * sample_noise_);
   }
 
-  DurationEstimator delay_{60ms, 3ms};
-  DurationEstimator rtt_{120ms, 5ms};
-  Duration initial_delay_ = 60ms;
+  DurationEstimator delay_{kDefaultDelay, 3ms};
+  DurationEstimator rtt_{2 * kDefaultDelay, 5ms};
+  Duration initial_delay_ = kDefaultDelay;
   Duration latest_delay_{};
   Duration previous_delay_{};
   /// The mean difference between consecutive samples, which a growing queue barely changes.

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "path/arrival.h"
+#include "path/challenge_tracker.h"
+#include "path/packet_sender.h"
+#include "path/path_selector.h"
+#include "path/state_announcer.h"
+
+namespace roamlink {
+
+/// Answers the realtime packets of one connection: selects the return path, adds a challenge where
+/// that path needs one, and defers a response that can share a packet with the next.
+class ReplySender {
+ public:
+  /// References must outlive this object.
+  ReplySender(PathTable& table, const PathSelector& selector, ChallengeTracker& challenges, StateAnnouncer& announcer, PacketSender& sender)
+      : table_(table), selector_(selector), challenges_(challenges), announcer_(announcer), sender_(sender) {}
+
+  /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
+  /// `has_voice` is that of the connection's `PathDemand`.
+  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply, bool has_voice, TimePoint now);
+  /// Sends `payload` back along `arrival`, or over any other route if that has failed.
+  void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
+
+  /// Sends the deferred responses if they are due, or if no renewal is awaited any more.
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  struct DeferredResponse {
+    ChallengeToken token{};
+    TimePoint arrival_time;
+  };
+
+  [[nodiscard]] Path* select_return_path(const Arrival& arrival, bool must_be_reverse);
+  [[nodiscard]] bool should_challenge_back(const Path& path, const RealtimePayload& payload,
+                                           TimePoint now) const;
+  void attach_deferred_responses(RealtimePayload& payload, TimePoint now);
+  /// Sends the answers in `reply` through the other relays of `path`, in case its relay is dead.
+  void repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now);
+  void send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now);
+
+  PathTable& table_;
+  const PathSelector& selector_;
+  ChallengeTracker& challenges_;
+  StateAnnouncer& announcer_;
+  PacketSender& sender_;
+  std::uint8_t return_count_ = 0;
+  std::vector<DeferredResponse> deferred_responses_;
+  Arrival deferred_arrival_;
+};
+
+}  // namespace roamlink
