@@ -53,15 +53,15 @@ AddressFamily select_initial_family(const LinkConfig& config) {
 
 /// Adds a reflexive address. A second address of one family shows whether the NAT is symmetric.
 void add_observation(LinkReachability& reachability, const std::optional<SocketAddress>& address) {
-    if (!address) return;
-    auto& addresses = reachability.reflexive_addresses;
-    const auto* known =
-        std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
-    if (known != addresses.end()) {
-      reachability.has_symmetric_nat = *known != *address;
-    } else {
-      addresses.push_back(*address);
-    }
+  if (!address) return;
+  auto& addresses = reachability.reflexive_addresses;
+  const auto* known =
+      std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
+  if (known != addresses.end()) {
+    reachability.has_symmetric_nat = *known != *address;
+  } else {
+    addresses.push_back(*address);
+  }
 }
 
 }  // namespace
@@ -208,8 +208,8 @@ bool LinkBindings::add_slot(AddressFamily family, bool is_speculative, TimePoint
   const std::optional<ServerId> chosen = find_unbound_server();
   if (!chosen) return false;
   spare_.reset();  // A relay keeps one binding per link.
-  slots_.push_back({create_binding(*chosen),
-                    find_relay_address(*chosen, family)->get_family(), is_speculative});
+  slots_.push_back(
+      {create_binding(*chosen), find_relay_address(*chosen, family)->get_family(), is_speculative});
   start_request(slots_.back(), now);
   return true;
 }
@@ -380,7 +380,8 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   return true;
 }
 
-void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable, Duration rtt, TimePoint now) {
+void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
+                                       Duration rtt, TimePoint now) {
   for (Slot& other : slots_) {
     if (&other == &slot) continue;
     // A NAT that changed one mapping, or a link that has just returned, affects every binding.

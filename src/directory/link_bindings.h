@@ -100,7 +100,8 @@ class LinkBindings {
   bool handle_slot_response(Slot& slot, const BindResponse& response, TimePoint now);
   /// Proves the other slots again if the response to `slot` shows a new NAT mapping, or that the
   /// link has returned. A request that may still be answered within `rtt` is not repeated.
-  void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable, Duration rtt, TimePoint now);
+  void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
+                           Duration rtt, TimePoint now);
   void handle_probe_response(const BindResponse& response, TimePoint now);
   void handle_failures(TimePoint now);
   void record_rtt(Duration rtt);

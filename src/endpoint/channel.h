@@ -43,9 +43,7 @@ class Channel {
   [[nodiscard]] PathManager& get_paths() { return paths_; }
   [[nodiscard]] FileChannel& get_file_channel() { return file_channel_; }
   /// Returns false until a path is confirmed, and while one is being recovered.
-  [[nodiscard]] bool has_confirmed_path() const {
-    return !paths_.get_selector().is_recovering();
-  }
+  [[nodiscard]] bool has_confirmed_path() const { return !paths_.get_selector().is_recovering(); }
   /// Returns whether voice is recovering from the failure of a mesh path, with no standby.
   [[nodiscard]] bool has_lost_mesh_path(TimePoint now) const;
   /// Returns when the current recovery counts as a hold, or `kNever`.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-
 #include "path/check_policy.h"
 
 namespace roamlink {
@@ -52,7 +51,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
 }
 
 void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
-                                 bool is_in_doubt) {
+                                      bool is_in_doubt) {
   const bool is_due = !path.is_relayed() && path.role != PathRole::kOther &&
                       now - path.challenge_time > kRenewalInterval - kRenewalLead;
   const bool may_lapse =

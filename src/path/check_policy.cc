@@ -40,7 +40,8 @@ Duration get_backoff(const std::array<Duration, Size>& delays, std::size_t attem
 TimePoint plan_retry(const Path& path, const PathDemand& demand) {
   const TimePoint failure_time = path.was_answered() ? path.answered_send_time : path.overdue_time;
   const Duration outage = path.challenge_time - std::min(failure_time, path.challenge_time);
-  const Duration min_interval = demand.is_talking ? kMinTalkingRetryInterval : kMinSilentRetryInterval;
+  const Duration min_interval =
+      demand.is_talking ? kMinTalkingRetryInterval : kMinSilentRetryInterval;
   return path.challenge_time + std::clamp(outage / 4, min_interval, kMaxRetryInterval);
 }
 
@@ -75,8 +76,7 @@ TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
-  const bool lacks_redundancy =
-      selector_.is_recovering() || selector_.get_standbys().empty();
+  const bool lacks_redundancy = selector_.is_recovering() || selector_.get_standbys().empty();
   return demand_.needs_path && lacks_redundancy ? CheckPurpose::kUrgent : purpose;
 }
 
@@ -112,8 +112,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
   // Any local link may be the one that has failed, so each of them tries.
-  if (demand_.needs_path && selector_.is_recovering() &&
-      path.get_lease().has_unanswered_media()) {
+  if (demand_.needs_path && selector_.is_recovering() && path.get_lease().has_unanswered_media()) {
     return {path.challenge_time + get_backoff(kValidationBackoff, path.unanswered_challenge_count),
             CheckPurpose::kUrgent};
   }
@@ -133,8 +132,9 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
   const std::size_t attempt_count = path.unanswered_challenge_count;
   if (path.has_silent_link()) {
-    return path.was_answered() ? std::max(plan_retry(path, demand_), path.challenge_time + kSilentLinkRetryInterval)
-                               : kNever;
+    return path.was_answered()
+               ? std::max(plan_retry(path, demand_), path.challenge_time + kSilentLinkRetryInterval)
+               : kNever;
   }
   bool has_direct_sibling = false;
   bool has_relay_substitute = false;

@@ -180,27 +180,26 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
 }
 
 CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
-    LinkCandidates candidates = describe_link(link, now);
-    const CandidateChange change = classify_change(link.candidates, candidates);
-    if (has_only_new_bindings(link.candidates, candidates)) {
-      link.binding_version = candidate_set_.version + 1;
-    }
-    const bool was_bound = link.candidates.pool_delay != Duration{};
-    if (was_bound && has_addition(link.candidates.bindings, candidates.bindings))
-      rebind_time_ = now;
-    if (has_new_mapping(link.candidates, candidates)) loss_time_ = now;
-    LinkCandidates previous = link.candidates;
-    previous.is_silent = candidates.is_silent;
-    if (previous != candidates || link.address_version == 0)
-      link.address_version = candidate_set_.version + 1;
-    if (candidates.is_silent && !link.is_silent()) {
-      link.probe_time = loss_time_ = now;
-      link.probe_timeout = kNever;
-    }
-    if (!candidates.is_silent && !directory_.get_reachability(link.get_id()).is_responsive) {
-      evidence_timeout_ = std::min(evidence_timeout_, link.receive_time + kPeerEvidenceDuration);
-    }
-    link.candidates = std::move(candidates);
+  LinkCandidates candidates = describe_link(link, now);
+  const CandidateChange change = classify_change(link.candidates, candidates);
+  if (has_only_new_bindings(link.candidates, candidates)) {
+    link.binding_version = candidate_set_.version + 1;
+  }
+  const bool was_bound = link.candidates.pool_delay != Duration{};
+  if (was_bound && has_addition(link.candidates.bindings, candidates.bindings)) rebind_time_ = now;
+  if (has_new_mapping(link.candidates, candidates)) loss_time_ = now;
+  LinkCandidates previous = link.candidates;
+  previous.is_silent = candidates.is_silent;
+  if (previous != candidates || link.address_version == 0)
+    link.address_version = candidate_set_.version + 1;
+  if (candidates.is_silent && !link.is_silent()) {
+    link.probe_time = loss_time_ = now;
+    link.probe_timeout = kNever;
+  }
+  if (!candidates.is_silent && !directory_.get_reachability(link.get_id()).is_responsive) {
+    evidence_timeout_ = std::min(evidence_timeout_, link.receive_time + kPeerEvidenceDuration);
+  }
+  link.candidates = std::move(candidates);
   return change;
 }
 

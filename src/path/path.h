@@ -4,9 +4,9 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "path/path_estimate.h"
 #include "path/lease.h"
 #include "path/local_links.h"
+#include "path/path_estimate.h"
 #include "roamlink/status.h"
 
 namespace roamlink {

@@ -96,7 +96,8 @@ class PathEstimate {
     }
     sample_time_ = now;
     if (delay_.is_settled())
-      sample_noise_ += (std::chrono::abs(delay - latest_delay_) - sample_noise_) / kNoiseSampleCount;
+      sample_noise_ +=
+          (std::chrono::abs(delay - latest_delay_) - sample_noise_) / kNoiseSampleCount;
     previous_delay_ = std::exchange(latest_delay_, delay);
     is_sparse ? delay_.add_sparse_sample(delay) : delay_.add_sample(delay);
   }
@@ -110,7 +111,9 @@ class PathEstimate {
     is_sparse ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
   }
 
-  void add_loss_sample(bool is_lost) { loss_ratio_ += ((is_lost ? 1.F : 0.F) - loss_ratio_) / kLossSampleCount; }
+  void add_loss_sample(bool is_lost) {
+    loss_ratio_ += ((is_lost ? 1.F : 0.F) - loss_ratio_) / kLossSampleCount;
+  }
   /// Discounts old losses, because a check was answered.
   void decay_loss() { loss_ratio_ *= kLossDecayFactor; }
 

@@ -168,8 +168,9 @@ void PathManager::send_checks(TimePoint now) {
 }
 
 TimePoint PathManager::get_next_timeout() const {
-  return std::min({replies_.get_next_timeout(), selector_.get_next_timeout(), challenges_.get_next_timeout(),
-                   announcer_.get_next_timeout(), checker_.get_next_timeout()});
+  return std::min({replies_.get_next_timeout(), selector_.get_next_timeout(),
+                   challenges_.get_next_timeout(), announcer_.get_next_timeout(),
+                   checker_.get_next_timeout()});
 }
 
 std::vector<PathStatus> PathManager::get_path_statuses(TimePoint now) const {

@@ -8,9 +8,9 @@
 #include "path/clock_offset.h"
 #include "path/inbound_queue_detector.h"
 #include "path/packet_sender.h"
-#include "path/reply_sender.h"
 #include "path/path_checker.h"
 #include "path/path_selector.h"
+#include "path/reply_sender.h"
 #include "path/state_announcer.h"
 
 namespace roamlink {
@@ -69,18 +69,18 @@ class PathManager {
   /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
   void handle_answers(const RealtimePayload& payload, PeerTime send_time, TimePoint now);
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
-  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply, TimePoint now) {
- replies_.send_reply(arrival, payload, reply, demand_.has_voice, now);
-}
+  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
+                  TimePoint now) {
+    replies_.send_reply(arrival, payload, reply, demand_.has_voice, now);
+  }
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
   void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now) {
- replies_.send_return(arrival, payload, now);
-}
+    replies_.send_return(arrival, payload, now);
+  }
   /// See `ChallengeTracker::attach_renewal`.
-  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now,
-                      bool is_in_doubt) {
- challenges_.attach_renewal(path, payload, now, is_in_doubt);
-}
+  void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now, bool is_in_doubt) {
+    challenges_.attach_renewal(path, payload, now, is_in_doubt);
+  }
 
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);

@@ -89,7 +89,8 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   const PathEstimate& estimate = path.estimate;
   const Duration delay_without_queue = estimate.get_optimistic_delay(now) + kTypicalJitter;
   // The queue that a check met long ago says nothing about the path now.
-  const Duration delay = estimate.is_outdated(now) ? delay_without_queue : estimate.get_delay() + estimate.get_jitter();
+  const Duration delay = estimate.is_outdated(now) ? delay_without_queue
+                                                   : estimate.get_delay() + estimate.get_jitter();
   const auto loss_cost =
       std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
   Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
@@ -100,8 +101,7 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (last_failure_ && path.answered_send_time < last_failure_->time) {
     cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
   }
-  if (std::min(delay, delay_without_queue) >
-      demand_.delay_limit - kDelayLimitMargin)
+  if (std::min(delay, delay_without_queue) > demand_.delay_limit - kDelayLimitMargin)
     cost += kLateCost;
   if (path.urgent_arrival_time >= get_recovery_time() && active_ != nullptr &&
       !path.has_same_links(*active_))
@@ -208,7 +208,8 @@ void PathSelector::select_active(TimePoint now) {
 
 void PathSelector::recover_active(TimePoint now) {
   const auto is_confirmed = [&](const Path& path) {
-    return path.is_healthy(now) && path.was_answered() && path.answered_send_time >= recovery_->failure_time;
+    return path.is_healthy(now) && path.was_answered() &&
+           path.answered_send_time >= recovery_->failure_time;
   };
   if (active_ != nullptr && is_confirmed(*active_)) {
     recovery_.reset();

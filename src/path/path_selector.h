@@ -105,7 +105,8 @@ class PathSelector {
 
   /// Returns the path with the lowest `get_cost` among those that satisfy `is_eligible`, or null.
   template <typename Predicate>
-  [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now, const Predicate& is_eligible) const;
+  [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now,
+                                                  const Predicate& is_eligible) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
   void select_active(TimePoint now);
   void recover_active(TimePoint now);

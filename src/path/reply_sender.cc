@@ -50,7 +50,8 @@ void ReplySender::send_on_route(Path* path, LinkId link, RealtimePayload& payloa
 bool ReplySender::should_challenge_back(const Path& path, const RealtimePayload& payload,
                                         TimePoint now) const {
   const Duration idle_time = now - path.challenge_time;
-  if (!path.has_lease(now) || path.is_overdue() || selector_.is_recovering() || payload.requests_challenge) {
+  if (!path.has_lease(now) || path.is_overdue() || selector_.is_recovering() ||
+      payload.requests_challenge) {
     // The peer's own check may just have opened its NAT, or may have come from where it has just
     // moved to, so an earlier challenge does not count. A reply must not start an endless exchange.
     const bool is_new_route =
@@ -75,7 +76,7 @@ void ReplySender::attach_deferred_responses(RealtimePayload& payload, TimePoint 
 }
 
 void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payload,
-RealtimePayload& reply, bool has_voice, TimePoint now) {
+                             RealtimePayload& reply, bool has_voice, TimePoint now) {
   if (payload.challenge) {
     if (arrival.direct_path) table_.find_path(*arrival.direct_path)->peer_challenge_time = now;
     const bool can_defer = payload.allows_deferral && !reply.acknowledgement && !reply.feedback &&
@@ -120,7 +121,8 @@ void ReplySender::send_return(const Arrival& arrival, RealtimePayload& payload, 
 }
 
 void ReplySender::advance(TimePoint now) {
-  if (deferred_responses_.empty() || (challenges_.awaits_renewal() && now < get_next_timeout())) return;
+  if (deferred_responses_.empty() || (challenges_.awaits_renewal() && now < get_next_timeout()))
+    return;
   RealtimePayload payload;
   attach_deferred_responses(payload, now);
   send_return(deferred_arrival_, payload, now);

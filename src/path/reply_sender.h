@@ -16,12 +16,18 @@ namespace roamlink {
 class ReplySender {
  public:
   /// References must outlive this object.
-  ReplySender(PathTable& table, const PathSelector& selector, ChallengeTracker& challenges, StateAnnouncer& announcer, PacketSender& sender)
-      : table_(table), selector_(selector), challenges_(challenges), announcer_(announcer), sender_(sender) {}
+  ReplySender(PathTable& table, const PathSelector& selector, ChallengeTracker& challenges,
+              StateAnnouncer& announcer, PacketSender& sender)
+      : table_(table),
+        selector_(selector),
+        challenges_(challenges),
+        announcer_(announcer),
+        sender_(sender) {}
 
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
   /// `has_voice` is that of the connection's `PathDemand`.
-  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply, bool has_voice, TimePoint now);
+  void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
+                  bool has_voice, TimePoint now);
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
   void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
 

@@ -42,8 +42,7 @@ bool OverloadPolicy::is_shedding_allowed(TimePoint now) const {
 bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, TimePoint now) const {
   const PathSelector& selector = paths_.get_selector();
   const Path* active = selector.get_active();
-  if (!tuning_.pairs_frames || active == nullptr || selector.is_recovering())
-    return false;
+  if (!tuning_.pairs_frames || active == nullptr || selector.is_recovering()) return false;
   const PathEstimate& estimate = active->estimate;
   const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
   const bool is_disturbed = this->is_disturbed(now);
@@ -79,8 +78,10 @@ std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration tim
   const auto get_periodic_skip_count = [&](std::uint64_t period) -> std::uint8_t {
     return sequence % period < (can_pair ? 2U : 1U) ? 1 : 0;
   };
-  if (excess > (is_onset ? -kEarlyQueueMargin : 0ms)) return get_periodic_skip_count(kShortQueueSkipPeriod);
-  return is_onset && congestion_age < kReleaseDuration ? get_periodic_skip_count(kReleaseSkipPeriod) : 0;
+  if (excess > (is_onset ? -kEarlyQueueMargin : 0ms))
+    return get_periodic_skip_count(kShortQueueSkipPeriod);
+  return is_onset && congestion_age < kReleaseDuration ? get_periodic_skip_count(kReleaseSkipPeriod)
+                                                       : 0;
 }
 
 Duration OverloadPolicy::get_feedback_allowance(TimePoint now) const {

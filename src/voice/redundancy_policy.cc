@@ -30,8 +30,8 @@ constexpr float kMaxUnprotectedLoss = 0.03F;
 /// Returns the most frames per feedback with which the lease survives the loss of one feedback.
 std::uint32_t get_slow_feedback_period(const Path& path) {
   const Duration spare_time = kUnansweredMediaLimit - path.estimate.get_base_rtt();
-  return static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(spare_time / (2 * kFrameInterval), kMinSlowFeedbackPeriod, kMaxSlowFeedbackPeriod));
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+      spare_time / (2 * kFrameInterval), kMinSlowFeedbackPeriod, kMaxSlowFeedbackPeriod));
 }
 
 /// Returns by how many frames a copy precedes the request for feedback, so that it arrives first
@@ -116,7 +116,8 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
   if (index % copy_period != 0) return;
   if (!choice.alternatives.empty() && (has_other_radio || !choice.primary->is_near_congestion(now)))
     plan.copies.push_back({choice.alternatives.front()});
-  if (selector_.is_recovering() && now - selector_.get_recovery_time() >= (has_other_radio ? kFanOutDelay : 0ms)) {
+  if (selector_.is_recovering() &&
+      now - selector_.get_recovery_time() >= (has_other_radio ? kFanOutDelay : 0ms)) {
     plan_fan_out(choice, plan, now);
   }
   for (FrameCopy& copy : plan.copies)
@@ -124,23 +125,21 @@ void RedundancyPolicy::plan_recovery(const Choice& choice, FramePlan& plan, Time
 }
 
 void RedundancyPolicy::plan_fan_out(const Choice& choice, FramePlan& plan, TimePoint now) {
- const bool is_near_congestion = choice.primary->is_near_congestion(now);
-    PathSelector::Paths others = selector_.get_fallback_paths(now);
-    const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
-      // Over the same radios, a copy would wait in the queue that may be the cause.
-      return (!path->avoids_radio_link(*choice.primary) &&
-              is_near_congestion) ||
-             !can_meet_deadline(*path, choice.time_left, now) ||
-             std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
-    });
-    others.erase(unusable.begin(), unusable.end());
-    const Duration recovery_age = now - selector_.get_recovery_time();
-    const bool is_wide = !context_.is_in_group && recovery_age >= kFanOutDelay &&
-                         recovery_age < kWideFanOutDuration &&
-                         !is_near_congestion;
-    const std::size_t copy_count = std::min(others.size(), is_wide ? kWideFanOutCount : 1);
- for (std::size_t index = 0; index < copy_count; ++index)
-      plan.copies.push_back({others[fan_out_count_++ % others.size()]});
+  const bool is_near_congestion = choice.primary->is_near_congestion(now);
+  PathSelector::Paths others = selector_.get_fallback_paths(now);
+  const auto unusable = std::ranges::remove_if(others, [&](const Path* path) {
+    // Over the same radios, a copy would wait in the queue that may be the cause.
+    return (!path->avoids_radio_link(*choice.primary) && is_near_congestion) ||
+           !can_meet_deadline(*path, choice.time_left, now) ||
+           std::ranges::find(plan.copies, path, &FrameCopy::path) != plan.copies.end();
+  });
+  others.erase(unusable.begin(), unusable.end());
+  const Duration recovery_age = now - selector_.get_recovery_time();
+  const bool is_wide = !context_.is_in_group && recovery_age >= kFanOutDelay &&
+                       recovery_age < kWideFanOutDuration && !is_near_congestion;
+  const std::size_t copy_count = std::min(others.size(), is_wide ? kWideFanOutCount : 1);
+  for (std::size_t index = 0; index < copy_count; ++index)
+    plan.copies.push_back({others[fan_out_count_++ % others.size()]});
 }
 
 void RedundancyPolicy::plan_talkspurt_start(const Choice& choice, FramePlan& plan, TimePoint now) {

@@ -1,6 +1,6 @@
-#include <gtest/gtest.h>
-
 #include "path/path_estimate.h"
+
+#include <gtest/gtest.h>
 
 namespace roamlink {
 namespace {
