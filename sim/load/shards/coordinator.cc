@@ -23,8 +23,12 @@ Result<std::unique_ptr<Coordinator>> Coordinator::start(const SocketAddress& hos
                                                         std::size_t shard_count) {
   auto coordinator = std::make_unique<Coordinator>(shard_count);
   httplib::Server& server = *coordinator->server_;
+  int listener = -1;
+  server.set_socket_options([&listener](int descriptor) { listener = descriptor; });
   const int port = server.bind_to_any_port(format_ip_address(host));
-  if (port < 0) {
+  server.set_socket_options(nullptr);
+  // All shards connect at the same moment, and the library's backlog is 5.
+  if (port < 0 || listen(listener, SOMAXCONN) != 0) {
     return make_error(ErrorCode::kIo, fmt::format("cannot listen on {}", format_ip_address(host)));
   }
   coordinator->address_ = host.with_port(port);
@@ -42,6 +46,8 @@ Coordinator::Coordinator(std::size_t shard_count)
     return new httplib::ThreadPool(shard_count + kSpareThreadCount);
   };
   server_->set_tcp_nodelay(true).set_read_timeout(kStepTimeout).set_write_timeout(kStepTimeout);
+  // Also limits the wait for a request's first byte, which the other shards' records can delay.
+  server_->set_keep_alive_timeout(kStepTimeout.count());
   server_->Get(fmt::format("/{}/clock", token_), [](const auto&, httplib::Response& response) {
     response.set_content(encode_message(read_clock()), kContentType);
   });
