@@ -112,7 +112,7 @@ void ServerPartition::accept_datagram(DatagramPointer datagram) {
 
 void ServerPartition::run_relay() {
   for (; !relay_queue_.empty(); relay_queue_.pop_front()) {
-    relay_datagram(*relay_queue_.front().datagram);
+    relay_datagram(*relay_queue_.front().datagram, now_ - relay_queue_.front().arrival_time);
   }
   if (relay_->get_next_timeout() <= read_clock()) {
     relay_->advance(read_clock());
@@ -120,7 +120,7 @@ void ServerPartition::run_relay() {
   }
 }
 
-void ServerPartition::relay_datagram(const Datagram& datagram) {
+void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_delay) {
   // As in the real server, the second byte selects the thread.
   const std::size_t thread = get_shard_byte(datagram.payload);
   RunTime& idle_time = relay_idle_times_[thread % relay_idle_times_.size()];
@@ -131,7 +131,8 @@ void ServerPartition::relay_datagram(const Datagram& datagram) {
   idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
   add_cpu_time(record_.relay_cpu, now_, pool_.relay_datagram_cost);
 
-  relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock());
+  relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
+                          queue_delay);
   const bool is_forward_request = datagram.origin.path_kind == PathKind::kRelayed;
   const bool is_forwarded = drain_relay(is_forward_request ? &datagram : nullptr, idle_time);
   // A packet for a device may go to some bindings now and to others after their next proof.

@@ -39,7 +39,7 @@ class ServerPartition final : public Partition {
   void start_process();
   void accept_datagram(DatagramPointer datagram);
   void run_relay();
-  void relay_datagram(const Datagram& datagram);
+  void relay_datagram(const Datagram& datagram, Duration queue_delay);
   void run_registry();
   void charge_registry(Duration cost);
   void schedule_timer();

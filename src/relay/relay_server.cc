@@ -53,7 +53,7 @@ class RelayServer::Implementation {
     proof_rounds_.start_rounds(addresses, now);
   }
 
-  void handle_datagram(RelayRoute route, ByteView datagram, TimePoint now) {
+  void handle_datagram(RelayRoute route, ByteView datagram, TimePoint now, Duration queue_delay) {
     ++stats_.received_count;
     if (const ByteView response = stun_.answer_request(datagram, route.remote, now);
         !response.empty()) {
@@ -71,7 +71,7 @@ class RelayServer::Implementation {
       ++stats_.malformed_count;
       return;
     }
-    const Arrival arrival{route, datagram, now};
+    const Arrival arrival{route, datagram, now, queue_delay};
     std::visit(
         Overloaded{[&](const ForwardRequest& request) { handle_request(request, arrival); },
                    [&](const BindRequest& request) { handle_request(request, arrival); },
@@ -118,6 +118,7 @@ class RelayServer::Implementation {
     const RelayRoute& route;
     ByteView datagram;
     TimePoint time;
+    Duration queue_delay;
   };
 
   /// Returns the forwarding key of `serial` if that unrevoked member sent `datagram`, else null.
@@ -242,14 +243,15 @@ class RelayServer::Implementation {
         cookies_.verify_cookie(request.cookie, request.serial, arrival.route, arrival.time);
     if (!cookie_time) return BindStatus::kChallenge;
 
-    const Binding proven{.route = arrival.route,
-                         .media_expiry_time = arrival.time + kMediaLeaseDuration,
-                         .proof_time = arrival.time,
-                         .cookie_time = *cookie_time,
-                         .device = request.device,
-                         .serial = request.serial,
-                         .sequence = request.sequence,
-                         .link = binding != nullptr ? binding->link : request.link};
+    const Binding proven{
+        .route = arrival.route,
+        .media_expiry_time = arrival.time - arrival.queue_delay + kMediaLeaseDuration,
+        .proof_time = arrival.time,
+        .cookie_time = *cookie_time,
+        .device = request.device,
+        .serial = request.serial,
+        .sequence = request.sequence,
+        .link = binding != nullptr ? binding->link : request.link};
     const bool is_report_due =
         binding == nullptr || binding->proof_time.time_since_epoch() / kReportPeriod !=
                                   arrival.time.time_since_epoch() / kReportPeriod;
@@ -351,8 +353,9 @@ void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, Tim
   implementation_->request_proofs(addresses, now);
 }
 
-void RelayServer::handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now) {
-  implementation_->handle_datagram(route, datagram, now);
+void RelayServer::handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now,
+                                  Duration queue_delay) {
+  implementation_->handle_datagram(route, datagram, now, queue_delay);
 }
 
 std::optional<RelayOutput> RelayServer::poll_datagram(TimePoint now) {

@@ -33,7 +33,10 @@ class RelayServer {
   /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
-  void handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now);
+  /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. A proof
+  /// counts from then, since its address may have changed owner while the relay was paused.
+  void handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now,
+                       Duration queue_delay = {});
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> poll_datagram(TimePoint now);
   [[nodiscard]] bool has_output() const;

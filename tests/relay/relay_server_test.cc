@@ -180,6 +180,18 @@ TEST_F(RelayServerTest, StopsMediaWithinFiveSecondsOfTheLastProofAndAsksForAnoth
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
 
+TEST_F(RelayServerTest, ProofThatWaitedThroughAPauseCountsFromItsArrival) {
+  bind_member(bob_);
+  ++bob_.request.sequence;
+  now_ += 8s;
+  relay_.handle_datagram({bob_.address, local_address_},
+                         seal_message(bob_.request, bob_.keys.binding_key), now_, 4s);
+  now_ += 600ms;
+  EXPECT_THAT(get_recipients(bob_.request.binding, media_), ElementsAre(bob_.address));
+  now_ += 200ms;
+  EXPECT_THAT(get_recipients(bob_.request.binding, media_), IsEmpty());
+}
+
 TEST_F(RelayServerTest, KeepsAnIdleDeviceReachableForHandshakesUntilItsBindingExpires) {
   bind_member(bob_);
   now_ += 50s;

@@ -18,6 +18,10 @@ constexpr std::size_t kMaxReceiveBatchCount = 4;
 constexpr std::size_t kSendBatchSize = 128;
 // As many as a socket buffer holds.
 constexpr std::size_t kMaxPassedCount = 8192;
+// Above the number of small datagrams that a worker's sockets hold.
+constexpr std::size_t kMaxQueuedCount = 32'768;
+// An idle worker reads its sockets this often, which bounds the age that it assumes for a proof.
+using IdlePollInterval = std::chrono::duration<std::int64_t, std::deci>;
 // Posted tasks wait at most this long.
 constexpr Duration kMaxRunTime = 2ms;
 // ENOBUFS is followed by no writability event, so a blocked socket is retried by a timer.
@@ -39,12 +43,14 @@ RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> 
     : workers_(workers),
       server_(identity, get_system_random(), std::move(observe_address)),
       input_(kReceiveBatchSize),
+      arrival_bound_(read_clock(), kMaxQueuedCount),
       timer_(loop_, [this] { process_datagrams(); }) {
   for (UdpSocket& socket : sockets) {
     auto watcher = std::make_unique<DescriptorWatcher>(loop_, socket.get_descriptor(),
                                                        [this] { process_datagrams(); });
     ports_.push_back({std::move(socket), {}, std::move(watcher)});
   }
+  timer_.set_deadline(read_clock());
 }
 
 void RelayWorker::add_xdp_socket(std::unique_ptr<XdpSocket> socket) {
@@ -102,7 +108,10 @@ void RelayWorker::process_datagrams() {
   if (is_blocked() || has_xdp_backlog_) {
     timer_.set_deadline(read_clock() + kBlockedRetryDelay);
   } else {
-    timer_.set_deadline(server_.has_output() ? start_time : server_.get_next_timeout());
+    const TimePoint poll_time =
+        std::chrono::floor<IdlePollInterval>(start_time) + IdlePollInterval(1);
+    timer_.set_deadline(server_.has_output() ? start_time
+                                             : std::min(poll_time, server_.get_next_timeout()));
   }
   {
     const std::scoped_lock lock(mutex_);
@@ -122,9 +131,12 @@ void RelayWorker::wait_for_batch(TimePoint start_time) {
 
 bool RelayWorker::receive_datagrams() {
   outboxes_.resize(workers_.size());
+  const TimePoint start_time = read_clock();
+  const std::size_t initial_batch_size = batch_size_;
   bool has_more = false;
   for (Port& port : ports_) has_more |= receive_datagrams(port);
   for (XdpPort& port : xdp_ports_) has_more |= receive_datagrams(*port.socket);
+  arrival_bound_.record_reads(start_time, batch_size_ - initial_batch_size, !has_more);
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (!outboxes_[index].routes.empty()) workers_[index]->take_datagrams(outboxes_[index]);
   }
@@ -137,7 +149,8 @@ bool RelayWorker::receive_datagrams(Port& port) {
     const std::span<const ReceivedDatagram> datagrams = port.socket.receive_batch(input_);
     const TimePoint now = read_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      dispatch_datagram({datagram.remote, datagram.local}, datagram.payload, now);
+      dispatch_datagram({datagram.remote, datagram.local}, datagram.payload,
+                        arrival_bound_.get_time(), now);
     }
     if (!input_.is_full()) return false;
   }
@@ -151,7 +164,7 @@ bool RelayWorker::receive_datagrams(XdpSocket& socket) {
   for (const EthernetFrame& frame : frames) {
     dispatch_datagram(
         {.remote = frame.source, .local = frame.destination, .next_hop = frame.source_mac},
-        frame.payload, now);
+        frame.payload, arrival_bound_.get_time(), now);
   }
   return frames.size() == kMaxFrameCount;
 }
@@ -163,22 +176,23 @@ void RelayWorker::receive_passed_datagrams() {
   }
   const TimePoint now = read_clock();
   ByteReader payloads(taken_datagrams_.payloads);
-  for (const auto& [route, size] : taken_datagrams_.routes) {
-    dispatch_datagram(route, payloads.read_bytes(size), now);
+  for (const auto& [route, size, earliest_time] : taken_datagrams_.routes) {
+    dispatch_datagram(route, payloads.read_bytes(size), earliest_time, now);
   }
   taken_datagrams_.routes.clear();
   taken_datagrams_.payloads.clear();
 }
 
-void RelayWorker::dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint now) {
+void RelayWorker::dispatch_datagram(const RelayRoute& route, ByteView payload,
+                                    TimePoint earliest_time, TimePoint now) {
   ++batch_size_;
   const std::size_t owner_index = get_shard_byte(payload) % workers_.size();
   if (workers_[owner_index].get() == this || payload.size() > kMaxDatagramSize) {
-    server_.handle_datagram(route, payload, now);
+    server_.handle_datagram(route, payload, now, now - earliest_time);
     return;
   }
   DatagramList& outbox = outboxes_[owner_index];
-  outbox.routes.emplace_back(route, payload.size());
+  outbox.routes.emplace_back(route, payload.size(), earliest_time);
   outbox.payloads.insert(outbox.payloads.end(), payload.begin(), payload.end());
 }
 

@@ -6,6 +6,7 @@
 
 #include "platform/io/event_loop.h"
 #include "platform/io/udp_socket.h"
+#include "platform/relay_service/arrival_bound.h"
 #include "platform/relay_service/xdp_socket.h"
 #include "relay/relay_server.h"
 
@@ -48,7 +49,8 @@ class RelayWorker {
 
   /// Copies of datagrams, on their way to the worker that serves them.
   struct DatagramList {
-    std::vector<std::pair<RelayRoute, std::size_t>> routes;  ///< With the payload's size.
+    /// With the payload's size and its earliest possible arrival time.
+    std::vector<std::tuple<RelayRoute, std::size_t, TimePoint>> routes;
     Bytes payloads;
   };
 
@@ -63,7 +65,8 @@ class RelayWorker {
   bool receive_datagrams(Port& port);
   bool receive_datagrams(XdpSocket& socket);
   void receive_passed_datagrams();
-  void dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint now);
+  void dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint earliest_time,
+                         TimePoint now);
   /// Returns whether more output can be sent at once.
   bool send_datagrams();
   void queue_datagram(const RelayOutput& output);
@@ -80,6 +83,7 @@ class RelayWorker {
   DatagramList taken_datagrams_;        ///< Swapped with `inbox_`, so that both keep their memory.
   TimePoint batch_time_;                ///< When the last `process_datagrams` started.
   std::size_t batch_size_ = 0;          ///< The datagrams that the current one has received.
+  ArrivalBound arrival_bound_;
   Timer timer_;
   mutable std::mutex mutex_;  ///< Guards the members below.
   RelayStats stats_;
