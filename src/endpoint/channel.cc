@@ -8,6 +8,9 @@
 namespace roamlink {
 namespace {
 
+// Without a call, no path counts as too slow.
+constexpr Duration kDeadlineWithoutCalls = 10 * kMaxFrameDeadline;
+// A connection has voice for this long after a frame in either direction.
 constexpr Duration kVoiceActivityDuration = 400ms;
 // If the peer's frames stop in mid-talkspurt, it is still talking. This covers the time in which a
 // phone that has lost its network usually attaches to another.
@@ -48,14 +51,13 @@ void Channel::record_voice_activity(TimePoint now) {
 }
 
 bool Channel::is_talking() const {
-  bool is_talking = false;
-  for (const CallState& call : calls_.get_calls())
-    is_talking |= call.send_cadence.is_in_talkspurt();
-  return is_talking;
+  return std::ranges::any_of(calls_.get_calls(), [](const CallState& call) {
+    return call.send_cadence.is_in_talkspurt();
+  });
 }
 
 PathDemand Channel::get_demand(TimePoint now) const {
-  Duration deadline = calls_.is_empty() ? 10 * kMaxFrameDeadline : kMaxFrameDeadline;
+  Duration deadline = calls_.is_empty() ? kDeadlineWithoutCalls : kMaxFrameDeadline;
   bool is_connecting = !paths_.get_selector().has_confirmed_path_before();
   for (const CallState& call : calls_.get_calls()) {
     deadline = std::min(deadline, call.entry.options.deadline);

@@ -13,6 +13,8 @@ constexpr Duration kHoldDuration = 36s;
 constexpr Duration kIdleDuration = 120s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
 constexpr Duration kFirstLookupDelay = 500ms;
+// A hold counts for lookups only after this long, because a peer that has moved announces itself.
+constexpr Duration kHoldLookupDelay = 2s;
 // If all home servers of an idle peer have lost their bindings and their disks, it binds again only
 // after its next keepalive (up to 25 s).
 constexpr Duration kRebindDuration = 30s;
@@ -274,9 +276,10 @@ TimePoint Connection::advance_channel(TimePoint now) {
   if (now < hold_time_ || channel_->has_confirmed_path()) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
   }
-  const TimePoint lookup_start_time = context_.paths.tuning.waits_for_registry
-                                          ? channel_->get_paths().get_selector().get_recovery_time()
-                                          : (hold_time_ == kNever ? kNever : hold_time_ + 2s);
+  const TimePoint lookup_start_time =
+      context_.paths.tuning.waits_for_registry
+          ? channel_->get_paths().get_selector().get_recovery_time()
+          : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
   return std::min({get_expiry_time(), channel_->get_next_timeout(),
                    now < hold_time_ ? hold_time_ : kNever,
                    has_sessions() ? repeat_lookup(lookup_start_time, now) : kNever});

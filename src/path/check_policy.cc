@@ -70,9 +70,9 @@ TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
   // A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
   if (demand_.needs_path && selector_.is_recovering())
     return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
-  const bool is_busy = demand_.has_voice || demand_.has_transfers;
-  return std::max(time, table_.get_disturbance_time() +
-                            (is_busy ? kBusyExplorationDelay : kSilentExplorationDelay));
+  return std::max(time,
+                  table_.get_disturbance_time() +
+                      (demand_.has_media() ? kBusyExplorationDelay : kSilentExplorationDelay));
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {

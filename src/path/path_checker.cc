@@ -33,6 +33,10 @@ constexpr std::uint32_t kRoundsPerProbe = 3;
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
 constexpr Duration kSearchRotationTime = 2s;
+// In a search, a path that is overdue or whose remote link is silent ranks this much lower.
+constexpr Duration kFailedPathRankCost = 300ms;
+// While another link is heard, a silent one is searched in one round of this many.
+constexpr std::uint32_t kSilentLinkSearchPeriod = 4;
 
 /// Returns whether a dead relay of this device may explain the silence of a peer's binding. An
 /// urgent challenge is answered through every relay.
@@ -181,13 +185,15 @@ void PathChecker::search_for_voice(TimePoint now) {
   const auto& links = context_.links.get_links();
   const bool has_heard_link = !std::ranges::all_of(links, &LocalLink::is_silent);
   for (LocalLink* link : links) {
-    if (link->is_silent() && has_heard_link && search_round_count_ % 4 != 1) continue;
+    if (link->is_silent() && has_heard_link && search_round_count_ % kSilentLinkSearchPeriod != 1)
+      continue;
     if (search_round_count_ % 2 == 1) request_challenge(*link, now);
     // Later rounds alternate, because the peer has probably lost all its links and will announce
     // itself.
     if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
     for (const bool is_relayed : {true, false}) {
-      if (Path* path = select_search_path(*link, is_relayed, now)) send_challenge(*path, true, now);
+      if (Path* path = select_search_path(*link, is_relayed, now))
+        send_challenge(*path, /*is_urgent=*/true, now);
     }
   }
 }
@@ -197,12 +203,12 @@ void PathChecker::search_in_background(TimePoint now) {
   const bool is_final = now - selector_.get_recovery_time() > kFinalSearchAge;
   const bool prefers_direct = search_round_count_ % 2 == 1;
   for (LocalLink* link : context_.links.get_links()) {
-    Path* path = select_search_path(*link, false, now);
+    Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
-        (!is_final && link->reserve_check(false, now) > now))
+        (!is_final && link->reserve_check(/*is_optional=*/false, now) > now))
       continue;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, false, now);
+    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, /*is_urgent=*/false, now);
     if (!is_direct || is_final) request_challenge(*link, now);
   }
 }
@@ -219,15 +225,15 @@ Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, Ti
   Duration lowest_rank = Duration::max();
   for (Path& path : table_.get_paths()) {
     const Duration idle_time = now - path.challenge_time;
-    const bool is_promising = is_relayed || path.was_answered() || !link.reaches_pool() ||
-                              link.is_silent() || path.priority == PairPriority::kHigh;
-    if (path.local != &link || path.is_relayed() != is_relayed || !is_promising ||
+    const bool may_succeed = is_relayed || path.was_answered() || !link.reaches_pool() ||
+                             link.is_silent() || path.priority == PairPriority::kHigh;
+    if (path.local != &link || path.is_relayed() != is_relayed || !may_succeed ||
         idle_time < kMinChallengeSpacing) {
       continue;
     }
     Duration rank =
         path.estimate.get_delay() + std::max(kSearchRotationTime - idle_time, Duration{});
-    if (path.remote->is_link_silent || path.is_overdue()) rank += 300ms;
+    if (path.remote->is_link_silent || path.is_overdue()) rank += kFailedPathRankCost;
     if (rank < lowest_rank) {
       selected = &path;
       lowest_rank = rank;

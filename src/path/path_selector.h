@@ -23,6 +23,8 @@ struct PathDemand {
   /// The longest one-way delay with which the frames of every call are delivered.
   Duration delay_limit = 95ms;
 
+  [[nodiscard]] bool has_media() const { return has_voice || has_transfers; }
+
   friend bool operator==(const PathDemand&, const PathDemand&) = default;
 };
 

@@ -90,20 +90,20 @@ bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
 
 void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
                              TimePoint now) {
-  if (has_deferred_addition_ && (demand.has_voice || demand.has_transfers)) {
+  if (has_deferred_addition_ && demand.has_media()) {
     has_deferred_addition_ = false;
     const bool is_recovering = demand.has_voice && selector.is_recovering();
     announce_time_ = std::min(announce_time_, is_recovering ? now : now + kAdditionDelay);
   }
   if (now < announce_time_) return;
-  const bool is_busy = demand.has_voice || demand.has_transfers;
   const bool needs_candidates =
-      has_new_candidates() && (is_busy || acknowledged_.candidate_version < reachable_version_);
+      has_new_candidates() &&
+      (demand.has_media() || acknowledged_.candidate_version < reachable_version_);
   const bool is_needed = demand.has_sessions
                              ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
   if (!is_needed) {
-    has_deferred_addition_ |= has_new_candidates() && !is_busy;
+    has_deferred_addition_ |= has_new_candidates() && !demand.has_media();
     announce_time_ = kNever;
     return;
   }

@@ -18,6 +18,10 @@ constexpr Duration kReleaseLead = 20ms;
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
 // The second report covers the active path and every pair of two links at each end.
 constexpr std::size_t kMaxReportCopyCount = 5;
+// A frame this late may mean that a clock has stepped, which the response to a check reveals.
+constexpr Duration kClockStepLateness = 500ms;
+// Requested feedback leaves this long before the sender stops allowing for its wait.
+constexpr Duration kFeedbackTimerMargin = 2ms;
 
 }  // namespace
 
@@ -37,19 +41,21 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
-  // A very late frame may mean that a clock has stepped, which the response to a check reveals.
-  Path* active = paths_.get_selector().get_active();
-  // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
-  const bool is_late_by_margin = now > expiry_time && clock.is_distorted_by_queue() &&
-                                 now <= submit_time + call->entry.options.deadline;
-  const bool is_late_by_error = now > expiry_time && active != nullptr &&
-                                clock.is_improvable(active->estimate.get_baseline());
-  if ((now > expiry_time + 500ms || is_late_by_margin || is_late_by_error ||
-       clock.suspects_step()) &&
-      active != nullptr) {
-    paths_.request_check(*active, now);
-  }
+  check_clock_offset(expiry_time, submit_time + call->entry.options.deadline, now);
   return true;
+}
+
+void FrameReceiver::check_clock_offset(TimePoint expiry_time, TimePoint deadline, TimePoint now) {
+  Path* active = paths_.get_selector().get_active();
+  if (active == nullptr) return;
+  const ClockOffset& clock = paths_.get_clock();
+  // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
+  const bool is_late_by_margin =
+      now > expiry_time && clock.is_distorted_by_queue() && now <= deadline;
+  const bool is_late_by_error =
+      now > expiry_time && clock.is_improvable(active->estimate.get_baseline());
+  const bool suspects_step = now > expiry_time + kClockStepLateness || clock.suspects_step();
+  if (is_late_by_margin || is_late_by_error || suspects_step) paths_.request_check(*active, now);
 }
 
 void FrameReceiver::end_talkspurts() {
@@ -80,7 +86,8 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
     reply.feedback = arrivals_.make_feedback(now);
     return;
   }
-  const TimePoint due_time = now + (is_requested ? kFeedbackRideDelay - 2ms : kMaxFeedbackDelay);
+  const TimePoint due_time =
+      now + (is_requested ? kFeedbackRideDelay - kFeedbackTimerMargin : kMaxFeedbackDelay);
   feedback_time_ =
       arrivals_.get_unreported_count() == 1 ? due_time : std::min(feedback_time_, due_time);
 }
@@ -92,6 +99,27 @@ TimePoint FrameReceiver::get_report_time() const {
                            call.receive_cadence.get_overdue_time(kReportMargins.at(report_count_)));
   }
   return report_time;
+}
+
+PathSelector::Paths FrameReceiver::select_report_paths(TimePoint now) const {
+  const PathSelector& selector = paths_.get_selector();
+  const auto count_shared_links = [this](const Path* path) {
+    return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
+           (path->remote->link == frame_arrival_.sender_link ? 1 : 0);
+  };
+  PathSelector::Paths paths = selector.get_fallback_paths(now);
+  Path* const active = selector.get_active();
+  // On a local path, a burst of loss is far likelier than a failure, so it spares a crewmate's
+  // uplink.
+  if (report_count_ == 1 && active != nullptr && active->estimate.is_local()) {
+    const auto unused = std::ranges::remove_if(paths, &Path::uses_neighbor);
+    paths.erase(unused.begin(), unused.end());
+  }
+  if (active != nullptr) paths.insert(paths.begin(), active);
+  // The first report takes the path that is most independent of the frames' route.
+  if (report_count_ == 1) std::ranges::stable_sort(paths, {}, count_shared_links);
+  paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));
+  return paths;
 }
 
 void FrameReceiver::report_overdue_frame(TimePoint now) {
@@ -109,23 +137,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
     if (!selector.get_standbys().empty())
       paths_.probe_link(selector.get_standbys().front()->local->get_id(), now);
   }
-  const auto count_shared_links = [this](const Path* path) {
-    return (path->local->get_id() == frame_arrival_.link ? 1 : 0) +
-           (path->remote->link == frame_arrival_.sender_link ? 1 : 0);
-  };
-  PathSelector::Paths paths = selector.get_fallback_paths(now);
-  Path* const active = selector.get_active();
-  // On a local path, a burst of loss is far likelier than a failure, so it spares a crewmate's
-  // uplink.
-  if (report_count_ == 1 && active != nullptr && active->estimate.is_local()) {
-    const auto unused = std::ranges::remove_if(paths, &Path::uses_neighbor);
-    paths.erase(unused.begin(), unused.end());
-  }
-  if (active != nullptr) paths.insert(paths.begin(), active);
-  // The first report takes the path that is most independent of the frames' route.
-  if (report_count_ == 1) std::ranges::stable_sort(paths, {}, count_shared_links);
-  paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));
-  for (Path* path : paths) {
+  for (Path* path : select_report_paths(now)) {
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
     paths_.get_sender().send_realtime(*path, payload, now);
   }

@@ -13,8 +13,11 @@ constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSiz
 constexpr Duration kTalkspurtEndMargin = 1500us;
 // `deadline_unreachable` is raised when this many consecutive frames were too slow for every path.
 constexpr std::uint32_t kInfeasibleFrameLimit = 25;
+// The suggested deadline leaves one frame interval beyond what the path needs.
+constexpr Duration kSuggestedDeadlineMargin = 20ms;
 
-bool is_doubted(const Path& path, const FrameSender::PeerActivity& peer) {
+/// Returns whether `path` uses a link over which the peer's frames are overdue.
+bool shares_overdue_link(const Path& path, const FrameSender::PeerActivity& peer) {
   return peer.overdue_arrival && (path.local->get_id() == peer.overdue_arrival->link ||
                                   path.remote->link == peer.overdue_arrival->sender_link);
 }
@@ -106,8 +109,9 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     policy_.record_skipped_frame();
     return;
   }
-  const FramePlan plan = policy_.plan_frame(get_time_left(frame, now), is_doubted(*active, peer),
-                                            is_new && overload_.is_shedding_allowed(now), now);
+  const FramePlan plan =
+      policy_.plan_frame(get_time_left(frame, now), shares_overdue_link(*active, peer),
+                         is_new && overload_.is_shedding_allowed(now), now);
   if (plan.copies.empty()) {
     if (is_new) report_infeasible_frame(frame, now);
     return;
@@ -139,8 +143,9 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
   // The peer must not take the missing frames for a failure.
   if (frame_count == 1) send_talkspurt_end(active, now);
   if (frame_count != kInfeasibleFrameLimit) return;
-  const Duration required_deadline =
-      active.estimate.get_pessimistic_delay() + paths_.get_clock().get_deadline_margin() + 20ms;
+  const Duration required_deadline = active.estimate.get_pessimistic_delay() +
+                                     paths_.get_clock().get_deadline_margin() +
+                                     kSuggestedDeadlineMargin;
   events_.emplace_back(DeadlineUnreachableEvent{
       frame.call, std::chrono::ceil<std::chrono::milliseconds>(required_deadline)});
 }
@@ -149,7 +154,7 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
                                   Transmissions& transmissions, TimePoint now) {
   const PathSelector& selector = paths_.get_selector();
   if (frame.packet_numbers.size() >= kMaxCopyCount || selector.get_active() == nullptr) return;
-  absl::InlinedVector<const Path*, kMaxCopyCount> doubted_paths;
+  absl::InlinedVector<const Path*, kMaxCopyCount> suspect_paths;
   const Path* unconfirmed_path = nullptr;  // A copy on it may only be waiting in a queue.
   for (const std::uint64_t number : frame.packet_numbers) {
     const SentPacketLog::SentPacket* packet = sent_packets_.find_packet(number);
@@ -157,13 +162,13 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
     const Path* path = paths_.get_table().find_path(packet->path);
     if (path != nullptr && path->answered_send_time < packet->send_time) unconfirmed_path = path;
     if (packet->is_lost || path == nullptr) continue;
-    if (path->is_healthy(now) && !is_doubted(*path, peer)) return;
-    doubted_paths.push_back(path);
+    if (path->is_healthy(now) && !shares_overdue_link(*path, peer)) return;
+    suspect_paths.push_back(path);
   }
   const Duration time_left = get_time_left(frame, now);
   const auto try_path = [&](Path* path) {
     if (!RedundancyPolicy::can_meet_deadline(*path, time_left, now) ||
-        std::ranges::find(doubted_paths, path) != doubted_paths.end()) {
+        std::ranges::find(suspect_paths, path) != suspect_paths.end()) {
       return false;
     }
     // Another copy over the same radio links would wait in the same queue, and lengthen it.
@@ -172,11 +177,16 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
     if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_overloaded())
       return false;
     const bool is_urgent = path != selector.get_active() || path->is_overdue();
-    add_copy(frame, {path, is_urgent, is_urgent, is_urgent}, transmissions);
+    add_copy(frame,
+             {.path = path,
+              .requests_feedback = is_urgent,
+              .is_urgent = is_urgent,
+              .renews_lease = is_urgent},
+             transmissions);
     return true;
   };
   Path* active = selector.get_active();
-  const bool is_active_trusted = active->is_healthy(now) && !is_doubted(*active, peer);
+  const bool is_active_trusted = active->is_healthy(now) && !shares_overdue_link(*active, peer);
   if (is_active_trusted && try_path(active)) return;
   // A lost frame makes its path overdue, but that path may be the only one that is fast enough.
   if (!std::ranges::any_of(selector.get_standbys(), try_path)) try_path(active);
