@@ -86,6 +86,12 @@ search) changed nothing measurable, singly or together, so they are gone.
 throughout cost 0.3 points (0.9794 to 0.9765), and limiting that to the first 3.5 s and one frame in four costs about 0.1. The
 300 ms are a promise and 0.98 is a target, so the gap won.
 
+**Jitter looked like a queue.** On ample links with 12 ms of jitter each, skipping lowered the on-time ratio from 0.963 to
+0.893. Thresholds that learn the jitter quickly restored it (0.963), but learned the storm's queue as jitter too: 164 long gaps
+against 5 in 32 stress seeds, or 27 with second differences. So a phone measures its jitter only while no link is lost, and
+above 3 ms raises the threshold: 0.952 there, and 0.958 against 0.970 with 7 ms of jitter. The stress runs barely moved (81
+long gaps against 59).
+
 ## Second round: two failures at once
 
 The other long gaps were a link and a relay failing within a second, which `stress_double_failure` makes frequent. In every

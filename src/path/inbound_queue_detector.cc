@@ -21,8 +21,9 @@ bool InboundQueueDetector::add_sample(Duration transit_time, TimePoint now) {
   if (sample_age > kMaxSampleAge) base_transit_time_ = latest_transit_time_ = transit_time;
   base_transit_time_ = std::min(transit_time, base_transit_time_ + sample_age / kBaseRiseDivisor);
   const Duration queue_delay = std::min(transit_time, latest_transit_time_) - base_transit_time_;
-  sample_noise_ +=
-      (std::chrono::abs(transit_time - latest_transit_time_) - sample_noise_) / kNoiseSampleCount;
+  const Duration difference = std::chrono::abs(transit_time - latest_transit_time_);
+  sample_noise_ += (difference - sample_noise_) / kNoiseSampleCount;
+  last_difference_ = sample_age > kMaxSampleAge ? std::nullopt : std::optional(difference);
   latest_transit_time_ = transit_time;
   sample_time_ = now;
   return queue_delay > std::max(kMinQueueDelay, kNoiseFactor * sample_noise_);

@@ -73,6 +73,16 @@ class LocalLinks {
   /// last silent link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
+  /// Returns the mean difference in transit time between consecutive packets of frames that cross
+  /// the Internet, from the times in which no link had been lost.
+  [[nodiscard]] Duration get_steady_jitter() const { return steady_jitter_; }
+  void add_jitter_sample(Duration difference) {
+    // One stall must not count as jitter.
+    constexpr Duration kMaxDifference = 15ms;
+    constexpr int kSampleCount = 32;
+    steady_jitter_ += (std::min(difference, kMaxDifference) - steady_jitter_) / kSampleCount;
+  }
+
   /// Records that a connection saw a link fail at `time`, and returns the latest such time of all
   /// connections. A crew shares its towers; the many peers of a dispatcher do not.
   [[nodiscard]] TimePoint share_disturbance(TimePoint time) {
@@ -137,6 +147,7 @@ class LocalLinks {
   /// When a link on which only peers were heard is examined again.
   TimePoint evidence_timeout_ = kNever;
   TimePoint loss_time_ = kDistantPast;
+  Duration steady_jitter_ = 2ms;
   TimePoint disturbance_time_ = kDistantPast;
   TimePoint rebind_time_ = kDistantPast;
 };

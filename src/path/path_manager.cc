@@ -79,7 +79,13 @@ void PathManager::record_frame_arrival(const Arrival& arrival, PeerTime send_tim
     inbound_queue_ = {};
   }
   frame_arrival_time_ = now;
-  if (!inbound_queue_.add_sample(now.time_since_epoch() - send_time.since_origin, now)) return;
+  const bool has_queue =
+      inbound_queue_.add_sample(now.time_since_epoch() - send_time.since_origin, now);
+  const std::optional<Duration> difference = inbound_queue_.get_last_difference();
+  const Path* active = selector_.get_active();
+  if (difference && !table_.is_disturbed(now) && active != nullptr && !active->estimate.is_local())
+    context_.links.add_jitter_sample(*difference);
+  if (!has_queue) return;
   for (Path& path : table_.get_paths()) {
     if (arrival.has_links_of(path)) path.record_congestion(now);
   }

@@ -36,6 +36,7 @@ class PathManager {
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
   /// Returns whether the last `update_selection` was told of sessions.
   [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
+  [[nodiscard]] Duration get_steady_jitter() const { return context_.links.get_steady_jitter(); }
   /// Returns whether the device has calls with several peers.
   [[nodiscard]] bool is_in_group() const { return context_.is_in_group; }
   /// Returns whether the device has calls with several peers and no transfer to this one. A queue

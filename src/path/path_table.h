@@ -36,6 +36,11 @@ class PathTable {
 
   /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
   [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
+  /// Returns whether the remaining links may still be full from the last disturbance.
+  [[nodiscard]] bool is_disturbed(TimePoint now) const {
+    constexpr Duration kDisturbanceMemory = 15s;
+    return now - disturbance_time_ < kDisturbanceMemory;
+  }
   /// Returns the first of the disturbances that have followed each other closely up to the last.
   [[nodiscard]] TimePoint get_disturbance_onset_time() const { return onset_time_; }
   void mark_disturbance(TimePoint time) {

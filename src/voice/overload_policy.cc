@@ -3,9 +3,6 @@
 namespace roamlink {
 namespace {
 
-// After a tower fails, the remaining links are full before any queue shows it. Frames are therefore
-// paired for a while after a link changes.
-constexpr Duration kDisturbanceMemory = 15s;
 constexpr Duration kCongestionMemory = 5s;
 // If a pair is slightly too slow, only its first frame is late, so pairing takes this risk.
 constexpr Duration kPairingTolerance = 2ms;
@@ -24,15 +21,16 @@ constexpr std::uint64_t kShortQueueSkipPeriod = 4;
 constexpr std::uint64_t kReleaseSkipPeriod = 6;
 // A queue that grows at a tenth of the link's rate delays feedback by this much beyond its timeout.
 constexpr Duration kOverloadFeedbackAllowance = 30ms;
+// Delays spread over about this multiple of the mean difference between consecutive ones. The queue
+// thresholds already allow for the usual range.
+constexpr Duration kMaxUsualJitter = 3ms;
+constexpr int kJitterFactor = 4;
+constexpr Duration kUsualJitterRange = 10ms;
 
 }  // namespace
 
-bool OverloadPolicy::is_disturbed(TimePoint now) const {
-  return now - paths_.get_table().get_disturbance_time() < kDisturbanceMemory;
-}
-
 bool OverloadPolicy::is_mass_failover(TimePoint now) const {
-  return paths_.is_crew_call() && is_disturbed(now);
+  return paths_.is_crew_call() && paths_.get_table().is_disturbed(now);
 }
 
 bool OverloadPolicy::is_shedding_allowed(TimePoint now) const {
@@ -45,7 +43,7 @@ bool OverloadPolicy::should_pair_frame(Duration time_left, Duration interval, Ti
   if (!tuning_.pairs_frames || active == nullptr || selector.is_recovering()) return false;
   const PathEstimate& estimate = active->estimate;
   const bool is_congested = now - active->get_congestion_time() < kCongestionMemory;
-  const bool is_disturbed = this->is_disturbed(now);
+  const bool is_disturbed = paths_.get_table().is_disturbed(now);
   const bool is_in_group = paths_.is_in_group();
   // In a mass failover the headroom is being used, and single frames would only lengthen the queue.
   const Duration delay = is_congested && is_disturbed
@@ -67,8 +65,14 @@ std::uint8_t OverloadPolicy::get_skip_count(std::uint64_t sequence, Duration tim
   const Path& active = *paths_.get_selector().get_active();
   const PathEstimate& estimate = active.estimate;
   const bool can_pair = estimate.get_current_delay() + kPairSlack <= time_left;
-  const Duration excess = estimate.is_stale(now) ? Duration::min() : estimate.get_queue_excess();
-  const bool is_onset = now - paths_.get_table().get_disturbance_onset_time() < kOnsetDuration;
+  // On links that were jittery before the storm, only a longer queue is evidence of an overload.
+  const Duration jitter = paths_.get_steady_jitter();
+  const bool is_jittery = jitter > kMaxUsualJitter;
+  const Duration allowance = is_jittery ? kJitterFactor * jitter - kUsualJitterRange : Duration{};
+  const Duration excess =
+      estimate.is_stale(now) ? Duration::min() : estimate.get_queue_excess() - allowance;
+  const bool is_onset =
+      !is_jittery && now - paths_.get_table().get_disturbance_onset_time() < kOnsetDuration;
   const Duration congestion_age = now - active.get_congestion_time();
   const bool has_queue = is_onset ? excess > Duration{} || congestion_age < kFreshCongestionAge
                                   : excess > Duration{} && estimate.is_congested();

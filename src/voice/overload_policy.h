@@ -29,8 +29,6 @@ class OverloadPolicy {
  private:
   /// Returns whether this is a call of a crew that has recently lost or changed links.
   [[nodiscard]] bool is_mass_failover(TimePoint now) const;
-  /// Returns whether a link of either end was lost or changed recently.
-  [[nodiscard]] bool is_disturbed(TimePoint now) const;
 
   const PathManager& paths_;
   const Tuning& tuning_;

@@ -28,6 +28,18 @@ TEST(StressTest, SkippingFramesHalvesTheLongestGapOnAFullLink) {
   EXPECT_LT(2 * sum_overload_gaps_ms("true"), sum_overload_gaps_ms("false"));
 }
 
+TEST(StressTest, JitterOnAmpleLinksCausesFewSkips) {
+  const auto measure_on_time_ratio = [](const std::string& thins_frames) {
+    Overrides overrides{"transfers.enabled=false", "tuning.thins_frames=" + thins_frames};
+    for (const std::string link : {"links.wifi.", "links.lte."}) {
+      for (const char* setting : {"shared_voice_load=0.2", "jitter_ms=12", "delay_ms=[15,25]"})
+        overrides.push_back(link + setting);
+    }
+    return run_small_crews("stress_overload", overrides).find_ratio("on_time_ratio").value_or(0);
+  };
+  EXPECT_GT(measure_on_time_ratio("true"), measure_on_time_ratio("false") - 0.03);
+}
+
 TEST(StressTest, CallsSurviveALinkAndARelayThatFailTogether) {
   const Summary summary = run_small_crews("stress_double_failure", {"pool.server_count=3"});
   EXPECT_GT(list_values(summary, "audio_gap_ms").size(), 100);
