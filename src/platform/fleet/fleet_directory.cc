@@ -167,7 +167,8 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("a fleet has at most {} devices", kMaxDeviceCount));
   }
-  // A key identifies one certificate, so that a revoked key cannot return under any name.
+  // A key identifies one certificate, so the last key of a revoked device cannot return. Keys that
+  // were replaced earlier are not remembered.
   std::map<PublicKey, std::string_view> key_owners;
   for (const auto& [name, certificate] : certificates_) key_owners[certificate.public_key] = name;
   std::set<std::string_view> names;
