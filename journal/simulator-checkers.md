@@ -70,6 +70,27 @@ just given up counted as an established call.
 | `late_frame` | Weaker: the mean jitter counts toward the 30 ms of asymmetry. | Seed 8731: 25 ms of asymmetry and 10 ms of jitter per link made the fastest samples so far differ by 32 ms, and a frame came at 110.2 ms. This allows 2.5 ms on such links, and nothing with 4 ms of jitter. |
 | `late_frame` | Weaker: the 10 s after a clock step count from the next contact. | Seed 2709: the step fell into an 11 s suspend of both phones, so no packet could reveal it. The design promises only to track drift. |
 
+### Independent review of the weaker rules
+
+A weaker rule stands only if the old one demanded what the design does not promise or nothing can do. With every weakening
+switched off, 3 more of seeds 1..25,000 failed: 7201, 8731 and 22359.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `stray_media`, overtaken packets | **Reverted.** | It hid a product fault: the overtaken packet is unanswered media. `Lease::record_loss` has since fixed that, and seed 96277 passes the old rule. |
+| `late_frame`, jitter | **Reverted. Seed 8731 fails.** | The path's directions differ by 25 ms, in base and in mean, so the deadline is promised to be exact. The estimate was 16.7 ms off after few samples, which a larger margin could cover. The rule also took the jitter of any link profile, for the whole run. |
+| `late_frame`, step counted from the next contact | Stands. | Only drift is promised, and no packet can reveal a step during an outage. It also applies to `slow_resume` and `slow_recovery`. Seed 2709 now passes the old rule, so this is by reasoning. A test bounds it. |
+| Margin of 17 ms, and the relay's 2 ms | Stand. | Seed 22359: frames take 82.0 ms, 1 ms more than the relayed base delay, and the offset is 13.1 ms off. With the 16 ms margin that is 111.1 ms. The change excuses dropped frames only, never late ones. |
+| Settled paths only | Stands. | Seed 7201: the only lasting path takes 80 to 86 ms with 13.8 ms of offset error, and Wi-Fi is up for 0.3 s at a time. |
+| A crewmate's asymmetry | Stands, **narrowed**. | The offset comes from all paths by design. The rule applied to any phone with a LAN, and to profiles that nobody near had. It now needs a third phone on the LAN, and takes only the links of those phones and the call's. |
+| `call_stuck`: stalls, wake-ups, a loss burst | Stand. | Nothing can deliver a frame that the only link delays past its deadline or drops, and the allowance is half of such frames. Seeds 23075 and 1362 now pass the old rule, so this is by reasoning. |
+| Liveness 27 s after a rebind | Stands. | Seed 123763: the restarted, idle callee sends its keepalive 24.2 s after the rebind, as designed, and the call connects 0.5 s later. |
+
+Outside the simulator, `promise_check` allows a late frame the measured clock error between machines, and stray media the pause of
+the relay that held it. Both stand. The expiry test of partial files now counts uptime, as the product does. No scenario became easier.
+
+`wrong_file`, `duplicate_file`, `transfer_restarted` and `busy_loop` have no planted defect in `checker_test.cc`.
+
 ## `resume_ms`
 
 It ends at the delivery after the longest gap in 10 s. Once a failover loses nothing, the longest gap

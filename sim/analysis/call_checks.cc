@@ -42,8 +42,7 @@ class CallChecker {
   void check_deadlines() {
     const Duration limit =
         scenario_.voice.deadline +
-        std::max(find_max_asymmetry() + find_max_jitter() - kMaxExactAsymmetry, Duration::zero()) /
-            2;
+        std::max(find_max_asymmetry() - kMaxExactAsymmetry, Duration::zero()) / 2;
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= limit) continue;
       const RunTime time = history_.get_delivery_time(frame);
@@ -252,22 +251,25 @@ class CallChecker {
     return asymmetry;
   }
 
-  /// Returns the largest jitter of a link, which is the mean jitter of a path over two such links.
-  /// The minimum of a few samples can include that much.
-  [[nodiscard]] Duration find_max_jitter() const {
-    return std::ranges::max(scenario_.link_profiles, {}, &LinkProfile::jitter).jitter;
-  }
-
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const {
-    const auto has_lan = [&](Index phone) {
-      return std::ranges::any_of(context_.world.phones[phone].links, [&](const Link& link) {
-        return link.epochs.front().lan != kNoIndex;
-      });
-    };
-    if (!has_lan(call_.source) && !has_lan(call_.target)) return {};
-    return std::ranges::max(scenario_.link_profiles, {}, &LinkProfile::uplink_extra_delay)
-        .uplink_extra_delay;
+    const World& world = context_.world;
+    std::set<Index> lans;
+    for (const Index phone : {call_.source, call_.target}) {
+      for (const Link& link : world.phones[phone].links) lans.insert(link.epochs.front().lan);
+    }
+    lans.erase(kNoIndex);
+    const auto is_on_lan = [&](const Link& link) { return lans.contains(link.epochs.front().lan); };
+    bool has_crewmate = false;
+    Duration asymmetry{};
+    for (Index phone = 0; phone < world.phones.size(); ++phone) {
+      const bool is_call_end = phone == call_.source || phone == call_.target;
+      if (!is_call_end && std::ranges::none_of(world.phones[phone].links, is_on_lan)) continue;
+      has_crewmate |= !is_call_end;
+      for (const Link& link : world.phones[phone].links)
+        asymmetry = std::max(asymmetry, world.get_profile(link.epochs.front()).uplink_extra_delay);
+    }
+    return has_crewmate ? asymmetry : Duration{};
   }
 
   /// An asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also

@@ -58,7 +58,6 @@ void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
   }
   evidence.first_arrival_time = std::min(evidence.first_arrival_time, now);
   evidence.last_arrival_time = std::max(evidence.last_arrival_time, now);
-  evidence.last_send_time = std::max(evidence.last_send_time, origin.send_time);
   evidence.first_stray_send_time = kEndOfTime;
   evidence.receiver = datagram.target_phone;
   evidence.sender_network = origin.path_end.network;
@@ -84,11 +83,9 @@ LeaseChecker::LeaseEvidence* LeaseChecker::check_lease(const Datagram& datagram,
 void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& evidence,
                                      RunTime now) {
   const RunTime send_time = datagram.origin.send_time;
-  // If a later packet overtook this one and reached the peer, the sender had an answer after it.
-  if (send_time >= evidence.last_send_time)
-    evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
+  evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
   const RunTime takeover_time = get_takeover_time(world_, datagram, now);
-  if (send_time - kMaxUnansweredTime - kClockTolerance <= evidence.first_stray_send_time &&
+  if (send_time <= evidence.first_stray_send_time + kMaxUnansweredTime + kClockTolerance &&
       send_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
     return;
   }

@@ -23,7 +23,6 @@ class LeaseChecker {
   struct LeaseEvidence {
     RunTime first_arrival_time = kEndOfTime;
     RunTime last_arrival_time{};
-    RunTime last_send_time{};  ///< Of the newest packet that reached the peer.
     RunTime first_stray_send_time = kEndOfTime;
     Index receiver = kNoIndex;
     Index sender_network = kNoIndex;

@@ -54,6 +54,27 @@ TEST(CheckerTest, P1LimitsMediaToAnAddressThatChangedOwner) {
       << "the lease had expired";
 }
 
+TEST(CheckerTest, P1CountsFromStrayMediaThatALaterPacketOvertook) {
+  const World world = build_pair_world({"populations.phone.count=3"});
+  RunRecord record(world);
+  ObserverRecord observer;
+  LeaseChecker checker(world, record, observer);
+  PhoneRandom random(1, 1);
+  const auto connection_id = generate_random<ConnectionId>(random);
+  const auto deliver = [&](Index phone, RunTime send_time, Duration delay) {
+    checker.observe_arrival({.origin = {.send_time = send_time,
+                                        .phone = 0,
+                                        .has_media = true,
+                                        .connection_id = connection_id},
+                             .target_phone = phone},
+                            send_time + delay);
+  };
+  deliver(1, 3010ms, 10ms);
+  deliver(2, 3000ms, 50ms);
+  deliver(2, 3305ms, 10ms);
+  EXPECT_EQ(observer.violations.get_count(Check::kStrayMedia), 1U);
+}
+
 TEST(CheckerTest, P1AndP2RejectForeignRepeatedReorderedAndCorruptFrames) {
   const World world = build_pair_world({});
   RunRecord record(world);
@@ -84,6 +105,23 @@ TEST(CheckerTest, P2FiresIfTheProductUsesALongerDeadline) {
   EXPECT_EQ(run.summary.violations.get_total_count(), 0U);
   run.world.scenario.voice.deadline = kDefaultFrameDeadline;
   EXPECT_GT(count_violations(run.world, run.record, Check::kLateFrame), 0U);
+}
+
+TEST(CheckerTest, P2DeadlineIsExactDespiteJitterAnd25MsOfAsymmetry) {
+  TestRun run({"links.lte.uplink_extra_delay_ms=25", "links.lte.jitter_ms=10"});
+  run.record.call_ends[1].deliveries.back().delay = 110200us;
+  EXPECT_EQ(count_violations(run.world, run.record, Check::kLateFrame), 1U);
+}
+
+TEST(CheckerTest, P2ExemptsOnlyTheFirst10SecondsOfContactAfterAClockStep) {
+  TestRun run(Overrides{});
+  run.record.call_ends[1].deliveries.back().delay = 111ms;
+  for (const auto& [outage_s, expected_count] : {std::pair{"3", 1U}, std::pair{"6", 0U}}) {
+    const World world = build_pair_world(
+        {make_fault("a", "link_failure", std::string("start_s=5, duration_s=") + outage_s),
+         make_fault("b", "clock_step", "start_s=6, duration_s=1")});
+    EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), expected_count);
+  }
 }
 
 TEST(CheckerTest, P2FiresIfTheProductIgnoresTheRemainingPath) {
