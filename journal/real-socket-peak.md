@@ -75,3 +75,30 @@ Bytes acknowledged by three transfers that start with a new connection over a 60
 | Three over 1 s, and each slow answer starts the next challenge | 3.3 MB | 89.3 MB |
 
 The last rule is in `Lease`. It delays the first file on a satellite path by about 1.3 s.
+
+## The second P1 violation needed a paused server
+
+With one server paused for 5 s at the full peak, voice reached an address 6.3 s after it had changed owner. The
+resumed relay read proofs that had waited in its socket, and counted their 4.7 s from then. No simulated run had shown
+it; ten paused servers among 1,000 simulated phones do not either.
+
+| Option | Verdict |
+|---|---|
+| Count from the cookie's time of issue | A cookie is 4 s old when it is used, so no lease would be left. |
+| Kernel receive timestamps | XDP frames have none, and a paused virtual machine stamps them after it resumes. |
+| The last time at which the sockets were empty (`ArrivalBound`) | Chosen. An idle worker polls every 100 ms, so a lease is at most that much shorter. Under a flood the sockets are never empty, so the bound also advances with the count of datagrams read. |
+
+The same run went from two violations to none. That is one run of a rare event, so the unit tests carry the proof.
+
+## One server per machine
+
+| Server machines | `relay_transit_ms` p50 / p99 | Lag p99 | Gap p99 | On time |
+|---|---|---|---|---|
+| 15 | 10.6 / 84 | 19 | 880 | 0.900 |
+| 30, without the machines that lost the most CPU time, on a later commit | 8.6 / 30 | 13 | 280 | 0.930 |
+
+A wrong guess: that halving each machine's packets would bring the transit back to the 4 / 12 ms of the small run. It did
+not, although each machine then passed about as many packets as in that run, so the limit is probably in the shared hosts.
+
+Two of the first three runs in this series lost their summary: the HTTP library listens with a backlog of 5, and one
+of 45 simultaneous connections failed. With the backlog raised, six of six runs completed.

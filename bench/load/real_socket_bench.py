@@ -13,8 +13,8 @@ from bench.sim.simulator_runs import run_scenario
 
 SCENARIO = "peak_tower_failure"
 PEAK_PHONE_COUNT = 40_000
-# Leaves the generator and the 30 servers about half of the CPU time idle.
-PHONES_PER_CORE = 100
+# A busy machine with 32 cores held 2,000 phones, and not 3,000.
+PHONES_PER_CORE = 62.5
 # At 3.2 descriptors per phone, within the usual hard limit of a container.
 MAX_PHONE_COUNT = 5_000
 MIN_CORE_COUNT = 4
