@@ -20,6 +20,9 @@ constexpr Duration kReleaseDelay = 10s;
 constexpr Duration kFirstUrgentInterval = 100ms;
 constexpr Duration kFirstStandbyInterval = 4s;
 constexpr Duration kMaxSolicitationInterval = 60s;
+// A neighbor does not announce the end of a silent outage of the local link. Sessions without a
+// route must find it in the time that the hold leaves for recovery.
+constexpr Duration kMaxSessionSolicitationInterval = 2s;
 constexpr std::uint8_t kMaxSolicitationCount = 10;
 // The offers of one local link arrive within this time of each other.
 constexpr Duration kSelectionDelay = 25ms;
@@ -92,7 +95,8 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
   const std::ptrdiff_t required_count = count_required_links(uplinks, has_sessions);
   Need need = Need::kNone;
   if (std::ranges::count_if(links_, is_confirmed) < required_count) {
-    need = uplinks.empty() && routes_.empty() ? Need::kUrgent : Need::kStandby;
+    const Need first_route_need = has_sessions ? Need::kUrgentWithSessions : Need::kUrgent;
+    need = uplinks.empty() && routes_.empty() ? first_route_need : Need::kStandby;
   }
   if (std::exchange(need_, need) != need) plan_solicitations(now);
   release_time_ = std::ranges::count_if(links_, is_open) > required_count
@@ -118,9 +122,10 @@ void UplinkClient::plan_solicitations(TimePoint now) {
 void UplinkClient::send_solicitation(TimePoint now) {
   context_.directory.solicit_uplinks(solicitation_count_, now);
   const Duration first_interval =
-      need_ == Need::kUrgent ? kFirstUrgentInterval : kFirstStandbyInterval;
-  solicitation_time_ =
-      now + std::min(first_interval * (1 << solicitation_count_), kMaxSolicitationInterval);
+      need_ == Need::kStandby ? kFirstStandbyInterval : kFirstUrgentInterval;
+  const Duration max_interval = need_ == Need::kUrgentWithSessions ? kMaxSessionSolicitationInterval
+                                                                   : kMaxSolicitationInterval;
+  solicitation_time_ = now + std::min(first_interval * (1 << solicitation_count_), max_interval);
   if (solicitation_count_ < kMaxSolicitationCount) ++solicitation_count_;
 }
 

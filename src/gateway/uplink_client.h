@@ -29,7 +29,7 @@ class UplinkClient {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  enum class Need : std::uint8_t { kNone, kStandby, kUrgent };
+  enum class Need : std::uint8_t { kNone, kStandby, kUrgent, kUrgentWithSessions };
 
   struct Candidate {
     Certificate certificate;

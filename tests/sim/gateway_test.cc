@@ -135,6 +135,21 @@ TEST(GatewayTest, ServesSixteenPhones) {
   EXPECT_EQ(connected_count, 16U);
 }
 
+TEST(GatewayTest, CallResumesAfterALongSilentOutageOfTheMesh) {
+  for (const int outage_s : {14, 27, 29}) {
+    const TestRun run(make_single_gateway_overrides(
+        2, {"duration_s=50",
+            make_fault(
+                "mesh", "link_failure",
+                fmt::format("indexes=[1], links=['mesh'], start_s=10, duration_s={}", outage_s))}));
+    // Stream 2 is from the gateway's client to its dispatcher.
+    const StreamHistory history(run.world, run.record, 2);
+    EXPECT_THAT(history.list_gaps({13s + outage_s * 1s}), IsEmpty())
+        << "outage of " << outage_s << " s";
+    EXPECT_EQ(run.record.call_ends[2].connect_times.size(), 1U) << "outage of " << outage_s << " s";
+  }
+}
+
 TEST(GatewayTest, KeepsToItsRateLimit) {
   const auto measure_bits_per_s = [](int limit) {
     const TestRun run(make_single_gateway_overrides(
