@@ -1,9 +1,12 @@
 #include "base/random.h"
+#include "roamlink/transfer_manager.h"
 #include "sim/record/lease_checker.h"
 #include "sim/record/phone_random.h"
 #include "sim/test_scenario.h"
+#include "sim/workload/fleet.h"
 #include "sim/workload/frame_checker.h"
 #include "sim/workload/frame_payload.h"
+#include "sim/workload/phone_driver.h"
 
 // Every checker must fire on a planted defect. A defect is planted with a switch of the product, a
 // fault beyond what the promises cover, or a change to the record or the world of a correct run.
@@ -16,6 +19,40 @@ const Overrides kTransfer = {"transfers.a={from='phone', pairing='in_order', siz
 
 std::uint64_t count_violations(const World& world, const RunRecord& record, Check check) {
   return analyze_run(world, record).violations.get_count(check);
+}
+
+/// The TransferWorkload of one phone of `kTransfer`, without a network. A test supplies its events.
+struct TransferPhone final : DatagramSink, StateCache {
+  explicit TransferPhone(Index phone)
+      : endpoint(create_fleet(world).devices[phone], {*this, random, *this, storage},
+                 Application::get_endpoint_settings(world), {}),
+        context{{record, violations, trace}, world, phone, &endpoint} {}
+
+  void send_datagram(const Route& /*route*/, TrafficClass /*traffic_class*/,
+                     ByteView /*payload*/) override {}
+  std::optional<Bytes> load_value(std::string_view /*key*/) override { return std::nullopt; }
+  void store_value(std::string_view /*key*/, ByteView /*value*/) override {}
+
+  /// Stores `content` durably at `path` and reports it as received.
+  void receive_file(const std::string& path, const SparseContent& content) {
+    storage.get_file_system().put_file(path, content);
+    workload.handle_event(FileReceivedEvent{.path = path}, {});
+  }
+
+  World world = build_pair_world(kTransfer);
+  RunRecord record{world};
+  ViolationLog violations;
+  TraceLog trace{world, {}};
+  PhoneRandom random{1, 1};
+  VirtualTransferStorage storage;
+  EndpointCore endpoint;
+  ApplicationContext context;
+  TransferWorkload workload{context, storage.get_file_system()};
+};
+
+SparseContent read_source_content() {
+  TransferPhone sender(0);
+  return sender.storage.get_file_system().take_snapshot().at("/out/0").content;
 }
 
 TEST(CheckerTest, P1FiresIfTheProductSkipsLeases) {
@@ -172,6 +209,56 @@ TEST(CheckerTest, P3FiresIfAcknowledgementsPrecedeTheSyncOrBytesVanish) {
   EXPECT_EQ(count_violations(run.world, lost_byte, Check::kAcknowledgedBytesMissing), 1U);
 }
 
+TEST(CheckerTest, P3FiresOnACorruptTruncatedOrUnknownFile) {
+  const auto count_wrong_files = [](const std::string& path, const SparseContent& content) {
+    TransferPhone receiver(1);
+    receiver.receive_file(path, content);
+    return receiver.violations.get_count(Check::kWrongFile);
+  };
+  const SparseContent content = read_source_content();
+  EXPECT_EQ(count_wrong_files("/in/0", content), 0U);
+  EXPECT_EQ(count_wrong_files("/in/1", content), 1U) << "transfer 1 does not exist";
+
+  SparseContent truncated = content;
+  truncated.resize(content.get_size() - 1);
+  EXPECT_EQ(count_wrong_files("/in/0", truncated), 1U);
+
+  Bytes last_byte(1);
+  ASSERT_EQ(content.read(truncated.get_size(), last_byte), 1U);
+  last_byte[0] ^= 1U;
+  SparseContent corrupt = truncated;
+  corrupt.write(truncated.get_size(), last_byte);
+  EXPECT_EQ(count_wrong_files("/in/0", corrupt), 1U);
+}
+
+TEST(CheckerTest, P3FiresOnASecondDeliveryExceptOfTheSamePathAfterARestart) {
+  const SparseContent content = read_source_content();
+  TransferPhone receiver(1);
+  receiver.receive_file("/in/0", content);
+  receiver.workload.start();
+  receiver.receive_file("/in/0", content);
+  EXPECT_EQ(receiver.violations.get_total_count(), 0U);
+  receiver.receive_file("/in/0", content);
+  EXPECT_EQ(receiver.violations.get_count(Check::kDuplicateFile), 1U);
+  receiver.workload.start();
+  receiver.receive_file("/in/0.copy", content);
+  EXPECT_EQ(receiver.violations.get_count(Check::kDuplicateFile), 2U);
+}
+
+TEST(CheckerTest, P3FiresIfATransferStartsBelowItsAcknowledgedOffset) {
+  TransferPhone sender(0);
+  sender.workload.send_file(0, {});
+  const std::vector<TransferStatus> transfers = sender.endpoint.get_transfers().list_transfers({});
+  ASSERT_EQ(transfers.size(), 1U);
+  const TransferId id = transfers[0].id;
+  sender.workload.handle_event(TransferProgressEvent{.transfer = id, .acknowledged_bytes = 1000},
+                               {});
+  sender.workload.handle_event(TransferStartedEvent{.transfer = id, .offset_bytes = 1000}, {});
+  EXPECT_EQ(sender.violations.get_total_count(), 0U);
+  sender.workload.handle_event(TransferStartedEvent{.transfer = id, .offset_bytes = 999}, {});
+  EXPECT_EQ(sender.violations.get_count(Check::kTransferRestarted), 1U);
+}
+
 TEST(CheckerTest, P4FiresIfAllReplicasLoseTheirDisks) {
   Overrides overrides = {"lookups.a={from='phone', pairing='in_order', start_s=15}",
                          make_fault("a", "power_off", "indexes=[1], start_s=5"),
@@ -211,6 +298,25 @@ TEST(CheckerTest, LivenessFiresIfNothingRecovers) {
   EXPECT_EQ(summary.violations.get_count(Check::kCallStuck), 2U);
   EXPECT_EQ(summary.violations.get_count(Check::kTransferStuck), 1U);
   EXPECT_EQ(summary.violations.get_count(Check::kRegistryStuck), 1U);
+}
+
+TEST(CheckerTest, LivenessFiresIfATimeoutStaysInThePastFor1000Advances) {
+  const auto count_busy_loops = [](double clock_drift, int advance_count) {
+    World world = build_pair_world({});
+    world.phones[0].clock.drift = clock_drift;
+    RunRecord record(world);
+    ViolationLog violations;
+    TraceLog trace(world, {});
+    PhoneDriver driver({record, violations, trace}, world, 0, create_fleet(world).devices[0],
+                       [](DatagramPointer /*datagram*/) {});
+    for (int index = 0; index < advance_count; ++index) driver.apply_world(0s);
+    return violations.get_count(Check::kBusyLoop);
+  };
+  // A clock with the rate -1 maps every pending timeout of the Endpoint to a past RunTime.
+  constexpr double kReversingDrift = -2;
+  EXPECT_EQ(count_busy_loops(0, 1000), 0U);
+  EXPECT_EQ(count_busy_loops(kReversingDrift, 999), 0U);
+  EXPECT_EQ(count_busy_loops(kReversingDrift, 1000), 1U);
 }
 
 }  // namespace
