@@ -41,3 +41,5 @@ condition, and it hid a real defect. Without it, in three runs of 900 to 1,150 s
 - Stray media for 356 ms looked like a violation of P1. The relay had been paused, and the sender had
   stopped in time. A pause of that relay now counts as time in flight. A second case, 464 ms with no
   pause, was real.
+- A 30 kB file seemed absent from the receiver's disk for 80 s. It had arrived during a scan that
+  began 44 ms before its `send`, and the merge skipped that scan, the only one that listed it.

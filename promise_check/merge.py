@@ -230,7 +230,8 @@ class _Merger:
             return
         scans = self._disk_scans[transfer.receiver]
         first = bisect.bisect(scans, transfer.runs[0].start_time, key=itemgetter("time"))
-        for scan in itertools.islice(scans, first, None):
+        # A scan's time is its start, so the previous scan may have found a small file complete.
+        for scan in itertools.islice(scans, max(first - 1, 0), None):
             if transfer.name in scan["complete"]:
                 return
             transfer.disk_samples.append(
