@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <bit>
+#include <span>
 
 #include "base/overloaded.h"
 #include "roamlink/transfer_manager.h"
@@ -118,14 +119,21 @@ std::optional<Index> TransferWorkload::find_outgoing(TransferId id) const {
 
 std::optional<Index> TransferWorkload::identify_file(const std::string& path) const {
   Index index = 0;
-  if (!absl::SimpleAtoi(path.substr(kReceiveDirectory.size() + 1), &index)) {
-    const VirtualFileSystem::Node* node = file_system_.find_node(path);
-    std::array<std::uint8_t, sizeof(std::uint64_t)> seed_bytes{};
-    if (node == nullptr || node->content.read(0, seed_bytes) < seed_bytes.size())
-      return std::nullopt;
-    index = static_cast<Index>(std::bit_cast<std::uint64_t>(seed_bytes) - kFirstContentSeed);
+  if (absl::SimpleAtoi(path.substr(kReceiveDirectory.size() + 1), &index)) {
+    return std::ranges::binary_search(incoming_, index) ? std::optional(index) : std::nullopt;
   }
-  return std::ranges::binary_search(incoming_, index) ? std::optional(index) : std::nullopt;
+  // Content starts with its seed. A file shorter than the seed holds a prefix of it.
+  const VirtualFileSystem::Node* node = file_system_.find_node(path);
+  using SeedBytes = std::array<std::uint8_t, sizeof(std::uint64_t)>;
+  SeedBytes prefix{};
+  const std::size_t prefix_size = node == nullptr ? 0 : node->content.read(0, prefix);
+  if (prefix_size == 0) return std::nullopt;
+  const auto match = std::ranges::find_if(incoming_, [&](Index candidate) {
+    const auto seed = std::bit_cast<SeedBytes>(kFirstContentSeed + candidate);
+    return std::ranges::equal(std::span(seed).first(prefix_size),
+                              std::span(prefix).first(prefix_size));
+  });
+  return match == incoming_.end() ? std::nullopt : std::optional(*match);
 }
 
 void TransferWorkload::record_start(const TransferStartedEvent& event, RunTime now) {

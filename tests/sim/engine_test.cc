@@ -62,7 +62,7 @@ TEST(FuzzGuestTest, FixedSeedsViolateNothing) {
 }
 
 TEST(FuzzRegressionTest, PreviouslyFailingSeedsViolateNothing) {
-  for (const std::uint64_t seed : {12'505U, 30'992U, 66'251U}) {
+  for (const std::uint64_t seed : {3'828U, 12'505U, 30'992U, 66'251U, 775'340U}) {
     const FuzzResult result = unwrap(run_fuzz_case(seed));
     EXPECT_THAT(list_violations(result.world, result.summary), IsEmpty());
   }
