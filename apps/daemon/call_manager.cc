@@ -1,5 +1,8 @@
 #include "daemon/call_manager.h"
 
+#include <fmt/format.h>
+#include <fnmatch.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -11,6 +14,15 @@ template <typename SpecificEvent>
 concept ConversationEvent = requires(Conversation& conversation, const SpecificEvent& event) {
   conversation.handle_event(event);
 };
+
+bool is_allowed_caller(const DaemonOptions& options, const std::string& peer) {
+  if (options.allowed_callers.empty()) {
+    return options.answer_media.microphone.empty();
+  }
+  return std::ranges::any_of(options.allowed_callers, [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), peer.c_str(), 0) == 0;
+  });
+}
 
 }  // namespace
 
@@ -79,11 +91,16 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
   if (call.options.label == kProbeCallLabel) {
     return;
   }
-  if (const auto conversation = select_conversation(call)) {
+  if (!is_allowed_caller(options_, call.peer)) {
+    emit_({{"event", "call_declined"},
+           {"peer", call.peer},
+           {"message",
+            fmt::format("Declined a call from {}, which no --allow-caller matches", call.peer)}});
+  } else if (const auto conversation = select_conversation(call)) {
     conversation->add_incoming_call(call);
-  } else {
-    context_.endpoint.get_call(call.call).close();
+    return;
   }
+  (void)context_.endpoint.get_call(call.call).decline();  // Fails only for an outgoing call.
 }
 
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {

@@ -35,6 +35,9 @@ std::string_view describe_close_reason(CloseReason reason) {
       return "lost the call with '{}': its Endpoint restarted; call again";
     case CloseReason::kRevoked:
       return "the call with '{}' ended because a certificate was revoked; ask the fleet operator";
+    case CloseReason::kDeclined:
+      return "peer '{}' declined the call: check that it runs 'roamlink up' and that its "
+             "--allow-caller includes this device";
   }
   return "the call with '{}' failed";
 }
@@ -226,16 +229,13 @@ void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
 }
 
 void Conversation::handle_event(const CallClosedEvent& event) {
-  const bool was_declined =
+  const bool is_closed_unanswered =
       event.reason == CloseReason::kPeerClose && !members_.at(event.call).is_connected;
-  Json record =
-      make_call_event("call_closed", event.call,
-                      was_declined ? "peer '{}' declined the call: check that it runs 'roamlink up'"
-                                   : describe_close_reason(event.reason));
+  const CloseReason reason = is_closed_unanswered ? CloseReason::kDeclined : event.reason;
+  Json record = make_call_event("call_closed", event.call, describe_close_reason(reason));
   members_.erase(event.call);
-  record["reason"] = to_string(event.reason);
-  record["is_failure"] = was_declined || (event.reason != CloseReason::kLocalClose &&
-                                          event.reason != CloseReason::kPeerClose);
+  record["reason"] = to_string(reason);
+  record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;
   record["is_last"] = members_.empty();
   report_event(record);
 }

@@ -21,6 +21,9 @@ struct DaemonOptions {
   std::vector<std::pair<std::string, SocketAddress>> peer_addresses;
   /// A bridge or an audio device serves all answered calls together; a file plays once per call.
   MediaOptions answer_media;
+  /// Shell patterns of the devices whose calls are answered. If empty, every device of the fleet is
+  /// answered, unless `answer_media` has a microphone.
+  std::vector<std::string> allowed_callers;
   std::string record_directory;
   std::string trace_path;
 };

@@ -18,6 +18,11 @@ Result<void> run_up(UpOptions options) {
   if (options.is_live) {
     select_default_audio_devices(daemon.answer_media);
   }
+  if (!daemon.answer_media.microphone.empty() && daemon.allowed_callers.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--live and --microphone require --allow-caller: name each device that may "
+                      "open the microphone, such as --allow-caller alice");
+  }
   const auto session = DeviceSession::open(options.device);
   if (!session) {
     return tl::unexpected(session.error());
@@ -83,7 +88,8 @@ void add_up_command(CLI::App& app) {
   CLI::App& command = add_command(
       app, {.name = "up",
             .description = "Run this device's Endpoint: answer calls and receive files.",
-            .example = "roamlink up --state-dir fleet/devices/bob --receive-dir inbox --live\n"
+            .example = "roamlink up --state-dir fleet/devices/bob --receive-dir inbox\n"
+                       "roamlink up --live --allow-caller alice --allow-caller 'crew-*'\n"
                        "roamlink up --udp-bridge 127.0.0.1:5004=127.0.0.1:5006 --json"});
   DaemonOptions& daemon = options->device.daemon;
   add_device_options(command, options->device);
@@ -100,6 +106,11 @@ void add_up_command(CLI::App& app) {
       .add_flag("--live", options->is_live,
                 "Connect answered calls to the default microphone and speaker")
       ->excludes("--udp-bridge", "--input", "--record-dir");
+  command
+      .add_option("--allow-caller", daemon.allowed_callers,
+                  "Answer only these devices and decline others; required with a microphone")
+      ->type_name("PATTERN")
+      ->delimiter(',');
   command.get_option("--input")->excludes("--speaker");
   set_action(command, [options] { return run_up(*options); });
 }

@@ -36,8 +36,11 @@ class Call {
   /// Changes the longest time from `send_frame` to delivery.
   Result<void> set_deadline(Duration deadline) const;
   [[nodiscard]] Result<CallStats> get_stats() const;
-  /// Ends or declines the call. A CallClosedEvent follows.
+  /// Ends the call. A CallClosedEvent follows.
   void close() const;
+  /// Ends an incoming call with the reason kDeclined at both ends. Does nothing if the call is
+  /// closed, and fails with kInvalidArgument if this device opened it.
+  Result<void> decline() const;
 
  private:
   friend class Endpoint;

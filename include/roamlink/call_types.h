@@ -61,6 +61,7 @@ enum class CloseReason : std::uint8_t {
   kHoldExpired,      ///< No path returned within the hold.
   kPeerRestarted,
   kRevoked,
+  kDeclined,  ///< The callee declined the call. Both ends report it.
 };
 
 /// Returns the snake_case name of `reason`, such as "hold_expired".

@@ -67,6 +67,8 @@ class EndpointCore {
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame(CallId call, TimePoint now);
   Result<void> set_call_deadline(CallId call, Duration deadline, TimePoint now);
   void close_call(CallId call, TimePoint now);
+  /// See Call::decline.
+  Result<void> decline_call(CallId call, TimePoint now);
   [[nodiscard]] Result<CallStats> get_call_stats(CallId call) const;
 
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);

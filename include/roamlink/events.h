@@ -18,7 +18,7 @@ struct RegisteredEvent {
   std::uint64_t version = 0;  ///< (generation << 32) | sequence.
 };
 
-/// A peer opened a call. Frames flow at once; `close_call` declines it.
+/// A peer opened a call. Frames flow at once; `Call::decline` declines it.
 struct IncomingCallEvent {
   CallId call{};
   std::string peer;

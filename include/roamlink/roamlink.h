@@ -163,8 +163,9 @@ roamlink_status roamlink_set_call_deadline(roamlink_endpoint* endpoint, uint64_t
                                            int64_t deadline_us);
 roamlink_status roamlink_get_call_stats(roamlink_endpoint* endpoint, uint64_t call,
                                         roamlink_call_stats* stats);
-/* Ends or declines a call. */
 roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call);
+/* Ends an incoming call with the reason "declined" at both ends. Fails for an outgoing call. */
+roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call);
 
 /* Transfers */
 

@@ -14,7 +14,7 @@ constexpr std::array kPathRoleNames{"active", "standby", "other"};
 constexpr std::array kConnectionStateNames{"connecting", "connected", "held"};
 constexpr std::array kCloseReasonNames{"local_close",      "peer_close",   "unknown_peer",
                                        "peer_unreachable", "hold_expired", "peer_restarted",
-                                       "revoked"};
+                                       "revoked",          "declined"};
 
 }  // namespace
 

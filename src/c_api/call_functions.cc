@@ -81,3 +81,7 @@ roamlink_status roamlink_get_call_stats(roamlink_endpoint* endpoint, uint64_t ca
 roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call) {
   return use_call(endpoint, call, [](const Call& self) { self.close(); });
 }
+
+roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call) {
+  return use_call(endpoint, call, [](const Call& self) { return self.decline(); });
+}

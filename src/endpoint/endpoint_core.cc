@@ -143,6 +143,20 @@ void EndpointCore::close_call(CallId call, TimePoint now) {
   connections.request_advance(open->connection);
 }
 
+Result<void> EndpointCore::decline_call(CallId call, TimePoint /*now*/) {
+  ConnectionTable& connections = implementation_->get_connections();
+  const Result<OpenCall> open = find_open_call(connections, call);
+  if (!open) return {};
+  if (open->call.is_outgoing) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("call {} is outgoing; only an incoming call can be declined",
+                                  to_underlying(call)));
+  }
+  open->connection.get_calls().decline_call(open->call);
+  connections.request_advance(open->connection);
+  return {};
+}
+
 Result<CallStats> EndpointCore::get_call_stats(CallId call) const {
   return find_open_call(implementation_->get_connections(), call).map([](const OpenCall& open) {
     return open.call.stats;

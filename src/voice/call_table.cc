@@ -9,11 +9,11 @@ namespace roamlink {
 namespace {
 
 /// Keeps `call` open while its last frames may be in flight or waiting for the application.
-void schedule_peer_close(CallState& call, TimePoint now) {
+void schedule_peer_close(CallState& call, CloseReason reason, TimePoint now) {
   if (call.is_closing()) return;
   const TimePoint frame_time = call.receive_cadence.get_frame_time();
   call.close_time = std::max(now, frame_time + call.entry.options.deadline);
-  call.close_reason = CloseReason::kPeerClose;
+  call.close_reason = reason;
 }
 
 }  // namespace
@@ -86,12 +86,18 @@ void CallTable::close_call(CallId id, CloseReason reason) {
   has_changed_ = true;
 }
 
+void CallTable::decline_call(const CallState& call) {
+  if (!call.is_closing()) declined_numbers_.push_back(call.entry.number);
+  close_call(call.id, CloseReason::kDeclined);
+}
+
 void CallTable::close_calls(CloseReason reason) {
   while (!calls_.empty()) close_call(calls_.front()->id, reason);
 }
 
 void CallTable::restart_table(CloseReason reason) {
   own_version_ = peer_version_ = own_number_limit_ = peer_number_limit_ = 0;
+  declined_numbers_.clear();
   for (std::size_t index = 0; index < calls_.size();) {
     CallState& call = *calls_[index];
     if (call.is_accepted) {
@@ -107,7 +113,7 @@ TimePoint CallTable::handle_peer_close(TimePoint now) {
   TimePoint close_time = now;
   for (CallState& call : get_calls()) {
     if (!call.is_accepted) continue;
-    schedule_peer_close(call, now);
+    schedule_peer_close(call, CloseReason::kPeerClose, now);
     close_time = std::max(close_time, call.close_time);
   }
   return close_time;
@@ -116,6 +122,9 @@ TimePoint CallTable::handle_peer_close(TimePoint now) {
 void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
   if (list.version <= peer_version_) return;
   peer_version_ = list.version;
+  std::erase_if(declined_numbers_, [&](CallNumber number) {
+    return std::ranges::count(list.calls, number, &CallEntry::number) == 0;
+  });
   for (CallState& call : get_calls()) {
     const auto entry = std::ranges::find(list.calls, call.entry.number, &CallEntry::number);
     const std::uint32_t limit = call.is_outgoing ? list.peer_number_limit : list.own_number_limit;
@@ -128,7 +137,9 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
         call.entry.options.deadline = entry->options.deadline;
       }
     } else if (to_underlying(call.entry.number) < limit) {
-      schedule_peer_close(call, now);
+      const bool is_declined = std::ranges::count(list.declined_numbers, call.entry.number) > 0;
+      schedule_peer_close(call, is_declined ? CloseReason::kDeclined : CloseReason::kPeerClose,
+                          now);
     }
   }
   for (const CallEntry& entry : list.calls) {
@@ -148,7 +159,7 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
 std::optional<CallList> CallTable::poll_changed_list() {
   if (!has_changed_) return std::nullopt;
   has_changed_ = false;
-  CallList list{++own_version_, own_number_limit_, peer_number_limit_};
+  CallList list{++own_version_, own_number_limit_, peer_number_limit_, {}, declined_numbers_};
   for (const CallState& call : get_calls()) list.calls.push_back(call.entry);
   return list;
 }

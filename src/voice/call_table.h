@@ -70,6 +70,8 @@ class CallTable {
   void extend_connect_timeouts(TimePoint time);
   void set_deadline(CallState& call, Duration deadline);
   void close_call(CallId id, CloseReason reason);
+  /// Closes `call` with kDeclined at both ends. Precondition: the peer opened `call`.
+  void decline_call(const CallState& call);
   void close_calls(CloseReason reason);
   /// Closes the calls that the peer knew, and numbers the others anew for a new connection.
   void restart_table(CloseReason reason);
@@ -97,6 +99,7 @@ class CallTable {
   const std::string& peer_name_;
   EventQueue& events_;
   std::vector<std::unique_ptr<CallState>> calls_;
+  std::vector<CallNumber> declined_numbers_;  ///< A subset of the peer's newest list.
   std::uint64_t last_call_id_;
   bool opens_even_numbers_;
   bool has_changed_ = false;

@@ -9,6 +9,9 @@
 namespace roamlink {
 namespace {
 
+/// Both ends may open `kMaxCallsPerPeer` calls concurrently.
+constexpr std::size_t kMaxEntryCount = 2 * kMaxCallsPerPeer;
+
 std::uint32_t read_counter(ByteReader& reader) {
   const std::uint64_t value = reader.read_varint();
   if (value > INT32_MAX) reader.invalidate();
@@ -23,6 +26,8 @@ Bytes encode_call_list(const CallList& list) {
   writer.write_varint(list.version);
   writer.write_varint(list.own_number_limit);
   writer.write_varint(list.peer_number_limit);
+  writer.write_varint(list.declined_numbers.size());
+  for (const CallNumber number : list.declined_numbers) writer.write_varint(to_underlying(number));
   for (const CallEntry& call : list.calls) {
     writer.write_varint(to_underlying(call.number));
     writer.write_varint(call.revision);
@@ -37,12 +42,16 @@ std::optional<CallList> decode_call_list(ByteView encoded) {
   CallList list{.version = read_counter(reader),
                 .own_number_limit = read_counter(reader),
                 .peer_number_limit = read_counter(reader)};
+  const std::uint32_t declined_count = read_counter(reader);
+  if (declined_count > kMaxEntryCount) return std::nullopt;
+  list.declined_numbers.resize(declined_count);
+  for (CallNumber& number : list.declined_numbers) number = CallNumber{read_counter(reader)};
   while (reader.get_remaining_size() > 0) {
     CallEntry call{.number = CallNumber{read_counter(reader)}, .revision = read_counter(reader)};
     call.options.deadline = std::chrono::milliseconds(read_counter(reader));
     call.options.label = as_string_view(reader.read_sized_bytes(kMaxCallLabelSize));
     if (call.options.deadline < kMinFrameDeadline || call.options.deadline > kMaxFrameDeadline ||
-        list.calls.size() == 2 * kMaxCallsPerPeer) {
+        list.calls.size() == kMaxEntryCount) {
       return std::nullopt;
     }
     list.calls.push_back(std::move(call));

@@ -26,6 +26,8 @@ struct CallList {
   std::uint32_t own_number_limit = 0;   ///< Above every number that the sender opened.
   std::uint32_t peer_number_limit = 0;  ///< Above every number of the peer that the sender saw.
   std::vector<CallEntry> calls;
+  /// The closed calls that the sender declined and that the peer's newest list still has.
+  std::vector<CallNumber> declined_numbers;
 };
 
 [[nodiscard]] Bytes encode_call_list(const CallList& list);

@@ -63,6 +63,14 @@ def test_call_carries_frames_and_options(caller, callee):
     assert answered.receive_frame(timeout_s=None) is None
 
 
+def test_declined_call_reports_the_reason(caller, callee):
+    call = caller.open_call("bob")
+    with pytest.raises(roamlink.RoamlinkError, match="outgoing"):
+        call.decline()
+    callee.get_call(wait_for_event(callee, events.IncomingCall).call).decline()
+    assert wait_for_event(caller, events.CallClosed).reason == "declined"
+
+
 def test_call_works_on_a_socket_of_the_application(alice, callee):
     with (
         roamlink.Endpoint(alice.state_directory, discovers_links=False) as caller,

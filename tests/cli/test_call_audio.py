@@ -90,9 +90,17 @@ def test_call_uses_the_default_alsa_device(alice, bob, tmp_path, monkeypatch):
     assert measure_tone_duration_s(tmp_path / "speaker.wav", 1000) > 1
 
 
-@pytest.mark.parametrize("options", [(), ("--live",)])
+@pytest.mark.parametrize(
+    ("options", "reason", "opens_microphone"),
+    [
+        ("", "local_close", False),
+        ("--allow-caller=carol", "declined", False),
+        ("--live --allow-caller=carol --allow-caller=al*", "local_close", True),
+        ("--live --allow-caller=carol,alic", "declined", False),
+    ],
+)
 def test_answered_call_opens_the_microphone_only_on_request(
-    alice, bob, tmp_path, monkeypatch, options
+    alice, bob, tmp_path, monkeypatch, options, reason, opens_microphone
 ):
     # The `file` plugin creates its file when the device is first read.
     marker_path = tmp_path / "microphone.raw"
@@ -101,9 +109,18 @@ def test_answered_call_opens_the_microphone_only_on_request(
         pcm.default {{ type asym; capture.pcm microphone; playback.pcm {{ type null }} }}
         pcm.microphone {{ type file; slave.pcm {{ type null }}; file "{marker_path}" }}
     """)
-    bob.start_up(*options)
-    alice.run_command("call", "bob", "--silent", "--duration=1")
-    assert marker_path.exists() == bool(options)
+    up = bob.start_up(*options.split())
+    is_declined = reason == "declined"
+    call = alice.run_command(
+        "call",
+        "bob",
+        "--silent",
+        f"--duration={20 if is_declined else 1}",
+        expected_status=int(is_declined),
+    )
+    assert call.events[-1]["reason"] == reason
+    assert up.wait_for_event("call_declined" if is_declined else "incoming_call")["peer"] == "alice"
+    assert marker_path.exists() == opens_microphone
 
 
 def test_call_without_a_sound_card_warns_and_connects(alice, bob, monkeypatch):

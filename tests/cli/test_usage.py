@@ -46,6 +46,8 @@ def test_help_has_an_example(command):
         ("up --max-file-size big", "--max-file-size"),
         ("up --peer-address bob=nowhere", "nowhere"),
         ("up --live --udp-bridge 127.0.0.1:1=127.0.0.1:2", "excludes"),
+        ("up --live", "--allow-caller"),
+        ("up --microphone default", "--allow-caller"),
         ("call", "PEER"),
         ("call ../bob", "../bob"),
         ("call bob bob", "more than once"),

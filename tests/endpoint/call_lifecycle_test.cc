@@ -120,7 +120,38 @@ TEST_F(CallLifecycleTest, AtMost1000InitiationsPerSecondCostAPublicKeyOperation)
   EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
-TEST_F(CallLifecycleTest, CalleeCanDecline) {
+TEST_F(CallLifecycleTest, DeclinedCallClosesWithThatReasonAfterLoss) {
+  const CallId call = network.connect(alice, bob);
+  EXPECT_THAT(alice.core->decline_call(call, network.now),
+              IsError(ErrorCode::kInvalidArgument, "outgoing"));
+  const CallId incoming = bob.get_events<IncomingCallEvent>().at(0).call;
+  network.segments[0].is_up = false;
+  ASSERT_THAT(bob.core->decline_call(incoming, network.now), IsOk());
+  network.run_for(300ms);
+  network.segments[0].is_up = true;
+  network.run_for(2s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kDeclined)));
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kDeclined)));
+  EXPECT_THAT(bob.core->decline_call(incoming, network.now), IsOk());
+}
+
+TEST_F(CallLifecycleTest, ManyDeclinedCallsLeaveAnOpenCallWorking) {
+  constexpr std::size_t kDeclinedCount = 100;
+  const CallId call = network.connect(alice, bob);
+  for (std::size_t index = 0; index < kDeclinedCount; ++index) {
+    network.connect(alice, bob);
+    const CallId incoming = bob.get_events<IncomingCallEvent>().back().call;
+    ASSERT_THAT(bob.core->decline_call(incoming, network.now), IsOk());
+    network.run_for(200ms);
+  }
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), SizeIs(kDeclinedCount));
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              testing::Each(IsClosedBy(CloseReason::kDeclined)));
+  network.talk(alice, call, 10);
+  EXPECT_THAT(bob.deliveries, SizeIs(10));
+}
+
+TEST_F(CallLifecycleTest, CalleeCanClose) {
   network.connect(alice, bob);
   bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
   network.run_for(1s);

@@ -156,6 +156,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "set_call_deadline": [c_uint64, c_int64],
     "get_call_stats": [c_uint64, POINTER(CallStats)],
     "close_call": [c_uint64],
+    "decline_call": [c_uint64],
     "send_file": [c_char_p, c_char_p, c_char_p, POINTER(c_uint64)],
     "cancel_transfer": [c_uint64],
     "confirm_transfer": [c_uint64],

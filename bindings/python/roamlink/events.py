@@ -32,7 +32,7 @@ class Registered(Event):
 
 @dataclass(frozen=True)
 class IncomingCall(CallEvent):
-    """A peer opened a call. Frames flow at once; `Call.close` declines it."""
+    """A peer opened a call. Frames flow at once; `Call.decline` declines it."""
 
     peer: str
     label: str

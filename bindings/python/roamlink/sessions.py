@@ -66,8 +66,12 @@ class Call:
         return _native.convert_struct(stats, CallStats)
 
     def close(self) -> None:
-        """End or decline the call."""
+        """End the call."""
         library.roamlink_close_call(self._handle, self.id)
+
+    def decline(self) -> None:
+        """End an incoming call with the reason "declined" at both ends."""
+        library.roamlink_decline_call(self._handle, self.id)
 
 
 @dataclass(frozen=True)

@@ -32,4 +32,9 @@ void Call::close() const {
       [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
 }
 
+Result<void> Call::decline() const {
+  return driver_->get_core().update_core(
+      [&](EndpointCore& core, TimePoint now) { return core.decline_call(id_, now); });
+}
+
 }  // namespace roamlink
