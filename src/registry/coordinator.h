@@ -5,7 +5,7 @@
 #include <deque>
 #include <optional>
 
-#include "registry/reply_sender.h"
+#include "registry/device_reply_sender.h"
 #include "registry/voter.h"
 
 namespace roamlink {
@@ -18,7 +18,7 @@ namespace roamlink {
 class Coordinator {
  public:
   Coordinator(ReplicaContext& context, const Synchronizer& synchronizer, Voter& voter,
-              ReplySender& replies)
+              DeviceReplySender& replies)
       : context_(context), synchronizer_(synchronizer), voter_(voter), replies_(replies) {}
 
   /// Precondition: `entry` is in the table, and has the version of the update. With
@@ -75,7 +75,7 @@ class Coordinator {
   ReplicaContext& context_;
   const Synchronizer& synchronizer_;
   Voter& voter_;
-  ReplySender& replies_;
+  DeviceReplySender& replies_;
   absl::flat_hash_map<std::uint64_t, Operation> operations_;
   std::deque<Tick> ticks_;  ///< One for each operation, and some for finished ones; by time.
 };

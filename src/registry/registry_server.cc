@@ -178,7 +178,7 @@ class RegistryServer::Implementation {
   MapExchange map_exchange_;
   Synchronizer synchronizer_;
   Voter voter_;
-  ReplySender replies_;
+  DeviceReplySender replies_;
   Coordinator coordinator_;
   RecentDevices devices_;
   RequestHandler requests_;

@@ -19,7 +19,7 @@ constexpr std::uint64_t kMaxVersionIncrement = 1'000'000 * kVersionsPerGeneratio
 }  // namespace
 
 RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator,
-                               ReplySender& replies, RecentDevices& devices,
+                               DeviceReplySender& replies, RecentDevices& devices,
                                bool is_shedding_enabled)
     : context_(context),
       coordinator_(coordinator),

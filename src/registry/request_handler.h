@@ -1,8 +1,8 @@
 #pragma once
 
 #include "registry/coordinator.h"
-#include "registry/handshake_responder.h"
 #include "registry/load_shedder.h"
+#include "registry/pool_handshake_responder.h"
 #include "registry/recent_devices.h"
 
 namespace roamlink {
@@ -10,7 +10,7 @@ namespace roamlink {
 /// Admits, authenticates and dispatches the datagrams of devices.
 class RequestHandler {
  public:
-  RequestHandler(ReplicaContext& context, Coordinator& coordinator, ReplySender& replies,
+  RequestHandler(ReplicaContext& context, Coordinator& coordinator, DeviceReplySender& replies,
                  RecentDevices& devices, bool is_shedding_enabled);
 
   void handle_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
@@ -34,12 +34,12 @@ class RequestHandler {
 
   ReplicaContext& context_;
   Coordinator& coordinator_;
-  ReplySender& replies_;
+  DeviceReplySender& replies_;
   RecentDevices& devices_;
   bool is_shedding_enabled_;
   LoadShedder shedder_;
   TokenBucket retry_after_budget_;
-  HandshakeResponder handshakes_;
+  PoolHandshakeResponder handshakes_;
 };
 
 }  // namespace roamlink

@@ -1,17 +1,17 @@
 #pragma once
 
 #include "base/token_bucket.h"
+#include "registry/device_reply_sender.h"
 #include "registry/registry_status.h"
-#include "registry/reply_sender.h"
 
 namespace roamlink {
 
 /// Gives the pool keys to devices that hold a valid certificate. Keeps no state per device and
 /// needs no quorum. Handshakes have their own budget, so that they cannot starve updates.
-class HandshakeResponder {
+class PoolHandshakeResponder {
  public:
-  HandshakeResponder(const PoolView& pool, ReplySender& replies, RandomSource& random,
-                     RegistryCounters& counters);
+  PoolHandshakeResponder(const PoolView& pool, DeviceReplySender& replies, RandomSource& random,
+                         RegistryCounters& counters);
 
   /// Returns false if the budget is exhausted. A request without a valid cookie gets one instead
   /// once such requests have used their share, so forged source addresses cannot take the rest.
@@ -24,7 +24,7 @@ class HandshakeResponder {
   [[nodiscard]] std::uint64_t compute_cookie(const SocketAddress& address, TimePoint time) const;
 
   const PoolView& pool_;
-  ReplySender& replies_;
+  DeviceReplySender& replies_;
   RandomSource& random_;
   RegistryCounters& counters_;
   SymmetricKey cookie_key_;

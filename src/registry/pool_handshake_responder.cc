@@ -1,4 +1,4 @@
-#include "registry/handshake_responder.h"
+#include "registry/pool_handshake_responder.h"
 
 #include <array>
 
@@ -18,8 +18,8 @@ constexpr Duration kCookiePeriod = 30s;
 
 }  // namespace
 
-HandshakeResponder::HandshakeResponder(const PoolView& pool, ReplySender& replies,
-                                       RandomSource& random, RegistryCounters& counters)
+PoolHandshakeResponder::PoolHandshakeResponder(const PoolView& pool, DeviceReplySender& replies,
+                                               RandomSource& random, RegistryCounters& counters)
     : pool_(pool),
       replies_(replies),
       random_(random),
@@ -29,9 +29,9 @@ HandshakeResponder::HandshakeResponder(const PoolView& pool, ReplySender& replie
       cookieless_budget_(kCookielessShare * kHandshakesPerSecond,
                          kCookielessShare * kHandshakeBurstCount) {}
 
-bool HandshakeResponder::handle_request_within_budget(const Route& route,
-                                                      const UnsealedRegistryDatagram& request,
-                                                      TimePoint now) {
+bool PoolHandshakeResponder::handle_request_within_budget(const Route& route,
+                                                          const UnsealedRegistryDatagram& request,
+                                                          TimePoint now) {
   const std::uint64_t cookie = compute_cookie(route.remote, now);
   const bool has_cookie = request.cookie == cookie ||
                           request.cookie == compute_cookie(route.remote, now - kCookiePeriod);
@@ -46,8 +46,8 @@ bool HandshakeResponder::handle_request_within_budget(const Route& route,
   return true;
 }
 
-void HandshakeResponder::handle_request(const Route& route,
-                                        const UnsealedRegistryDatagram& request) {
+void PoolHandshakeResponder::handle_request(const Route& route,
+                                            const UnsealedRegistryDatagram& request) {
   const ServerIdentity& identity = pool_.get_identity();
   const std::optional<NoiseResponder> responder = NoiseResponder::read_initiation(
       identity.get_key_pair(), as_byte_view(kPoolHandshakePrologue), request.noise_message);
@@ -72,8 +72,8 @@ void HandshakeResponder::handle_request(const Route& route,
                           .noise_message = responder->write_response(payload, random_).response});
 }
 
-std::uint64_t HandshakeResponder::compute_cookie(const SocketAddress& address,
-                                                 TimePoint time) const {
+std::uint64_t PoolHandshakeResponder::compute_cookie(const SocketAddress& address,
+                                                     TimePoint time) const {
   std::array<std::uint8_t, 32> buffer{};
   ByteWriter writer(buffer);
   writer.write(time.time_since_epoch() / kCookiePeriod);

@@ -15,9 +15,9 @@ struct Requester {
   std::uint64_t request_id = 0;
 };
 
-class ReplySender {
+class DeviceReplySender {
  public:
-  ReplySender(const PoolView& pool, DatagramSink& sink, RandomSource& random)
+  DeviceReplySender(const PoolView& pool, DatagramSink& sink, RandomSource& random)
       : pool_(pool), sink_(sink), nonces_(random) {}
 
   [[nodiscard]] Requester make_requester(const DeviceContact& contact) const {
