@@ -79,8 +79,10 @@ Result<void> run_list(const FleetOptions& options) {
                    {{"name", name},
                     {"serial", certificate.serial},
                     {"revoked", is_revoked},
+                    {"emergency", certificate.allows_emergency},
                     {"public_key", format_public_key(certificate.public_key)}},
-                   is_revoked ? name + " (revoked)" : name);
+                   fmt::format("{}{}{}", name, certificate.allows_emergency ? " (emergency)" : "",
+                               is_revoked ? " (revoked)" : ""));
     }
   });
 }

@@ -24,6 +24,7 @@ struct EnrollOptions : RevocationOptions {
   std::optional<std::string> roster_path;
   std::string name_column = "name";
   std::optional<std::string> public_key;
+  DevicePermissions permissions;
   bool skips_enrolled = false;
   bool is_replacement = false;
 };
@@ -44,7 +45,9 @@ Result<std::vector<Enrollment>> collect_enrollments(const EnrollOptions& options
     return make_error(ErrorCode::kInvalidArgument, "give at least one NAME, or --roster");
   }
   std::vector<Enrollment> enrollments;
-  for (const std::string& name : options.names) enrollments.push_back({name});
+  for (const std::string& name : options.names) {
+    enrollments.push_back({name, std::nullopt, options.permissions});
+  }
   if (!options.public_key) return enrollments;
   if (enrollments.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument, "--public-key requires exactly one NAME");
@@ -114,9 +117,9 @@ void add_enroll_command(CLI::App& fleet) {
   CLI::Option* names = command.add_option("NAME", options->names, "Device names");
   CLI::Option* roster =
       command
-          .add_option(
-              "--roster", options->roster_path,
-              "A CSV file with a header, a name column and optionally a 'public key' column")
+          .add_option("--roster", options->roster_path,
+                      "A CSV file with a header, a name column, and optionally 'public key' and "
+                      "'emergency priority' (yes or no)")
           ->type_name("FILE")
           ->excludes(names);
   command.add_option("--name-column", options->name_column, "The roster's column of device names")
@@ -127,6 +130,10 @@ void add_enroll_command(CLI::App& fleet) {
           "--public-key", options->public_key,
           "The output of 'roamlink fleet keygen' on the phone, whose private key stays there")
       ->type_name("KEY")
+      ->excludes(roster);
+  command
+      .add_flag("--emergency", options->permissions.allows_emergency,
+                "Allow these devices to give their calls emergency priority")
       ->excludes(roster);
   CLI::Option* skip = command.add_flag("--skip-enrolled", options->skips_enrolled,
                                        "Leave names that are enrolled or revoked unchanged");

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr std::string_view kPublicKeyColumn = "publickey";
+constexpr std::string_view kEmergencyColumn = "emergencypriority";
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 // Holds any title block and a header, and keeps the search cheap.
 constexpr std::size_t kMaxHeaderSearchSize = std::size_t{1} << 20;
@@ -24,6 +25,7 @@ struct Header {
   CsvRow row;
   std::vector<std::size_t> name_indexes;
   std::vector<std::size_t> key_indexes;
+  std::vector<std::size_t> emergency_indexes;
 };
 
 std::string normalize_label(std::string_view text) {
@@ -48,7 +50,8 @@ std::optional<Header> find_header(std::string_view text, std::string_view name_c
     read_csv_rows(text.substr(0, kMaxHeaderSearchSize), delimiter, [&](const CsvRow& row) {
       if (header && header->row.number <= row.number) return;
       if (auto indexes = find_columns(row, label); !indexes.empty()) {
-        header = {delimiter, row, std::move(indexes), find_columns(row, kPublicKeyColumn)};
+        header = {delimiter, row, std::move(indexes), find_columns(row, kPublicKeyColumn),
+                  find_columns(row, kEmergencyColumn)};
       }
     });
   }
@@ -61,6 +64,13 @@ tl::unexpected<Error> make_roster_error(std::string message) {
 
 std::string_view get_cell(const CsvRow& row, std::size_t index) {
   return index < row.cells.size() ? row.cells[index] : std::string_view();
+}
+
+Result<bool> parse_emergency_cell(std::string_view cell) {
+  const std::string text = absl::AsciiStrToLower(std::string(cell));
+  if (text == "yes" || text == "true" || text == "1") return true;
+  if (text == "no" || text == "false" || text == "0" || text.empty()) return false;
+  return make_roster_error("the emergency priority must be 'yes', 'no' or empty");
 }
 
 // Collects the enrollments and the errors of the rows below the header.
@@ -132,6 +142,11 @@ class RosterBuilder {
   Result<void> add_enrollment(const CsvRow& row) {
     Enrollment enrollment{std::string(get_cell(row, header_.name_indexes[0]))};
     if (auto result = validate_name_cell(row, enrollment.name); !result) return result;
+    if (!header_.emergency_indexes.empty()) {
+      const Result<bool> value = parse_emergency_cell(get_cell(row, header_.emergency_indexes[0]));
+      if (!value) return tl::unexpected(value.error());
+      enrollment.permissions.allows_emergency = *value;
+    }
     // An empty key is an error too, because generating one would make a private key travel.
     if (!header_.key_indexes.empty()) {
       const Result<PublicKey> key = parse_public_key(get_cell(row, header_.key_indexes[0]));
@@ -169,9 +184,11 @@ Result<std::vector<Enrollment>> parse_roster(std::string_view text, std::string_
         "no header has the column '{}'; add a header row, or select the column with --name-column",
         name_column));
   }
-  if (header->name_indexes.size() > 1 || header->key_indexes.size() > 1) {
+  if (header->name_indexes.size() > 1 || header->key_indexes.size() > 1 ||
+      header->emergency_indexes.size() > 1) {
     return make_roster_error(fmt::format(
-        "the header in row {} has two name or public key columns; rename one", header->row.number));
+        "the header in row {} has two name, public key or emergency priority columns; rename one",
+        header->row.number));
   }
   RosterBuilder builder(*header);
   if (!read_csv_rows(text, header->delimiter, [&](const CsvRow& row) { builder.add_row(row); })) {

@@ -34,8 +34,8 @@ Fleet create_fleet(const World& world) {
         std::make_shared<const ServerIdentity>(authority.get_server_identity(server.id)));
   }
   for (const Phone& phone : world.phones) {
-    fleet.devices.push_back(
-        std::make_shared<const DeviceIdentity>(authority.issue_device(phone.name, random)));
+    fleet.devices.push_back(std::make_shared<const DeviceIdentity>(
+        authority.issue_device(phone.name, random, {.allows_emergency = phone.allows_emergency})));
   }
   return fleet;
 }

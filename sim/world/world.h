@@ -115,6 +115,7 @@ struct Phone {
   Index population = 0;
   Index crew = 0;
   Index region = 0;
+  bool allows_emergency = false;  ///< Its certificate has the emergency attribute.
   LocalClock clock;
   std::vector<Link> links;           ///< Indexed by LinkId.
   std::vector<PhoneOutage> outages;  ///< The time before its start is a power-off.

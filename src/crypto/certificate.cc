@@ -3,11 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
 
-constexpr std::uint8_t kCertificateVersion = 1;
+constexpr std::uint8_t kVersionWithoutAttributes = 1;
+constexpr std::uint8_t kVersionWithAttributes = 2;
+constexpr std::uint64_t kEmergencyAttribute = 1;
 constexpr std::string_view kSignatureContext = "roamlink certificate";
 
 bool is_alphanumeric(char character) {
@@ -21,6 +26,30 @@ bool is_valid_name(std::string_view name) {
            return is_alphanumeric(character) || character == '.' || character == '_' ||
                   character == '-';
          });
+}
+
+void encode_attributes(const Certificate& certificate, ByteWriter& writer) {
+  std::array<std::uint8_t, kMaxCertificateAttributesSize> buffer{};
+  ByteWriter attributes(buffer);
+  if (certificate.allows_emergency) write_extension_field(attributes, kEmergencyAttribute, {});
+  attributes.write_bytes(certificate.unknown_attributes);
+  writer.write_sized_bytes(attributes.get_written());
+}
+
+// The types ascend and the list is not empty, so that a certificate has exactly one encoding.
+bool decode_attributes(ByteView encoded, Certificate& certificate) {
+  ByteReader reader(encoded);
+  std::uint64_t previous_type = 0;
+  ByteView unknown_attributes = encoded;
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
+    if (type <= std::exchange(previous_type, type)) reader.invalidate();
+    if (type != kEmergencyAttribute) return;
+    if (!value.empty()) reader.invalidate();
+    certificate.allows_emergency = true;
+    unknown_attributes = encoded.last(reader.get_remaining_size());
+  });
+  certificate.unknown_attributes.assign(unknown_attributes.begin(), unknown_attributes.end());
+  return reader.is_valid() && !encoded.empty();
 }
 
 Digest compute_signed_digest(const Certificate& certificate) {
@@ -48,19 +77,23 @@ DeviceId compute_device_id(std::string_view name) {
 }
 
 void encode_certificate(const Certificate& certificate, ByteWriter& writer) {
-  writer.write(kCertificateVersion);
+  const bool has_attributes =
+      certificate.allows_emergency || !certificate.unknown_attributes.empty();
+  writer.write(has_attributes ? kVersionWithAttributes : kVersionWithoutAttributes);
   writer.write(certificate.role);
   writer.write(certificate.serial);
   writer.write_sized_bytes(as_byte_view(certificate.name));
   writer.write_bytes(certificate.public_key);
+  if (has_attributes) encode_attributes(certificate, writer);
   writer.write_bytes(certificate.signature);
 }
 
 Bytes encode_certificate(const Certificate& certificate) {
-  Bytes encoded(kCertificateOverhead + certificate.name.size());
-  ByteWriter writer(encoded);
+  std::array<std::uint8_t, kMaxCertificateSize> buffer{};
+  ByteWriter writer(buffer);
   encode_certificate(certificate, writer);
-  return encoded;
+  const ByteView encoded = writer.get_written();
+  return {encoded.begin(), encoded.end()};
 }
 
 std::optional<Certificate> decode_certificate(ByteReader& reader) {
@@ -70,10 +103,14 @@ std::optional<Certificate> decode_certificate(ByteReader& reader) {
   certificate.serial = reader.read<std::uint32_t>();
   certificate.name = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
   certificate.public_key = reader.read_array<sizeof(PublicKey)>();
+  const bool has_valid_format =
+      version == kVersionWithoutAttributes ||
+      (version == kVersionWithAttributes &&
+       decode_attributes(reader.read_sized_bytes(kMaxCertificateAttributesSize), certificate));
   certificate.signature = reader.read_array<sizeof(Signature)>();
   const bool has_valid_role =
       certificate.role == CertificateRole::kDevice || certificate.role == CertificateRole::kServer;
-  if (version != kCertificateVersion || !has_valid_role || !is_valid_name(certificate.name)) {
+  if (!has_valid_format || !has_valid_role || !is_valid_name(certificate.name)) {
     reader.invalidate();
   }
   if (!reader.is_valid()) return std::nullopt;

@@ -15,11 +15,20 @@ namespace roamlink {
 
 /// The limit for the name of a device, a server or a zone, in bytes.
 inline constexpr std::size_t kMaxNameSize = 63;
-/// The size of an encoded certificate minus the size of its name.
+/// The size of an encoded certificate without attributes, minus the size of its name.
 inline constexpr std::size_t kCertificateOverhead = 7 + sizeof(PublicKey) + sizeof(Signature);
-inline constexpr std::size_t kMaxCertificateSize = kCertificateOverhead + kMaxNameSize;
+inline constexpr std::size_t kMaxCertificateAttributesSize = 31;
+inline constexpr std::size_t kMaxCertificateSize =
+    kCertificateOverhead + kMaxNameSize + 1 + kMaxCertificateAttributesSize;
 
 enum class CertificateRole : std::uint8_t { kDevice = 1, kServer = 2 };
+
+/// What the authority permits a device to do beyond calls and transfers.
+struct DevicePermissions {
+  bool allows_emergency = false;
+
+  friend bool operator==(const DevicePermissions&, const DevicePermissions&) = default;
+};
 
 /// The fleet authority's statement that a name belongs to a key. It has no expiry time.
 struct Certificate {
@@ -29,6 +38,10 @@ struct Certificate {
   std::uint32_t serial = 0;
   PublicKey public_key{};
   Signature signature{};
+  /// The device may give its calls emergency priority.
+  bool allows_emergency = false;
+  /// The encoded attributes that this release does not know. The signature covers them.
+  Bytes unknown_attributes;
 
   friend bool operator==(const Certificate&, const Certificate&) = default;
 };

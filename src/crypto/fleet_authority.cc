@@ -38,15 +38,18 @@ Result<FleetAuthority> FleetAuthority::restore(const SymmetricKey& root_secret,
   });
 }
 
-DeviceIdentity FleetAuthority::issue_device(std::string_view name, RandomSource& random) {
+DeviceIdentity FleetAuthority::issue_device(std::string_view name, RandomSource& random,
+                                            DevicePermissions permissions) {
   const KeyPair keys = generate_key_pair(random);
-  DeviceIdentity identity = issue_device(name, keys.public_key);
+  DeviceIdentity identity = issue_device(name, keys.public_key, permissions);
   identity.private_key = keys.private_key;
   return identity;
 }
 
-DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicKey& public_key) {
+DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicKey& public_key,
+                                            DevicePermissions permissions) {
   Certificate certificate{CertificateRole::kDevice, std::string(name), next_serial_++, public_key};
+  certificate.allows_emergency = permissions.allows_emergency;
   certificate.signature = sign_certificate(certificate, signing_key_);
   return {{std::move(certificate), PrivateKey{}, get_authority_key(), pool_map_},
           compute_device_id(name),

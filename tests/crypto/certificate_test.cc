@@ -44,6 +44,34 @@ TEST_F(CertificateTest, TrustRequiresRoleFleetAndNoRevocation) {
       is_trusted(authority.issue_device("alice", random).certificate, CertificateRole::kDevice));
 }
 
+TEST_F(CertificateTest, SignatureCoversEmergencyAttribute) {
+  const Certificate medic =
+      authority.issue_device("medic", random, {.allows_emergency = true}).certificate;
+  Certificate decoded = decode_certificate(encode_certificate(medic)).value();
+  EXPECT_TRUE(decoded.allows_emergency);
+  EXPECT_TRUE(is_trusted(decoded, CertificateRole::kDevice));
+
+  EXPECT_FALSE(alice.allows_emergency);
+  EXPECT_EQ(encode_certificate(alice).size(), kCertificateOverhead + alice.name.size());
+  alice.allows_emergency = true;
+  EXPECT_FALSE(is_trusted(alice, CertificateRole::kDevice));
+}
+
+TEST_F(CertificateTest, SkipsUnknownAttributesAndRejectsMalformedOnes) {
+  const SigningKey key(SymmetricKey{1});
+  alice.allows_emergency = true;
+  alice.unknown_attributes = {7, 2, 0xaa, 0xbb, 9, 0};
+  alice.signature = sign_certificate(alice, key);
+  const Certificate decoded = decode_certificate(encode_certificate(alice)).value();
+  EXPECT_EQ(decoded, alice);
+  EXPECT_TRUE(verify_certificate(decoded, key.get_public_key()));
+
+  for (const Bytes& attributes : {Bytes{7, 3, 0}, Bytes{9, 0, 7, 0}, Bytes{1, 0}}) {
+    alice.unknown_attributes = attributes;
+    EXPECT_FALSE(decode_certificate(encode_certificate(alice)));
+  }
+}
+
 TEST(DeviceNameTest, AcceptsOnlyNamesThatAreSafeInPaths) {
   for (const std::string& name : {std::string("a"), {"7"}, {"Crew-4_b.2"}, std::string(63, 'a')}) {
     EXPECT_THAT(validate_device_name(name), IsOk());

@@ -68,5 +68,16 @@ TEST(PublicKeyTextTest, DetectsEveryChangedOrMissingCharacter) {
   }
 }
 
+TEST(RosterTest, ReadsEmergencyPriority) {
+  constexpr DevicePermissions kEmergency{.allows_emergency = true};
+  EXPECT_THAT(parse_roster("name,Emergency priority\na,Yes\nb,\nc,FALSE\nd,1", "name").value(),
+              ElementsAre(Enrollment{"a", {}, kEmergency}, Enrollment{"b"}, Enrollment{"c"},
+                          Enrollment{"d", {}, kEmergency}));
+  EXPECT_THAT(parse_roster("name,emergency priority\na,maybe", "name"),
+              IsError(ErrorCode::kCorruptData, "row 2: the emergency priority"));
+  // A contact column of an existing roster grants nothing.
+  EXPECT_THAT(parse_roster("name,emergency\na,yes", "name").value(), ElementsAre(Enrollment{"a"}));
+}
+
 }  // namespace
 }  // namespace roamlink::test

@@ -140,3 +140,13 @@ def test_revoked_name_returns_only_by_replacement(run_fleet):
     assert not certificates["alice"]["revoked"]
     assert certificates["alice"]["public_key"] != old_certificates["alice"]["public_key"]
     assert certificates["bob"] == old_certificates["bob"]
+
+
+def test_only_selected_devices_get_emergency_priority(tmp_path, run_fleet):
+    roster = tmp_path / "roster.csv"
+    roster.write_text("name,emergency priority\ncarol,yes\ndave,\n")
+    run_fleet("enroll", "alice")
+    run_fleet("enroll", "--emergency", "bob")
+    run_fleet("enroll", "--roster", roster)
+    records = list_certificates(run_fleet)
+    assert [name for name, record in records.items() if record["emergency"]] == ["bob", "carol"]

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "crypto/primitives.h"
+#include "crypto/certificate.h"
 #include "roamlink/error.h"
 
 namespace roamlink {
@@ -17,6 +17,7 @@ struct Enrollment {
   std::string name;
   /// A key that the device generated. If absent, a key pair is generated for the device.
   std::optional<PublicKey> public_key;
+  DevicePermissions permissions;
 
   friend bool operator==(const Enrollment&, const Enrollment&) = default;
 };

@@ -172,7 +172,7 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
   std::map<PublicKey, std::string_view> key_owners;
   for (const auto& [name, certificate] : certificates_) key_owners[certificate.public_key] = name;
   std::set<std::string_view> names;
-  for (const auto& [name, public_key] : enrollments) {
+  for (const auto& [name, public_key, permissions] : enrollments) {
     if (auto result = validate_device_name(name); !result) return result;
     if (!names.insert(name).second) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -200,9 +200,10 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
                                            RandomSource& random) {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (auto result = create_private_directories(staging_directory); !result) return result;
-  for (const auto& [name, public_key] : enrollments) {
-    const DeviceIdentity identity = public_key ? authority_.issue_device(name, *public_key)
-                                               : authority_.issue_device(name, random);
+  for (const auto& [name, public_key, permissions] : enrollments) {
+    const DeviceIdentity identity = public_key
+                                        ? authority_.issue_device(name, *public_key, permissions)
+                                        : authority_.issue_device(name, random, permissions);
     if (auto result = create_state_directory(staging_directory / name, identity); !result) {
       return result;
     }
