@@ -110,6 +110,7 @@ def test_answered_call_opens_the_microphone_only_on_request(
         pcm.microphone {{ type file; slave.pcm {{ type null }}; file "{marker_path}" }}
     """)
     up = bob.start_up(*options.split())
+    marker_path.unlink(missing_ok=True)  # `up` opens the devices once at its start, to check them.
     is_declined = reason == "declined"
     call = alice.run_command(
         "call",
