@@ -28,9 +28,6 @@ class FileChannel final : public PeerChannel {
   [[nodiscard]] bool poll_path_change(TimePoint now);
 
   [[nodiscard]] std::string_view get_peer_name() const override { return peer_name_; }
-  [[nodiscard]] TimePoint get_disturbance_time() const override {
-    return paths_.get_table().get_disturbance_onset_time();
-  }
   [[nodiscard]] std::span<const FilePath> get_file_paths(TimePoint now) override;
   std::optional<std::uint64_t> send_file_packet(PathId path_id, PacketSpace space, ByteView header,
                                                 ByteView data, TimePoint now) override;

@@ -13,9 +13,6 @@ namespace roamlink {
 /// 8 kbit/s: a few small packets per second, enough to notice that the queue has drained.
 inline constexpr double kMinFileRate = 1000;
 
-/// A shorter round trip stays within one local network, where calls have delay to spare.
-inline constexpr double kMaxLocalRtt = 0.035;
-
 /// No radio loses packets at random in more bursts per packet.
 inline constexpr double kMaxRandomBurstRatio = 0.1;
 
@@ -23,9 +20,6 @@ inline constexpr double kMaxRandomBurstRatio = 0.1;
 struct LinkUsage {
   /// The number of paths that are sending on the same local link; at least 1.
   unsigned path_count = 1;
-  /// Whether either end has calls with several peers. The voice load of a group rises by many
-  /// streams at once, so files must leave unused capacity instead of waiting for a queue.
-  bool is_in_group = false;
   /// The sum of the pacing rates of the connection's paths.
   double connection_rate = 0;
 };
@@ -69,6 +63,6 @@ class CongestionController {
 };
 
 [[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(
-    FileCongestionControl algorithm, Duration rtt, bool is_in_group, TimePoint now);
+    FileCongestionControl algorithm, Duration rtt, TimePoint now);
 
 }  // namespace roamlink

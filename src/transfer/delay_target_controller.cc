@@ -58,20 +58,6 @@ constexpr Duration kStandingQueueTimeout = 4s;
 /// A larger constant delay is more likely a full queue.
 constexpr double kMaxRouteChange = 0.100;
 
-// In a group, a queue is the rare exception: the rate falls far below the capacity, and takes about
-// twenty seconds to return. See journal/file-headroom.md.
-constexpr double kHeadroomFactor = 0.3;
-/// 2 Mbit/s, the capacity for about 35 further voice streams.
-constexpr double kMaxHeadroom = 250'000;
-/// The relative growth per second at kHeadroomReferenceRate; it falls with the fourth root.
-constexpr double kHeadroomGrowth = 0.035;
-constexpr double kHeadroomReferenceRate = 25'000;
-constexpr Duration kHeadroomQuietTime = 10s;
-constexpr double kHeadroomAcceleration = 0.05;
-constexpr double kMaxGroupGrowth = 0.4;
-/// A shorter queue may be jitter, and causes only the ordinary decrease.
-constexpr Duration kQueueConfirmationTime = 40ms;
-
 double get_packet_interval(const AcknowledgementSample& sample) {
   return static_cast<double>(sample.packet_size) / sample.send_rate;
 }
@@ -90,7 +76,6 @@ DelayTargetController::DelayTargetController(double initial_rate, double rtt, Ti
 void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& sample,
                                                    QueueDelayEstimator& queue) {
   min_rtt_ = sample.min_rtt;
-  leaves_headroom_ = sample.link_usage.is_in_group && min_rtt_ > kMaxLocalRtt;
   rtt_ = sample.rtt;
   is_connection_fast_ = sample.link_usage.connection_rate > kFastConnectionRate;
   max_delivery_rate_ = std::max(max_delivery_rate_, sample.delivery_rate);
@@ -102,7 +87,7 @@ void DelayTargetController::handle_acknowledgement(const AcknowledgementSample& 
   const double queue_delay = queue.get_queue_delay();
   if (mode_ == Mode::kCompeting) {
     compete(sample, queue_delay, elapsed_time);
-  } else if (competition_.detect_starvation(rate_, queue, leaves_headroom_, sample.now)) {
+  } else if (competition_.detect_starvation(rate_, queue, sample.now)) {
     rate_ =
         competition_.start(std::max(recovery_rate_ / 2, initial_rate_), queue_delay, sample.now);
     enter_mode(Mode::kCompeting, sample.now);
@@ -150,12 +135,6 @@ void DelayTargetController::increase_rate(const AcknowledgementSample& sample,
 
 double DelayTargetController::get_steady_growth(const AcknowledgementSample& sample) const {
   const double link_rate = rate_ * sample.link_usage.path_count;
-  if (leaves_headroom_ && headroom_time_ > mode_time_) {
-    const double excess_time = to_seconds(sample.now - headroom_time_ - kHeadroomQuietTime);
-    return std::min(kHeadroomGrowth * std::sqrt(std::sqrt(kHeadroomReferenceRate / link_rate)) +
-                        kHeadroomAcceleration * std::max(excess_time, 0.0),
-                    get_max_growth());
-  }
   const double rate_ratio = kReferenceRate / link_rate;
   const double probing =
       std::min(kSteadyGrowth * std::max(rate_ratio, std::sqrt(rate_ratio)), kMaxSteadyGrowth);
@@ -207,10 +186,6 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
   if (!standing_queue_) standing_queue_ = {sample.now, delay, delay};
   StandingQueue& standing = *standing_queue_;
   const Duration duration = sample.now - standing.start_time;
-  if (leaves_headroom_ && duration >= kQueueConfirmationTime &&
-      !std::exchange(standing.is_confirmed, true)) {
-    make_headroom(sample.now);
-  }
   // Only the second half counts, when this sender's own packets have left the queue.
   if (duration < kStandingQueueTimeout / 2) standing.min_delay = standing.max_delay = delay;
   standing.min_delay = std::min(standing.min_delay, delay);
@@ -222,13 +197,6 @@ void DelayTargetController::track_standing_queue(const AcknowledgementSample& sa
     handle_restart(sample.now);
   }
   standing_queue_.reset();
-}
-
-void DelayTargetController::make_headroom(TimePoint now) {
-  recovery_rate_ = rate_ = std::max({rate_ * kHeadroomFactor, rate_ - kMaxHeadroom, kMinFileRate});
-  headroom_time_ = now;
-  queue_checkpoint_.reset();
-  loss_test_.reset();
 }
 
 void DelayTargetController::compete(const AcknowledgementSample& sample, double queue_delay,
@@ -311,8 +279,7 @@ double DelayTargetController::get_max_growth() const {
   double budget = kOvershootBudget + std::max(min_rtt_ - kMaxVoiceRtt, 0.0) / 2;
   if (mode_ == Mode::kStartup && is_connection_fast_)
     budget = std::max(budget, delay * kFastOvershootFraction);
-  const double growth = std::min(2 * budget / (delay * delay), std::numbers::ln2 / delay);
-  return leaves_headroom_ ? std::min(growth, kMaxGroupGrowth) : growth;
+  return std::min(2 * budget / (delay * delay), std::numbers::ln2 / delay);
 }
 
 double DelayTargetController::get_pacing_rate() const {

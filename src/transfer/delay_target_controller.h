@@ -32,7 +32,6 @@ class DelayTargetController final : public CongestionController {
     TimePoint start_time;
     double min_delay = 0;
     double max_delay = 0;
-    bool is_confirmed = false;
   };
 
   /// The state before a decrease, which is restored if the decrease proves unnecessary.
@@ -55,7 +54,6 @@ class DelayTargetController final : public CongestionController {
   void increase_rate(const AcknowledgementSample& sample, double elapsed_time);
   void decrease_rate(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
   void track_standing_queue(const AcknowledgementSample& sample, QueueDelayEstimator& queue);
-  void make_headroom(TimePoint now);
   void compete(const AcknowledgementSample& sample, double queue_delay, double elapsed_time);
   [[nodiscard]] Checkpoint create_checkpoint(TimePoint now) const;
   void restore_checkpoint(const Checkpoint& checkpoint);
@@ -70,9 +68,7 @@ class DelayTargetController final : public CongestionController {
   double rate_;
   double recovery_rate_ = 0;  ///< The estimated share when the last queue began.
   bool is_connection_fast_ = false;
-  bool leaves_headroom_ = false;
-  TimePoint headroom_time_ = kDistantPast;  ///< Of the last decrease that made headroom.
-  double max_delivery_rate_ = 0;            ///< Since the mode began.
+  double max_delivery_rate_ = 0;  ///< Since the mode began.
   TcpCompetition competition_;
   double drain_factor_ = 1;  ///< Scales `rate_` while a queue exists.
   double min_rtt_;

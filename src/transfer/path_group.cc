@@ -13,7 +13,7 @@ constexpr Duration kRefreshInterval = 100ms;
 constexpr Duration kMeteredDelay = 1s;
 /// Longer than it takes to confirm that a path has failed.
 constexpr Duration kRecentUseTime = 2s;
-/// Longer than the packet interval of a throttled path.
+/// Longer than the packet interval at the minimum rate.
 constexpr Duration kRecentAnswerTime = 500ms;
 constexpr Duration kDefaultRtt = 100ms;
 
@@ -42,7 +42,6 @@ void PathGroup::suspend(TimePoint now) {
   }
   invalidate_paths();
   unmetered_time_ = kNever;
-  failover_guard_.reset();
 }
 
 std::vector<FilePath> PathGroup::choose_paths(std::span<const FilePath> paths, TimePoint now) {
@@ -73,19 +72,7 @@ std::vector<FilePath> PathGroup::choose_paths(std::span<const FilePath> paths, T
 
 void PathGroup::refresh_selection(TimePoint now) {
   refresh_time_ = now + kRefreshInterval;
-  const std::span<const FilePath> available_paths = channel_.get_file_paths(now);
-  const std::vector<FilePath> paths = choose_paths(available_paths, now);
-  const auto is_new = [&](const FilePath& path) { return find_sender(path.id) == nullptr; };
-  if (!failover_guard_) failover_guard_.emplace(now);
-  failover_guard_->handle_observation(
-      {.paths = available_paths,
-       .has_unresponsive_path = !std::ranges::all_of(selected_, &PathSender::is_responsive),
-       .has_new_path = std::ranges::any_of(paths, is_new),
-       .has_unused_path = std::ranges::any_of(available_paths, is_new),
-       .is_in_group = is_in_group(),
-       .disturbance_time = channel_.get_disturbance_time(),
-       .remote_rate = get_remote_rate(now)},
-      context_.random, now);
+  const std::vector<FilePath> paths = choose_paths(channel_.get_file_paths(now), now);
   std::vector<PathId> previous_paths;
   for (const PathSender* sender : selected_) previous_paths.push_back(sender->get_path().id);
   std::vector<PathSender*> selection;
@@ -100,7 +87,6 @@ void PathGroup::refresh_selection(TimePoint now) {
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
   verify_added_paths(previous_paths, now);
-  throttle_paths(now);
 }
 
 /// After a link fails, its other leases are selected one by one. Each would take the next bytes,
@@ -117,25 +103,6 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
     const bool was_in_use = now - sender->get_answer_time() < kRecentUseTime;
     if (is_added && !was_in_use && sender->is_usable()) sender->verify_path(now);
   }
-}
-
-/// While the guard throttles, progress is left to the responsive path with the shortest round trip.
-void PathGroup::throttle_paths(TimePoint now) {
-  Throttle throttle =
-      failover_guard_->is_throttling(now) ? Throttle::kMinimumRate : Throttle::kNone;
-  for (PathSender* sender : selected_) {
-    sender->set_throttle(sender->is_local() ? Throttle::kNone : throttle, now);
-    if (throttle == Throttle::kMinimumRate && sender->is_usable()) throttle = Throttle::kStopped;
-  }
-}
-
-double PathGroup::get_remote_rate(TimePoint now) const {
-  double rate = 0;
-  for (const auto& sender : senders_) {
-    if (sender && !sender->is_local() && now - sender->get_data_time() < kRecentUseTime)
-      rate += sender->get_pacing_rate();
-  }
-  return rate;
 }
 
 void PathGroup::replace_selection(std::vector<PathSender*> selection) {
@@ -167,8 +134,8 @@ PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   if (*slot) (*slot)->abandon_packets(now);
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
-  auto controller = create_congestion_controller(context_.tuning.file_congestion_control, path.rtt,
-                                                 is_in_group(), now);
+  auto controller =
+      create_congestion_controller(context_.tuning.file_congestion_control, path.rtt, now);
   *slot = std::make_unique<PathSender>(path, space, std::move(controller), channel_, lost_segments_,
                                        now);
   return slot->get();
@@ -178,10 +145,9 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
   const auto& sender =
       senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
   if (!sender) return;
-  is_peer_in_group_ = message.is_in_group;
   const unsigned path_count =
       context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-  LinkUsage usage{std::max(path_count, 1U), is_in_group()};
+  LinkUsage usage{std::max(path_count, 1U)};
   for (const PathSender* selected : selected_) usage.connection_rate += selected->get_pacing_rate();
   sender->handle_acknowledgement(message, usage, now);
 }

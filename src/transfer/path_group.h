@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "transfer/failover_guard.h"
 #include "transfer/path_sender.h"
 #include "transfer/transfer_context.h"
 
@@ -48,13 +47,10 @@ class PathGroup {
  private:
   void refresh_selection(TimePoint now);
   [[nodiscard]] std::vector<FilePath> choose_paths(std::span<const FilePath> paths, TimePoint now);
-  [[nodiscard]] bool is_in_group() const { return context_.is_in_group || is_peer_in_group_; }
-  [[nodiscard]] double get_remote_rate(TimePoint now) const;
   [[nodiscard]] bool is_selected(const PathSender& sender) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
   void verify_added_paths(std::span<const PathId> previous_paths, TimePoint now);
-  void throttle_paths(TimePoint now);
   void replace_selection(std::vector<PathSender*> selection);
 
   static constexpr std::size_t kFileSpaceCount =
@@ -71,8 +67,6 @@ class PathGroup {
   /// When a path without a metered link last worked, or when the search for one began.
   TimePoint unmetered_time_;
   std::size_t message_count_ = 0;
-  std::optional<FailoverGuard> failover_guard_;  ///< Has a value unless suspended.
-  bool is_peer_in_group_ = false;
 };
 
 }  // namespace roamlink

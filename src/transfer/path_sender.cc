@@ -26,9 +26,6 @@ constexpr unsigned kMinLossIntervalPacketCount = 20;
 constexpr unsigned kBlackHoleLossCount = 4;
 /// Longer than a burst of loss. Small packets that still pass prevent a timeout.
 constexpr Duration kBlackHoleTime = 500ms;
-/// Together a tenth of a voice stream, with progress more often than every 500 ms.
-constexpr std::size_t kThrottledPacketSize = 200;
-constexpr Duration kThrottledPacketInterval = 330ms;
 
 }  // namespace
 
@@ -51,21 +48,14 @@ PathSender::PathSender(const FilePath& path, PacketSpace space,
 bool PathSender::is_blocked() const {
   const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_->get_window() &&
                               size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
-  return is_window_full || !is_usable() || throttle_ == Throttle::kStopped;
+  return is_window_full || !is_usable();
 }
 
 void PathSender::verify_path(TimePoint now) {
   is_verifying_ = send_packet({path_.local_link, kProbeHandle}, {}, now);
 }
 
-void PathSender::set_throttle(Throttle throttle, TimePoint now) {
-  const Throttle previous = std::exchange(throttle_, throttle);
-  if (throttle == Throttle::kNone && previous == Throttle::kMinimumRate)
-    controller_->handle_restart(now);
-}
-
 std::size_t PathSender::choose_packet_size(TimePoint now) {
-  if (throttle_ != Throttle::kNone) return kThrottledPacketSize;
   const double rate = controller_->get_pacing_rate();
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
   if (rate > kFullPacketRate) sends_small_packets_ = false;
@@ -88,8 +78,7 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
                     .size = data.size() + kMaxSegmentHeaderSize + path_.overhead_size};
   packet.is_mtu_probe = packet.size > mtu_.get_confirmed_size();
-  packet.has_regular_size =
-      packet.size == next_packet_size_ && !packet.is_mtu_probe && throttle_ == Throttle::kNone;
+  packet.has_regular_size = packet.size == next_packet_size_ && !packet.is_mtu_probe;
   if (!send_packet({path_.local_link, handle, offset, data}, packet, now)) {
     lost_segments_.push_back(packet.segment);
     return false;
@@ -100,8 +89,6 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
                                                controller_->get_pacing_rate());
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit) +
                  std::chrono::duration_cast<Duration>(interval);
-  if (throttle_ != Throttle::kNone)
-    pacing_time_ = std::max(pacing_time_, now + kThrottledPacketInterval);
   return true;
 }
 

@@ -16,13 +16,6 @@ struct LostSegment {
   IntegerRange range;
 };
 
-/// Overrides the congestion controller of a path. See FailoverGuard.
-enum class Throttle : std::uint8_t {
-  kNone,
-  kMinimumRate,  ///< Just enough small packets for regular progress.
-  kStopped,
-};
-
 /// Pacing, loss detection and packet sizing for the file packets of one path, which has a packet
 /// space of its own. Lost bytes are appended to `lost_segments` and may be resent on any path.
 class PathSender {
@@ -36,9 +29,6 @@ class PathSender {
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
   [[nodiscard]] double get_pacing_rate() const { return controller_->get_pacing_rate(); }
-  [[nodiscard]] bool is_local() const {
-    return to_seconds(std::min(min_rtt_, path_.rtt)) <= kMaxLocalRtt;
-  }
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
@@ -54,7 +44,6 @@ class PathSender {
   /// Returns false, and reports the bytes as lost, if the path has lost its lease.
   /// Precondition: `data` is not empty and fits `get_segment_size`.
   bool send_segment(TransferHandle handle, std::uint64_t offset, ByteView data, TimePoint now);
-  void set_throttle(Throttle throttle, TimePoint now);
   /// Records that the path could have sent, but no transfer had bytes for it.
   void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
 
@@ -126,7 +115,6 @@ class PathSender {
 
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = kSmallPacketSize;
-  Throttle throttle_ = Throttle::kNone;
   TimePoint pacing_time_;
   TimePoint send_time_ = kDistantPast;
   TimePoint data_time_ = kDistantPast;

@@ -44,9 +44,6 @@ class PeerChannel {
  public:
   virtual ~PeerChannel() = default;
 
-  /// Returns when either end or a crewmate began to lose links, as their calls noticed.
-  [[nodiscard]] virtual TimePoint get_disturbance_time() const { return kDistantPast; }
-
   [[nodiscard]] virtual std::string_view get_peer_name() const = 0;
   /// Returns the best responsive leased path of each pair of a local and a remote link, best
   /// first. The view is valid until the next call of this method.
@@ -78,8 +75,6 @@ class PeerConnector {
   /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed.
   virtual Result<void> retain_peer(std::string_view peer, TimePoint now) = 0;
   virtual void release_peer(DeviceId peer, TimePoint now) = 0;
-  /// Returns whether this device has calls with several peers. Takes constant time.
-  [[nodiscard]] virtual bool is_in_group() const = 0;
 };
 
 }  // namespace roamlink

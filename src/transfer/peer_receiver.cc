@@ -152,9 +152,7 @@ void PeerReceiver::handle_disconnected(TimePoint now) {
 void PeerReceiver::advance(TimePoint now) {
   for (auto& [id, space] : spaces_) {
     if (now < space.tracker.get_next_timeout()) continue;
-    PacketAcknowledgement message = space.tracker.take_acknowledgement(id, now);
-    message.is_in_group = context_.is_in_group;
-    send_message(message, space.route, now);
+    send_message(space.tracker.take_acknowledgement(id, now), space.route, now);
   }
   advance_attempts(now);
 }

@@ -8,8 +8,6 @@ namespace {
 
 /// A sender competes once a queue has kept it below 64 kbit/s for this long, and the queue is long.
 constexpr Duration kStarvationTimeout = 2s;
-/// In a group, the queue is more likely an overload by calls.
-constexpr Duration kGroupStarvationTimeout = 4s;
 constexpr double kMaxStarvedRate = 8 * kMinFileRate;
 constexpr double kMinLongQueueDelay = 0.050;
 /// A sender that starts beside TCP takes the bottom of its sawtooth as the base delay, so the queue
@@ -29,11 +27,11 @@ constexpr unsigned kMaxOverloadedIntervalCount = 3;
 }  // namespace
 
 bool TcpCompetition::detect_starvation(double rate, const QueueDelayEstimator& queue,
-                                       bool is_in_group, TimePoint now) {
+                                       TimePoint now) {
   if (rate > kMaxStarvedRate || now - queue_time_ > kMaxQueueGap) unstarved_time_ = now;
   if (queue.get_queue_delay() > queue.get_threshold()) queue_time_ = now;
   return queue.get_queue_delay() > kMinLongQueueDelay &&
-         now - unstarved_time_ >= (is_in_group ? kGroupStarvationTimeout : kStarvationTimeout);
+         now - unstarved_time_ >= kStarvationTimeout;
 }
 
 double TcpCompetition::start(double min_rate, double queue_delay, TimePoint now) {

@@ -14,7 +14,7 @@ class TcpCompetition {
 
   /// Records a sample of a sender that yields at `rate`. Returns whether it should compete.
   [[nodiscard]] bool detect_starvation(double rate, const QueueDelayEstimator& queue,
-                                       bool is_in_group, TimePoint now);
+                                       TimePoint now);
   /// Forgets the starvation so far.
   void reset_starvation(TimePoint now) { unstarved_time_ = now; }
 

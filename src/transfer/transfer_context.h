@@ -32,9 +32,6 @@ struct TransferContext {
   /// The number of paths, to all peers, that are sending on each local link.
   std::array<unsigned, kMaxLinkCount> busy_path_counts{};
 
-  /// See LinkUsage::is_in_group.
-  bool is_in_group = false;
-
   std::list<TransferEvent> events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
   std::vector<TransferId> ended_transfers;

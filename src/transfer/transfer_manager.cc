@@ -127,7 +127,6 @@ class TransferManager::Implementation {
 
   void advance(TimePoint now) {
     latest_time_ = now;
-    context_.is_in_group = connector_.is_in_group();
     expiry_timer_->advance(now);
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
     if (context_.aborts.empty() && timers_.empty() && context_.ready_peers.empty() &&

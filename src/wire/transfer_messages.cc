@@ -33,7 +33,6 @@ void write_digest(const PrefixDigest& digest, ByteWriter& writer) {
 
 void write_body(const PacketAcknowledgement& message, ByteWriter& writer) {
   writer.write(message.space);
-  writer.write(message.is_in_group);
   writer.write(message.arrival_time_us);
   writer.write_varint(message.delay_us);
   std::optional<std::uint64_t> previous_begin;
@@ -46,7 +45,6 @@ void write_body(const PacketAcknowledgement& message, ByteWriter& writer) {
 
 void read_body(ByteReader& reader, PacketAcknowledgement& message) {
   message.space = read_enumerator(reader, PacketSpace{kPacketSpaceCount - 1});
-  message.is_in_group = read_flag(reader);
   message.arrival_time_us = reader.read<std::uint32_t>();
   message.delay_us = read_varint32(reader);
   if (message.space < PacketSpace::kFirstFile) reader.invalidate();

@@ -55,7 +55,6 @@ struct PacketAcknowledgement {
   std::uint32_t delay_us = 0;
   /// Packet numbers; descending, not empty and not adjacent.
   absl::InlinedVector<IntegerRange, kMaxAcknowledgedRangeCount> ranges;
-  bool is_in_group = false;  ///< The receiver has calls with several peers.
 
   friend bool operator==(const PacketAcknowledgement&, const PacketAcknowledgement&) = default;
 };

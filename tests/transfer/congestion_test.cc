@@ -44,11 +44,10 @@ INSTANTIATE_TEST_SUITE_P(
         Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
         Expectation{"route_grows_40_ms", 0.6, 30ms}, Expectation{"ten_senders", 0.85, 30ms},
         Expectation{"ten_senders_after_cubic", 0.8, 30ms},
-        Expectation{"twenty_in_groups_90_percent_voice", 0.4, 25ms},
-        Expectation{"two_links_in_group", 0.6, 30ms}, Expectation{"beside_cubic", 0.1, 301ms},
-        Expectation{"satellite", 0.75, 300ms}, Expectation{"start_beside_cubic", 0.05, 301ms},
-        Expectation{"phone_to_phone", 0.85, 30ms}, Expectation{"local_link", 0.8, 40ms},
-        Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
+
+        Expectation{"beside_cubic", 0.1, 301ms}, Expectation{"satellite", 0.75, 300ms},
+        Expectation{"start_beside_cubic", 0.05, 301ms}, Expectation{"phone_to_phone", 0.85, 30ms},
+        Expectation{"local_link", 0.8, 40ms}, Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
     testing::PrintToStringParamName());
 
 TEST(FairShareTest, SmallestOfTenStaggeredSendersGetsTwoThirdsOfTheMean) {

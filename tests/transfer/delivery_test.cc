@@ -114,10 +114,9 @@ TEST_F(DeliveryTest, ProgressContinuesWithin500MsOfSilentLinkFailure) {
   EXPECT_EQ(alice.count_events<TransferStartedEvent>(), 1);
 }
 
-TEST_F(DeliveryTest, ProgressContinuesWhileGroupYieldsAfterFailover) {
+TEST_F(DeliveryTest, UsesRemainingLinkAfterFailover) {
   wifi = wifi_reverse = {1e6, 20ms};
   lte = lte_reverse = {1e6, 30ms};
-  alice.set_in_group(true);
   create_and_send("map", kFileSize);
   network.run_for(20s);
   wifi.is_down = wifi_reverse.is_down = true;
@@ -130,10 +129,9 @@ TEST_F(DeliveryTest, ProgressContinuesWhileGroupYieldsAfterFailover) {
   };
   expect_progress_until(2s);
   const std::uint64_t sent_size = lte.file_byte_count;
-  expect_progress_until(8s);
-  EXPECT_LT(lte.file_byte_count - sent_size, 4000);
+  expect_progress_until(3s);
+  EXPECT_GT(8.0 * static_cast<double>(lte.file_byte_count - sent_size), lte.bits_per_second / 2);
   expect_progress_until(20s);
-  EXPECT_GT(lte.file_byte_count - sent_size, 100'000);
 }
 
 TEST_F(DeliveryTest, AddedPathCarriesNoBytesUntilItAnswers) {

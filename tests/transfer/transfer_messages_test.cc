@@ -24,7 +24,7 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
   constexpr std::uint64_t kOffset = kMaxTransferOffset - 1;
   const PrefixDigest digest{kOffset, {1, 2, 3}};
   const std::vector<TransferMessage> messages{
-      PacketAcknowledgement{PacketSpace{15}, 0xfffffffe, 300, {{900, 1000}, {0, 1}}, true},
+      PacketAcknowledgement{PacketSpace{15}, 0xfffffffe, 300, {{900, 1000}, {0, 1}}},
       TransferOffer{kHandle, TransferId{7}, TransferKind::kStream, kOffset, kOffset,
                     std::string(kMaxTransferNameSize, 'x')},
       TransferAcceptance{kHandle, digest, 5, 6},
@@ -46,12 +46,12 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
 
 TEST(TransferMessagesTest, MatchesDocumentedEncoding) {
   EXPECT_EQ(encode_message(PacketAcknowledgement{PacketSpace{2}, 0x01020304, 5, {{8, 10}, {1, 5}}}),
-            (Bytes{0, 2, 0, 1, 2, 3, 4, 5, 10, 2, 3, 4}));
+            (Bytes{0, 2, 1, 2, 3, 4, 5, 10, 2, 3, 4}));
 }
 
 TEST(TransferMessagesTest, RejectsRangeBelowZeroAndUnknownType) {
-  EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 0, 1, 2, 3, 4, 5, 10, 11}));
-  EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 0, 1, 2, 3, 4, 5, 10, 2, 9, 1}));
+  EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 1, 2, 3, 4, 5, 10, 11}));
+  EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 1, 2, 3, 4, 5, 10, 2, 9, 1}));
   EXPECT_FALSE(decode_transfer_message(Bytes{8}));
   EXPECT_FALSE(decode_file_segment(Bytes{kMaxLinkCount, 1, 0}));
 }

@@ -115,16 +115,6 @@ std::vector<CongestionCase> list_congestion_cases() {
        .sender_count = 20,
        .start_interval = 100ms,
        .voice_count = 198},
-      {.name = "twenty_in_groups_90_percent_voice",
-       .links = {make_link(12e6, 60ms, 0.005, 4ms)},
-       .sender_count = 20,
-       .start_interval = 100ms,
-       .voice_count = 198,
-       .is_in_group = true},
-      {.name = "two_links_in_group",
-       .links = make_link_pair(0.01),
-       .is_in_group = true,
-       .duration = 30s},
       {.name = "beside_cubic",
        .links = {make_link(10e6, 20ms)},
        .warmup = kChangeTime,
@@ -168,7 +158,6 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
     for (const TestPath& path : paths) sender.add_path(receiver, path);
     sender.get_tuning().file_congestion_control = algorithm;
     sender.get_disk().put_file("/source", SparseContent(seed, kSourceSize));
-    sender.set_in_group(scenario.is_in_group);
     sender.start();
     network.schedule(start_time + scenario.start_delay + index * scenario.start_interval, [&] {
       sender.get_manager().send_file("receiver", "/source", {}, network.get_time()).value();

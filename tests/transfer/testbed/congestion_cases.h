@@ -18,7 +18,6 @@ struct CongestionCase {
   Duration start_delay{};
   Duration start_interval = 500ms;  ///< Between senders.
   int voice_count = 1;
-  bool is_in_group = false;  ///< Each sender has calls with several peers.
   /// Runs before the measurement, unless it is zero. The measurement then includes the start.
   Duration warmup{};
   Duration duration = 20s;

@@ -77,8 +77,6 @@ class TestDevice final : public PeerConnector {
 
   Result<void> retain_peer(std::string_view peer, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
-  [[nodiscard]] bool is_in_group() const override { return is_in_group_; }
-  void set_in_group(bool is_in_group) { is_in_group_ = is_in_group; }
 
  private:
   class Channel;
@@ -96,7 +94,6 @@ class TestDevice final : public PeerConnector {
   VirtualTransferStorage storage_;
   std::map<std::string, std::unique_ptr<Channel>, std::less<>> channels_;
   std::unique_ptr<TransferManager> manager_;
-  bool is_in_group_ = false;
   TimePoint advance_time_ = kNever;
   std::array<std::vector<TransferEvent>, std::variant_size_v<TransferEvent>> events_;
   std::function<void(const TransferEvent&)> event_handler_;
