@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,11 +18,34 @@ inline constexpr Duration kDefaultFrameDeadline = std::chrono::milliseconds(110)
 inline constexpr Duration kMinFrameDeadline = std::chrono::milliseconds(40);
 inline constexpr Duration kMaxFrameDeadline = std::chrono::seconds(2);
 
+/// The limits of `CallOptions::min_bitrate` and `max_bitrate`, in bit/s. The upper one is a frame
+/// of `kMaxFrameSize` bytes every 20 ms.
+inline constexpr std::uint32_t kMinCallBitrate = 400;
+inline constexpr std::uint32_t kMaxCallBitrate = 384'000;
+
+/// When a link cannot carry every call at its minimum bitrate, talkspurts of lower priority are
+/// refused first.
+enum class CallPriority : std::uint8_t {
+  kLow,
+  kNormal,
+  kHigh,
+  kEmergency,  ///< Never refused. The caller's certificate must allow it.
+};
+
+/// Returns "low", "normal", "high" or "emergency".
+[[nodiscard]] std::string_view to_string(CallPriority priority);
+[[nodiscard]] std::optional<CallPriority> parse_call_priority(std::string_view text);
+
 struct CallOptions {
   /// The longest time from `send_frame` to delivery, in both directions.
   Duration deadline = kDefaultFrameDeadline;
   /// Passed to the peer's application, for example to name the codec.
   std::string label;
+  /// The bitrates, in bit/s, between which both applications encode at `get_target_bitrate`. If
+  /// both are 0, frames have a fixed size.
+  std::uint32_t min_bitrate = 0;
+  std::uint32_t max_bitrate = 0;
+  CallPriority priority = CallPriority::kNormal;
 };
 
 struct FrameOptions {
@@ -29,6 +53,9 @@ struct FrameOptions {
   bool ends_talkspurt = false;
   /// The time that the frame waited before `send_frame`. It counts against the deadline.
   Duration age{};
+  /// A second, smaller encoding of the frame, or empty. Copies on other paths carry it, and the
+  /// peer receives it only if the frame itself does not arrive in time.
+  ByteView fallback_payload;
 };
 
 struct ReceivedFrame {
@@ -38,6 +65,8 @@ struct ReceivedFrame {
   Duration age{};
   /// Valid until the next call of a method of the same Endpoint.
   ByteView payload;
+  /// `payload` is the sender's `FrameOptions::fallback_payload`.
+  bool is_fallback = false;
 };
 
 struct CallStats {
@@ -51,6 +80,10 @@ struct CallStats {
   std::uint64_t missed_frame_count = 0;
   /// Copies that were dropped because their deadline had passed.
   std::uint64_t late_copy_count = 0;
+  /// Frames of refused talkspurts. They are not part of `unsent_frame_count`.
+  std::uint64_t refused_frame_count = 0;
+  /// The submitted frames that the peer has reported as on time. It reports once per second.
+  std::uint64_t peer_on_time_frame_count = 0;
 };
 
 enum class CloseReason : std::uint8_t {

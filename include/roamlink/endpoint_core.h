@@ -65,6 +65,8 @@ class EndpointCore {
   Result<void> send_frame(CallId call, ByteView payload, FrameOptions options, TimePoint now);
   /// Returns the next frame whose deadline has not passed at `now`.
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame(CallId call, TimePoint now);
+  /// Returns the bitrate, in bit/s, at which to encode the next frame; 0 if the call has no range.
+  [[nodiscard]] Result<std::uint32_t> get_target_bitrate(CallId call, TimePoint now) const;
   Result<void> set_call_deadline(CallId call, Duration deadline, TimePoint now);
   void close_call(CallId call, TimePoint now);
   /// See Call::decline.

@@ -50,6 +50,25 @@ struct DeadlineUnreachableEvent {
   Duration required_deadline{};  ///< A deadline that the best path would meet.
 };
 
+/// The target bitrate of an elastic call differs by a quarter from the last one reported, or has
+/// reached an end of its range.
+struct TargetBitrateEvent {
+  CallId call{};
+  std::uint32_t bitrate = 0;  ///< In bit/s.
+};
+
+/// A link cannot carry the call even at its minimum bitrate. Frames are dropped until the next
+/// talkspurt, or for a few seconds if there is no pause.
+struct TalkspurtRefusedEvent {
+  CallId call{};
+};
+
+/// The share of this device's frames that reach the peer on time has changed.
+struct ReceptionReportEvent {
+  CallId call{};
+  double on_time_ratio = 1;  ///< Over about the last second of talk.
+};
+
 /// The last event of a call.
 struct CallClosedEvent {
   CallId call{};
@@ -72,6 +91,7 @@ struct LookupCompletedEvent {
 
 using Event = std::variant<RegisteredEvent, IncomingCallEvent, CallConnectedEvent, FrameReadyEvent,
                            CallHeldEvent, CallResumedEvent, DeadlineUnreachableEvent,
-                           CallClosedEvent, LookupCompletedEvent, TransferEvent>;
+                           CallClosedEvent, LookupCompletedEvent, TransferEvent, TargetBitrateEvent,
+                           TalkspurtRefusedEvent, ReceptionReportEvent>;
 
 }  // namespace roamlink

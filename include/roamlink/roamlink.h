@@ -232,7 +232,10 @@ typedef enum roamlink_event_type {
   ROAMLINK_EVENT_FILE_RECEIVED = 16,        /* transfer, peer, path, size_bytes, is_directory */
   ROAMLINK_EVENT_STREAM_WRITABLE = 17,      /* transfer, offset_bytes that are stored */
   ROAMLINK_EVENT_INCOMING_STREAM = 18,      /* transfer, peer, name */
-  ROAMLINK_EVENT_STREAM_DATA = 19           /* transfer, offset_bytes, data, data_size, is_end */
+  ROAMLINK_EVENT_STREAM_DATA = 19,          /* transfer, offset_bytes, data, data_size, is_end */
+  ROAMLINK_EVENT_TARGET_BITRATE = 20,       /* call */
+  ROAMLINK_EVENT_TALKSPURT_REFUSED = 21,    /* call */
+  ROAMLINK_EVENT_RECEPTION_REPORT = 22      /* call */
 } roamlink_event_type;
 
 /* An array element, so it never grows. */

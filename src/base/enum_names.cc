@@ -15,6 +15,15 @@ constexpr std::array kConnectionStateNames{"connecting", "connected", "held"};
 constexpr std::array kCloseReasonNames{"local_close",      "peer_close",   "unknown_peer",
                                        "peer_unreachable", "hold_expired", "peer_restarted",
                                        "revoked",          "declined"};
+constexpr std::array kCallPriorityNames{"low", "normal", "high", "emergency"};
+
+template <typename Enum, std::size_t Size>
+std::optional<Enum> parse_name(const std::array<const char*, Size>& names, std::string_view text) {
+  for (std::size_t index = 0; index < Size; ++index) {
+    if (text == names.at(index)) return static_cast<Enum>(index);
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -34,10 +43,15 @@ std::string_view to_string(CloseReason reason) {
 }
 
 std::optional<LinkKind> parse_link_kind(std::string_view text) {
-  for (std::size_t index = 0; index < kLinkKindNames.size(); ++index) {
-    if (text == kLinkKindNames.at(index)) return static_cast<LinkKind>(index);
-  }
-  return std::nullopt;
+  return parse_name<LinkKind>(kLinkKindNames, text);
+}
+
+std::string_view to_string(CallPriority priority) {
+  return kCallPriorityNames.at(to_underlying(priority));
+}
+
+std::optional<CallPriority> parse_call_priority(std::string_view text) {
+  return parse_name<CallPriority>(kCallPriorityNames, text);
 }
 
 }  // namespace roamlink

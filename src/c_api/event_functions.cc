@@ -22,6 +22,12 @@ constexpr auto kPlainEventType<CallResumedEvent> = ROAMLINK_EVENT_CALL_RESUMED;
 template <>
 constexpr auto kPlainEventType<CallClosedEvent> = ROAMLINK_EVENT_CALL_CLOSED;
 template <>
+constexpr auto kPlainEventType<TargetBitrateEvent> = ROAMLINK_EVENT_TARGET_BITRATE;
+template <>
+constexpr auto kPlainEventType<TalkspurtRefusedEvent> = ROAMLINK_EVENT_TALKSPURT_REFUSED;
+template <>
+constexpr auto kPlainEventType<ReceptionReportEvent> = ROAMLINK_EVENT_RECEPTION_REPORT;
+template <>
 constexpr auto kPlainEventType<TransferStartedEvent> = ROAMLINK_EVENT_TRANSFER_STARTED;
 template <>
 constexpr auto kPlainEventType<TransferProgressEvent> = ROAMLINK_EVENT_TRANSFER_PROGRESS;

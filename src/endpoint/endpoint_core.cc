@@ -100,10 +100,18 @@ Result<CallId> EndpointCore::open_call(std::string_view peer, const CallOptions&
                       fmt::format("call label size {} exceeds the limit of {} bytes",
                                   options.label.size(), kMaxCallLabelSize));
   }
+  if (!has_valid_bitrates(options)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("min_bitrate {} and max_bitrate {} are not a range within {} to {} bit/s; set "
+                    "both to 0 for frames of a fixed size",
+                    options.min_bitrate, options.max_bitrate, kMinCallBitrate, kMaxCallBitrate));
+  }
   return normalize_deadline(options.deadline).and_then([&](Duration deadline) {
-    return implementation_->ensure_connection(peer).and_then([&](Connection* connection) {
-      return connection->open_call({deadline, options.label}, now);
-    });
+    CallOptions normalized = options;
+    normalized.deadline = deadline;
+    return implementation_->ensure_connection(peer).and_then(
+        [&](Connection* connection) { return connection->open_call(normalized, now); });
   });
 }
 
@@ -120,6 +128,12 @@ std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint 
   const Result<OpenCall> open = find_open_call(implementation_->get_connections(), call);
   if (!open) return std::nullopt;
   return open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
+}
+
+Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint /*now*/) const {
+  return find_open_call(implementation_->get_connections(), call).map([](const OpenCall& open) {
+    return open.call.entry.options.max_bitrate;
+  });
 }
 
 Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, TimePoint /*now*/) {

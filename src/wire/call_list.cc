@@ -12,6 +12,8 @@ namespace {
 /// Both ends may open `kMaxCallsPerPeer` calls concurrently.
 constexpr std::size_t kMaxEntryCount = 2 * kMaxCallsPerPeer;
 
+constexpr unsigned kPriorityBits = 2;
+
 std::uint32_t read_counter(ByteReader& reader) {
   const std::uint64_t value = reader.read_varint();
   if (value > INT32_MAX) reader.invalidate();
@@ -19,6 +21,12 @@ std::uint32_t read_counter(ByteReader& reader) {
 }
 
 }  // namespace
+
+bool has_valid_bitrates(const CallOptions& options) {
+  if (options.min_bitrate == 0) return options.max_bitrate == 0;
+  return kMinCallBitrate <= options.min_bitrate && options.min_bitrate <= options.max_bitrate &&
+         options.max_bitrate <= kMaxCallBitrate;
+}
 
 Bytes encode_call_list(const CallList& list) {
   std::array<std::uint8_t, kMaxDatagramSize> buffer{};
@@ -33,6 +41,9 @@ Bytes encode_call_list(const CallList& list) {
     writer.write_varint(call.revision);
     writer.write_varint(call.options.deadline / std::chrono::milliseconds(1));
     writer.write_sized_bytes(as_byte_view(call.options.label));
+    writer.write_varint(std::uint64_t{call.options.min_bitrate} << kPriorityBits |
+                        to_underlying(call.options.priority));
+    writer.write_varint(call.options.max_bitrate);
   }
   return {buffer.begin(), buffer.begin() + writer.get_size()};
 }
@@ -50,8 +61,12 @@ std::optional<CallList> decode_call_list(ByteView encoded) {
     CallEntry call{.number = CallNumber{read_counter(reader)}, .revision = read_counter(reader)};
     call.options.deadline = std::chrono::milliseconds(read_counter(reader));
     call.options.label = as_string_view(reader.read_sized_bytes(kMaxCallLabelSize));
-    if (call.options.deadline < kMinFrameDeadline || call.options.deadline > kMaxFrameDeadline ||
-        list.calls.size() == kMaxEntryCount) {
+    const std::uint32_t bitrate_and_priority = read_counter(reader);
+    call.options.min_bitrate = bitrate_and_priority >> kPriorityBits;
+    call.options.priority = static_cast<CallPriority>(bitrate_and_priority % (1 << kPriorityBits));
+    call.options.max_bitrate = read_counter(reader);
+    if (!has_valid_bitrates(call.options) || call.options.deadline < kMinFrameDeadline ||
+        call.options.deadline > kMaxFrameDeadline || list.calls.size() == kMaxEntryCount) {
       return std::nullopt;
     }
     list.calls.push_back(std::move(call));

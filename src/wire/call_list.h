@@ -30,6 +30,9 @@ struct CallList {
   std::vector<CallNumber> declined_numbers;
 };
 
+/// Returns whether the bitrates of `options` are both 0, or a range within the limits.
+[[nodiscard]] bool has_valid_bitrates(const CallOptions& options);
+
 [[nodiscard]] Bytes encode_call_list(const CallList& list);
 [[nodiscard]] std::optional<CallList> decode_call_list(ByteView encoded);
 
