@@ -1,4 +1,4 @@
-"""The simulated tower failure at the tag `baseline` and now, from today's scenario file."""
+"""The simulated tower failure at the baseline commit and now, from today's scenario file."""
 
 import argparse
 import os
@@ -12,20 +12,20 @@ from bench.sim.peak_table import list_values, print_table
 from bench.sim.simulator_runs import run_scenario, run_simulator
 
 SCENARIO = "peak_tower_failure"
-TAG = "baseline"
+BASELINE_COMMIT = "d6c43ce"
 
 
 def export_baseline() -> bytes | None:
-    """Returns the sources as a tar archive, or None without git or the tag."""
+    """Returns the sources as a tar archive, or None without git or the commit."""
     if shutil.which("git") is None:
         return None
-    command = ["git", "-C", str(SOURCE_DIRECTORY), "archive", TAG]
+    command = ["git", "-C", str(SOURCE_DIRECTORY), "archive", BASELINE_COMMIT]
     result = subprocess.run(command, capture_output=True, check=False)
     return result.stdout if result.returncode == 0 else None
 
 
 def build_simulator(archive: bytes) -> Path:
-    directory = BUILD_DIRECTORY / TAG
+    directory = BUILD_DIRECTORY / "baseline"
     directory.mkdir(exist_ok=True)
     subprocess.run(["tar", "--extract"], input=archive, cwd=directory, check=True)
     job_count = len(os.sched_getaffinity(0))
@@ -46,7 +46,7 @@ def main() -> int:
     arguments = parser.parse_args()
     archive = export_baseline()
     if archive is None:
-        print(f"Skipped: this is not a git clone with the tag {TAG}.")
+        print(f"Skipped: this is not a git clone with the commit {BASELINE_COMMIT}.")
         return EXIT_SKIPPED
 
     options = ["--scale", arguments.scale, "--seed", arguments.seed]
@@ -57,7 +57,7 @@ def main() -> int:
         for old, new in zip(old_values, new_values, strict=True)
     ]
     print(f"Simulated, {SCENARIO}, {' '.join(options)}\n")
-    print_table({TAG: old_values, "Now": new_values, f"Now / {TAG}": ratios})
+    print_table({BASELINE_COMMIT: old_values, "Now": new_values, "Ratio": ratios})
     return 0
 
 

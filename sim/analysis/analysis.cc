@@ -24,10 +24,12 @@ void add_observer_counts(const World& world, const ObserverRecord& observer, Sum
 
 Summary analyze_run(const World& world, const RunRecord& record) {
   Summary summary{.run_count = 1};
-  summary.ratios["file_link_utilization"];
+  for (const char* name : {"file_link_utilization", "on_time_ratio", "on_time_ratio_steady", "mean_frame_size", "mean_frame_size_steady"}) {
+    summary.ratios[name];
+  }
   for (const char* name :
-       {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "lost_frame_count",
-        "resume_ms", "gap_recovery_ms", "file_stall_ms", "reattach_ms", "check_link_share",
+       {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "impaired_span_ms", "impaired_span_talking_ms", "impaired_span_starting_ms", "lost_frame_count",
+        "gap_recovery_ms", "file_stall_ms", "reattach_ms", "reattach_talking_ms", "check_link_share", "move_bytes",
         "registration_ms", "redundancy_ms", "call_setup_ms"}) {
     summary.distributions[name];
   }
@@ -35,19 +37,18 @@ Summary analyze_run(const World& world, const RunRecord& record) {
     add_observer_counts(world, observer, summary);
 
   const ConnectionDirectory connections(record);
-  const AnalysisContext context{world, record, connections, summary};
+  const VoiceDemand demand(world, record);
+  const AnalysisContext context{world, record, connections, demand, summary};
   FrameTotals totals;
   for (Index stream = 0; stream < world.get_stream_count(); ++stream) {
     const StreamHistory history(world, record, stream);
-    measure_stream(context, history);
+    measure_frames(context, history, measure_stream(context, history), totals);
     measure_redundancy(context, history);
     measure_pathless_frames(context, history);
-    add_frame_totals(context, history, totals);
     check_stream(context, history);
   }
-  summary.set_ratio("on_time_ratio", totals.on_time_count, totals.feasible_count);
-  summary.set_ratio("on_time_ratio_steady", totals.steady_on_time_count,
-                    totals.steady_feasible_count);
+  measure_full_links(context, totals);
+  measure_moves(context);
   measure_phone_traffic(context, totals);
   measure_shared_links(context);
   measure_files(context);

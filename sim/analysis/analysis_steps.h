@@ -2,6 +2,7 @@
 
 #include "sim/analysis/connection_directory.h"
 #include "sim/analysis/stream_history.h"
+#include "sim/analysis/voice_demand.h"
 
 // The steps of `analyze_run`.
 
@@ -11,6 +12,7 @@ struct AnalysisContext {
   const World& world;
   const RunRecord& record;
   const ConnectionDirectory& connections;
+  const VoiceDemand& demand;
   Summary& summary;
 
   [[nodiscard]] Interval get_fault_window() const {
@@ -25,21 +27,22 @@ struct AnalysisContext {
 
 /// Sums over all streams, in the fault window unless the name says otherwise.
 struct FrameTotals {
-  double feasible_count = 0;
-  double on_time_count = 0;
-  double steady_feasible_count = 0;
-  double steady_on_time_count = 0;
   double srtp_bytes = 0;
   double steady_srtp_bytes = 0;
+  /// The SRTP bytes of the on-time frames that crossed each queue while it was full.
+  std::map<LinkQueue, double> full_queue_bytes;
 };
 
-/// Classifies the stream and adds its gap, resume, reattach and setup samples.
-void measure_stream(const AnalysisContext& context, const StreamHistory& history);
+/// Classifies the stream and adds its gap, span, reattach and setup samples. Returns the name of its class.
+std::string measure_stream(const AnalysisContext& context, const StreamHistory& history);
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history);
 /// Counts the frames with no feasible path, and those of them that a crew gateway could carry.
 void measure_pathless_frames(const AnalysisContext& context, const StreamHistory& history);
-void add_frame_totals(const AnalysisContext& context, const StreamHistory& history,
-                      FrameTotals& totals);
+/// Adds the stream's frames to the on-time ratios, the frame sizes and `totals`.
+void measure_frames(const AnalysisContext& context, const StreamHistory& history,
+                    const std::string& class_name, FrameTotals& totals);
+void measure_full_links(const AnalysisContext& context, const FrameTotals& totals);
+void measure_moves(const AnalysisContext& context);
 void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& totals);
 void measure_shared_links(const AnalysisContext& context);
 void measure_files(const AnalysisContext& context);

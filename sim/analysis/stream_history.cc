@@ -37,6 +37,18 @@ void append_failures(const Phone& phone, const Interval& interval,
 
 }  // namespace
 
+std::vector<Gap> group_frames(const std::vector<std::size_t>& lost_frames, std::size_t separation) {
+  std::vector<Gap> gaps;
+  for (const std::size_t frame : lost_frames) {
+    if (gaps.empty() || frame >= gaps.back().first_frame + gaps.back().frame_count + separation) {
+      gaps.push_back({.first_frame = frame});
+    }
+    gaps.back().frame_count = frame + 1 - gaps.back().first_frame;
+    ++gaps.back().lost_count;
+  }
+  return gaps;
+}
+
 StreamHistory::StreamHistory(const World& world, const RunRecord& record, Index stream)
     : world_(world),
       stream_(stream),
@@ -80,17 +92,28 @@ std::size_t StreamHistory::find_talkspurt_end(std::size_t frame) const {
   return end;
 }
 
-std::vector<Gap> StreamHistory::list_gaps(const Interval& interval) const {
-  std::vector<Gap> gaps;
+std::vector<std::size_t> StreamHistory::list_lost_frames(const Interval& interval) const {
+  std::vector<std::size_t> frames;
   const std::size_t end = find_frame(interval.end);
   for (std::size_t frame = find_frame(interval.start); frame < end; ++frame) {
-    if (is_on_time(frame)) continue;
-    if (gaps.empty() || gaps.back().first_frame + gaps.back().frame_count != frame) {
-      gaps.push_back({frame, 0});
-    }
-    ++gaps.back().frame_count;
+    if (!is_on_time(frame)) frames.push_back(frame);
   }
-  return gaps;
+  return frames;
+}
+
+const TruePath* StreamHistory::find_carrier(std::size_t frame) const {
+  const PathList& paths = get_period(submit_times_[frame]).paths;
+  if (paths.empty()) return nullptr;
+  const auto find_path = [&](const FramePath& used) {
+    return std::ranges::find_if(paths, [&](const TruePath& path) {
+      return path.sender.link == used.sender_link && path.receiver.link == used.receiver_link &&
+             (path.kind == PathKind::kLocal) == (used.kind == PathKind::kLocal);
+    });
+  };
+  const auto next = std::ranges::lower_bound(deliveries_, frame, {}, &DeliveredFrame::index);
+  auto path = next == deliveries_.end() ? paths.end() : find_path(next->path);
+  if (path == paths.end() && next != deliveries_.begin()) path = find_path(std::prev(next)->path);
+  return &*(path != paths.end() ? path : std::ranges::min_element(paths, {}, &TruePath::delay));
 }
 
 std::vector<Interval> StreamHistory::list_episodes(RunTime start) const {

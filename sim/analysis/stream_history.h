@@ -7,15 +7,22 @@
 
 namespace roamlink::sim {
 
-/// A run of consecutive frames that were not delivered on time.
+/// This many consecutive on-time frames end an impaired span.
+inline constexpr std::size_t kRecoveryFrameCount = 10;
+
+/// Consecutive frames of which the first and the last were not delivered on time.
 struct Gap {
   std::size_t first_frame = 0;
   std::size_t frame_count = 0;
+  std::size_t lost_count = 0;
 
   [[nodiscard]] Duration get_length() const {
     return static_cast<int>(frame_count) * kFrameInterval;
   }
 };
+
+/// Groups the ascending `lost_frames`. `separation` other frames in a row end a group.
+[[nodiscard]] std::vector<Gap> group_frames(const std::vector<std::size_t>& lost_frames, std::size_t separation);
 
 /// The frames of one stream, and the true paths between its phones.
 class StreamHistory {
@@ -43,7 +50,18 @@ class StreamHistory {
   /// Returns the index after the last frame of the talkspurt that contains `frame`.
   [[nodiscard]] std::size_t find_talkspurt_end(std::size_t frame) const;
   /// Returns the gaps among the frames submitted in `interval`.
-  [[nodiscard]] std::vector<Gap> list_gaps(const Interval& interval) const;
+  [[nodiscard]] std::vector<Gap> list_gaps(const Interval& interval) const {
+    return group_frames(list_lost_frames(interval), 1);
+  }
+  /// Returns the spans from a lost frame to the next kRecoveryFrameCount on-time frames.
+  [[nodiscard]] std::vector<Gap> list_impaired_spans(const Interval& interval) const {
+    return group_frames(list_lost_frames(interval), kRecoveryFrameCount);
+  }
+  /// Returns the frames submitted in `interval` that were not delivered on time.
+  [[nodiscard]] std::vector<std::size_t> list_lost_frames(const Interval& interval) const;
+  /// Returns the feasible path that carries `frame`, or null: that of the next delivered frame, or
+  /// else that of the previous one, or else the one with the least delay.
+  [[nodiscard]] const TruePath* find_carrier(std::size_t frame) const;
 
   /// Splits the time from `start` into the longest intervals in which one path stays feasible.
   [[nodiscard]] std::vector<Interval> list_episodes(RunTime start) const;

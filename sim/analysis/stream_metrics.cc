@@ -3,7 +3,8 @@
 namespace roamlink::sim {
 namespace {
 
-constexpr Duration kMinTalkForResume = 300ms;
+constexpr Duration kMinTalkForRecovery = 300ms;
+constexpr std::size_t kFramesPerSecond = 1s / kFrameInterval;
 
 struct Wait {
   Duration length{};
@@ -21,20 +22,22 @@ class StreamMeter {
         window_(context.get_fault_window()),
         deadline_(context.world.scenario.voice.deadline) {}
 
-  void measure() {
+  std::string measure() {
     const Call& call = context_.world.calls[history_.get_stream() / 2];
-    count_stream("total");
+    ++context_.summary.stream_counts["total"];
     if (call.is_new_call) {
       measure_new_call();
     } else if (call.start >= window_.start || call.end <= window_.start) {
-      count_stream("excluded_not_open_at_fault");
+      class_name_ = "excluded_not_open_at_fault";
     } else {
       measure_established_stream();
     }
+    ++context_.summary.stream_counts[class_name_];
+    add_longest_span("impaired_span_steady_ms", context_.get_steady_window());
+    return class_name_;
   }
 
  private:
-  void count_stream(const std::string& name) { ++context_.summary.stream_counts[name]; }
   void add_sample(const std::string& name, const Sample& sample) {
     context_.summary.distributions[name].add(sample);
   }
@@ -42,10 +45,17 @@ class StreamMeter {
     add_sample(name, history_.make_sample(wait.length, wait.start, wait.is_lower_bound));
   }
 
+  /// Adds nothing if the stream is silent throughout `interval`.
+  void add_longest_span(const std::string& name, const Interval& interval) {
+    if (history_.find_frame(interval.start) == history_.find_frame(interval.end)) return;
+    const Gap span = find_longest_gap(history_.list_impaired_spans(interval));
+    add_sample(name, history_.make_sample(span.get_length(), get_start(span)));
+  }
+
   void measure_established_stream() {
     const RunTime last_healthy_time = std::max(window_.start - 1ns, RunTime::zero());
     if (history_.get_period(last_healthy_time).paths.empty()) {
-      count_stream("excluded_no_feasible_path_before_fault");
+      class_name_ = "excluded_no_feasible_path_before_fault";
       return;
     }
     const std::vector<Interval> episodes = history_.list_episodes(last_healthy_time);
@@ -59,10 +69,11 @@ class StreamMeter {
       measure_hit({*hit_time, window_end});
     } else {
       const bool has_prior_frame = find_last_delivery(window_.start) != nullptr;
-      count_stream(has_prior_frame ? "not_hit" : "excluded_no_frame_before_fault");
+      class_name_ = has_prior_frame ? "not_hit" : "excluded_no_frame_before_fault";
       if (history_.find_frame(window_.start) == history_.find_frame(window_.end)) return;
       const Gap gap = find_longest_gap(history_.list_gaps(window_));
       add_sample("audio_gap_not_hit_ms", history_.make_sample(gap.get_length(), get_start(gap)));
+      add_longest_span("impaired_span_not_hit_ms", window_);
     }
   }
 
@@ -97,28 +108,37 @@ class StreamMeter {
     const Interval frame_window{window.start - deadline_, window.end};
     const std::size_t first_frame = history_.find_frame(window.start);
     if (first_frame == history_.find_frame(window.end)) {
-      count_stream("excluded_hit_but_silent");
+      class_name_ = "excluded_hit_but_silent";
       return;
     }
     const bool is_talking = !history_.starts_talkspurt(first_frame);
-    count_stream(is_talking ? "hit_talking" : "hit_starting");
+    class_name_ = is_talking ? "hit_talking" : "hit_starting";
 
-    const std::vector<Gap> gaps = history_.list_gaps(frame_window);
-    const Gap gap = find_longest_gap(gaps);
-    const Sample gap_sample = history_.make_sample(gap.get_length(), get_start(gap));
-    add_sample("audio_gap_ms", gap_sample);
-    add_sample(is_talking ? "audio_gap_talking_ms" : "audio_gap_starting_ms", gap_sample);
-    Sample lost_frames = history_.make_sample({}, window.start);
-    for (const Gap& each : gaps) lost_frames.value += static_cast<double>(each.frame_count);
-    add_sample("lost_frame_count", lost_frames);
-    measure_resume(first_frame, gap);
+    const std::string suffix = is_talking ? "_talking_ms" : "_starting_ms";
+    const Gap gap = find_longest_gap(history_.list_gaps(frame_window));
+    for (const std::string& ending : {std::string("_ms"), suffix}) {
+      add_sample("audio_gap" + ending, history_.make_sample(gap.get_length(), get_start(gap)));
+      add_longest_span("impaired_span" + ending, frame_window);
+    }
+    if (is_talking) measure_loss(history_.list_lost_frames(frame_window), window.start);
+    measure_recovery(first_frame, gap);
   }
 
-  void measure_resume(std::size_t first_frame, const Gap& gap) {
-    const RunTime first_time = submit_times_[first_frame];
+  void measure_loss(const std::vector<std::size_t>& lost_frames, RunTime time) {
+    Sample sample = history_.make_sample({}, time);
+    sample.value = static_cast<double>(lost_frames.size());
+    add_sample("lost_frame_count", sample);
+    std::ptrdiff_t worst_count = 0;
+    for (auto first = lost_frames.begin(); first != lost_frames.end(); ++first) {
+      worst_count = std::max(worst_count, std::lower_bound(first, lost_frames.end(), *first + kFramesPerSecond) - first);
+    }
+    sample.value = static_cast<double>(worst_count) / kFramesPerSecond;
+    add_sample("worst_second_loss_ratio", sample);
+  }
+
+  void measure_recovery(std::size_t first_frame, const Gap& gap) {
     const std::size_t talk_end = history_.find_talkspurt_end(first_frame);
-    if (submit_times_[talk_end - 1] + kFrameInterval - first_time < kMinTalkForResume) {
-      count_stream("hit_without_talk_for_resume");
+    if (submit_times_[talk_end - 1] + kFrameInterval - submit_times_[first_frame] < kMinTalkForRecovery) {
       return;
     }
     const std::size_t next_frame = std::max(first_frame, gap.first_frame + gap.frame_count);
@@ -126,11 +146,6 @@ class StreamMeter {
     const bool is_cut_short = next_frame != first_frame && (next_frame == submit_times_.size() ||
                                                             history_.starts_talkspurt(next_frame));
     const DeliveredFrame* delivery = is_cut_short ? nullptr : history_.find_delivery(next_frame);
-    const RunTime end_time =
-        delivery != nullptr ? history_.get_delivery_time(*delivery)
-                            : submit_times_[std::max(next_frame, first_frame + 1) - 1] + deadline_;
-    add_sample("resume_ms",
-               history_.make_sample(end_time - first_time, first_time, delivery == nullptr));
 
     // The silences within a gap that spans talkspurts do not count.
     const std::size_t gap_start =
@@ -170,7 +185,7 @@ class StreamMeter {
 
   void measure_reattach(const std::vector<Interval>& episodes) {
     if (episodes.size() == 1 || episodes[1].start >= context_.world.scenario.duration) {
-      count_stream("excluded_no_feasible_path_after_fault");
+      class_name_ = "excluded_no_feasible_path_after_fault";
       return;
     }
     std::optional<Wait> longest;
@@ -178,7 +193,7 @@ class StreamMeter {
       const std::optional<Wait> wait = measure_wait(episodes[index], episodes[index - 1].end);
       if (wait && (!longest || wait->length > longest->length)) longest = wait;
     }
-    count_stream(longest ? "reattached" : "excluded_reattached_but_silent");
+    class_name_ = longest ? "reattached" : "excluded_reattached_but_silent";
     if (!longest) return;
     add_wait("reattach_ms", *longest);
     if (longest->was_talking) add_wait("reattach_talking_ms", *longest);
@@ -187,7 +202,7 @@ class StreamMeter {
   void measure_new_call() {
     const RunTime open_time = context_.record.call_ends[history_.get_stream()].first_open_time;
     if (history_.get_stream() % 2 == 1 || open_time == kEndOfTime) {
-      count_stream("excluded_new_call_callee");
+      class_name_ = "excluded_new_call_callee";
       return;
     }
     // The observation ends with the first talkspurt, so that silence does not count as setup time.
@@ -201,13 +216,13 @@ class StreamMeter {
     std::vector<Interval> episodes = history_.list_episodes(open_time);
     std::erase_if(episodes, [&](const Interval& episode) { return episode.start >= end_time; });
     if (episodes.empty()) {
-      count_stream("excluded_new_call_no_feasible_path");
+      class_name_ = "excluded_new_call_no_feasible_path";
       return;
     }
     const bool is_delayed = episodes.front().start > open_time;
-    count_stream(is_delayed            ? "new_call_no_path_at_open"
+    class_name_ = is_delayed            ? "new_call_no_path_at_open"
                  : episodes.size() > 1 ? "new_call_path_lost_during_setup"
-                                       : "new_call");
+                                       : "new_call";
     Wait longest;
     for (const Interval& episode : episodes) {
       const Wait wait{std::min(episode.end, end_time) - episode.start, episode.start,
@@ -223,33 +238,13 @@ class StreamMeter {
   std::span<const RunTime> submit_times_;
   Interval window_;
   Duration deadline_;
+  std::string class_name_;
 };
 
 }  // namespace
 
-void measure_stream(const AnalysisContext& context, const StreamHistory& history) {
-  StreamMeter(context, history).measure();
-}
-
-void add_frame_totals(const AnalysisContext& context, const StreamHistory& history,
-                      FrameTotals& totals) {
-  const Interval fault_window = context.get_fault_window();
-  const std::span<const RunTime> submit_times = history.get_submit_times();
-  const std::size_t end_frame = history.find_frame(fault_window.end);
-  for (std::size_t frame = history.find_frame(context.get_steady_window().start); frame < end_frame;
-       ++frame) {
-    // A lost frame is priced in the address family of the next delivered one.
-    const DeliveredFrame* delivery = history.find_delivery(frame);
-    const AddressFamily family =
-        delivery != nullptr ? delivery->path.sender_family : AddressFamily::kIpv4;
-    const bool is_steady = submit_times[frame] < fault_window.start;
-    (is_steady ? totals.steady_srtp_bytes : totals.srtp_bytes) +=
-        static_cast<double>(get_srtp_size(context.world.scenario.voice.frame_size, family));
-    if (history.get_period(submit_times[frame]).paths.empty()) continue;
-    ++(is_steady ? totals.steady_feasible_count : totals.feasible_count);
-    if (history.is_on_time(frame))
-      ++(is_steady ? totals.steady_on_time_count : totals.on_time_count);
-  }
+std::string measure_stream(const AnalysisContext& context, const StreamHistory& history) {
+  return StreamMeter(context, history).measure();
 }
 
 }  // namespace roamlink::sim

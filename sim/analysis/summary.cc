@@ -12,6 +12,12 @@ double Distribution::get_percentile(double share) const {
   return samples_[std::clamp<std::size_t>(rank, 1, samples_.size()) - 1].value;
 }
 
+double Distribution::get_mean() const {
+  double sum = 0;
+  for (const Sample& sample : samples_) sum += sample.value;
+  return sum / static_cast<double>(samples_.size());
+}
+
 std::optional<double> Summary::find_ratio(std::string_view name) const {
   const auto entry = ratios.find(name);
   if (entry == ratios.end() || entry->second.denominator <= 0) return std::nullopt;
@@ -27,10 +33,7 @@ void Summary::merge(const Summary& other) {
     }
     distribution.sort();
   }
-  for (const auto& [name, ratio] : other.ratios) {
-    ratios[name].numerator += ratio.numerator;
-    ratios[name].denominator += ratio.denominator;
-  }
+  for (const auto& [name, ratio] : other.ratios) ratios[name].add(ratio);
   for (const auto& [name, count] : other.stream_counts) stream_counts[name] += count;
   for (const auto& [name, count] : other.counts) counts[name] += count;
   add_counts(sent_bytes, other.sent_bytes);

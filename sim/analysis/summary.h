@@ -26,6 +26,8 @@ class Distribution {
   [[nodiscard]] std::size_t get_count() const { return samples_.size(); }
   /// The nearest-rank percentile. Precondition: sorted and not empty; 0 < `share` <= 1.
   [[nodiscard]] double get_percentile(double share) const;
+  /// Precondition: not empty.
+  [[nodiscard]] double get_mean() const;
   /// In ascending order of value once sorted.
   [[nodiscard]] const std::vector<Sample>& get_samples() const { return samples_; }
 
@@ -36,6 +38,11 @@ class Distribution {
 struct Ratio {
   double numerator = 0;
   double denominator = 0;
+
+  void add(const Ratio& other) {
+    numerator += other.numerator;
+    denominator += other.denominator;
+  }
 };
 
 inline constexpr std::array<std::string_view, 4> kPhaseNames = {"warm_up", "steady", "fault",

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kTalkTail = 200ms;
 constexpr std::size_t kBucketsPerSecond = 1s / kBucketLength;
 
-std::size_t get_bucket(RunTime time) { return static_cast<std::size_t>(time / kBucketLength); }
-
 /// For each peer of one phone, the buckets of time in which a call with it talks in either
 /// direction.
 class TalkMap {

@@ -75,8 +75,7 @@ void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, 
 }
 
 void Partition::record_drop(const Datagram& datagram, DropCause cause, RunTime now) {
-  ++observer_record_
-        .drop_counts[to_underlying(cause)][to_underlying(datagram.origin.traffic_class)];
+  observer_record_.add_drop(datagram, cause);
   trace_.add_datagram(datagram, cause, now);
 }
 

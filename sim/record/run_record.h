@@ -12,6 +12,10 @@
 
 namespace roamlink::sim {
 
+[[nodiscard]] inline std::size_t get_bucket(RunTime time) {
+  return static_cast<std::size_t>(time / kBucketLength);
+}
+
 /// The links that the delivered copy of a frame crossed.
 struct FramePath {
   LinkId sender_link{};
@@ -39,6 +43,8 @@ struct CallEndRecord {
   std::vector<RunTime> connect_times;
   std::vector<CallClosure> closures;
   std::vector<RunTime> submit_times;
+  std::vector<std::uint16_t> frame_sizes;  ///< Indexed like `submit_times`.
+  std::vector<RunTime> refusal_times;  ///< Of each TalkspurtRefusedEvent.
   /// The frames of the opposite stream, in ascending order of index.
   std::vector<DeliveredFrame> deliveries;
 };
@@ -86,6 +92,15 @@ struct TrafficSample {
   std::uint32_t bucket = 0;
   std::uint32_t check_bytes = 0;
   std::uint32_t total_bytes = 0;
+  std::uint32_t control_bytes = 0;  ///< All but voice and feedback.
+};
+
+/// A voice datagram that the network or a server dropped.
+struct VoiceDrop {
+  RunTime send_time{};
+  Index sender = 0;
+  ConnectionId connection_id{};
+  DropCause cause{};
 };
 
 struct PhoneRecord {
@@ -106,6 +121,9 @@ struct ObserverRecord {
   std::uint64_t relayed_media_count = 0;
   std::uint64_t arrived_media_count = 0;
   DropCounts drop_counts{};
+  std::vector<VoiceDrop> voice_drops;
+
+  void add_drop(const Datagram& datagram, DropCause cause);
 };
 
 struct ServerRecord {

@@ -28,6 +28,8 @@ Json format_distribution(const Distribution& distribution) {
   json["p50"] = round_value(distribution.get_percentile(0.5));
   json["p99"] = round_value(distribution.get_percentile(0.99));
   json["max"] = round_value(distribution.get_percentile(1));
+  json["min"] = round_value(distribution.get_samples().front().value);
+  json["mean"] = round_value(distribution.get_mean());
   const auto lower_bound_count =
       std::ranges::count(distribution.get_samples(), true, &Sample::is_lower_bound);
   if (lower_bound_count > 0) json["lower_bound_count"] = lower_bound_count;

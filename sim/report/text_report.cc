@@ -101,20 +101,20 @@ void append_faults(const World& world, const TraceOptions& options,
 }  // namespace
 
 std::vector<std::string> format_summary_text(const Json& summary) {
-  constexpr std::string_view kRowFormat = "{:<34}{:>10}{:>10}{:>10}{:>10}";
+  constexpr std::string_view kRowFormat = "{:<42}{:>10}{:>10}{:>10}{:>10}{:>10}";
   std::vector<std::string> lines = {
-      fmt::format(kRowFormat, "metric", "count", "p50", "p99", "max")};
+      fmt::format(kRowFormat, "metric", "count", "mean", "p50", "p99", "max")};
   for (const auto& [name, value] : summary.items()) {
     if (name == "event" || (value.is_object() && value.empty())) continue;
     if (value.contains("p99")) {
-      lines.push_back(fmt::format(kRowFormat, name, format_value(value["count"]),
+      lines.push_back(fmt::format(kRowFormat, name, format_value(value["count"]), format_value(value.value("mean", Json())),
                                   format_value(value["p50"]), format_value(value["p99"]),
                                   format_value(value["max"])));
       if (value.contains("lower_bound_count")) {
         lines.back() += fmt::format("  ({} lower bounds)", value["lower_bound_count"].dump());
       }
     } else if (!value.is_object()) {
-      lines.push_back(fmt::format("{:<34}{:>10}", name, format_value(value)));
+      lines.push_back(fmt::format("{:<42}{:>10}", name, format_value(value)));
     } else if (value.front().is_object()) {
       lines.push_back(name);
       for (const auto& [row, fields] : value.items())

@@ -93,7 +93,7 @@ struct Population {
   TimeRange start;
 };
 
-enum class Pairing : std::uint8_t { kCrew, kUniform, kZipf, kInOrder };
+enum class Pairing : std::uint8_t { kCrew, kUniform, kZipf, kInOrder, kDisjoint };
 
 /// The fields that calls, transfers and lookups share.
 struct SessionGroup {
@@ -111,6 +111,7 @@ struct CallGroup : SessionGroup {
   std::optional<TimeRange> duration;
   std::optional<double> talk_share;
   bool is_new_call = false;
+  double emergency_share = 0;
 };
 
 struct TransferGroup : SessionGroup {
@@ -214,6 +215,7 @@ struct RegistryLoadSettings {
 
 struct VoiceSettings {
   std::size_t frame_size = 80;
+  std::size_t min_frame_size = 80;
   Duration deadline = kDefaultFrameDeadline;
   double talk_share = 0.1;
   Duration talkspurt_median = 3s;
@@ -221,6 +223,8 @@ struct VoiceSettings {
   bool marks_talkspurt_end = true;
   RunTime start{};
   Duration radio_check{};
+
+  [[nodiscard]] bool is_elastic() const { return min_frame_size < frame_size; }
 };
 
 struct MeasurementSettings {

@@ -19,7 +19,7 @@ constexpr Bounds kPathDelayBounds{0.1, 10'000};
 constexpr Bounds kRateBounds{0.001, 1e6};
 
 constexpr std::array<std::string_view, 4> kLinkKindNames = {"wifi", "cellular", "mesh", "wired"};
-constexpr std::array<std::string_view, 4> kPairingNames = {"crew", "uniform", "zipf", "in_order"};
+constexpr std::array<std::string_view, 5> kPairingNames = {"crew", "uniform", "zipf", "in_order", "disjoint"};
 
 void read_impairments(TableReader& reader, LinkProfile& profile) {
   reader.read("delay_ms", profile.delay, kPathDelayBounds);
@@ -146,8 +146,9 @@ void read_session_group(const std::string& name, TableReader& reader, const Scen
   group.to_population = group.from_population;
   reader.read_choice("to", group.to_population, population_names);
   reader.read_choice("pairing", group.pairing, kPairingNames);
-  if (group.pairing == Pairing::kCrew && group.to_population != group.from_population) {
-    reader.throw_error("pairing", "\"crew\" requires `to` to equal `from`");
+  if ((group.pairing == Pairing::kCrew || group.pairing == Pairing::kDisjoint) &&
+      group.to_population != group.from_population) {
+    reader.throw_error("pairing", fmt::format("\"{}\" requires `to` to equal `from`", kPairingNames[static_cast<std::size_t>(group.pairing)]));
   }
   reader.read("zipf_exponent", group.zipf_exponent, {0, 5});
   reader.read("start_s", group.start, kTimeBounds);
@@ -161,6 +162,7 @@ void read_sessions(TableReader& root, Scenario& scenario, double scale) {
     reader.read("duration_s", group.duration, {0.001, kMaxDurationSeconds});
     reader.read("talk_share", group.talk_share, kShareBounds);
     reader.read("is_new_call", group.is_new_call);
+    reader.read("emergency_share", group.emergency_share, kShareBounds);
   });
   root.read_named_tables("transfers", [&](const std::string& name, TableReader& reader) {
     TransferGroup& group = scenario.transfer_groups.emplace_back();
@@ -196,6 +198,8 @@ void read_registry_load(TableReader& reader, RegistryLoadSettings& load) {
 
 void read_voice(TableReader& reader, VoiceSettings& voice) {
   reader.read("frame_size", voice.frame_size, {16, kMaxFrameSize});
+  voice.min_frame_size = voice.frame_size;
+  reader.read("min_frame_size", voice.min_frame_size, {16, static_cast<double>(voice.frame_size)});
   reader.read("deadline_ms", voice.deadline,
               {to_milliseconds(kMinFrameDeadline), to_milliseconds(kMaxFrameDeadline)});
   reader.read("talk_share", voice.talk_share, kShareBounds);

@@ -156,6 +156,7 @@ void CallWorkload::submit_frame(CallEnd& end, const Instant& now) {
       const FrameOptions options{.ends_talkspurt = voice.marks_talkspurt_end &&
                                                    end.schedule.is_last_of_talkspurt()};
       record.submit_times.push_back(now.time);
+      record.frame_sizes.push_back(static_cast<std::uint16_t>(payload.size()));
       context_.add_trace(end.peer, now.time, "SUBMIT frame {}{}", stamp.index,
                          options.ends_talkspurt ? " (ends talkspurt)" : "");
       // A refused frame counts as submitted and lost.

@@ -13,7 +13,7 @@ void record_frame(const ApplicationContext& context, Index stream, const Receive
                   const FramePath* path, RunTime now) {
   const Index sender = context.world.get_sender(stream);
   const std::optional<FrameStamp> stamp =
-      read_frame_payload(frame.payload, context.world.scenario.voice.frame_size);
+      read_frame_payload(frame.payload);
   if (!stamp) {
     context.add_violation(Check::kCorruptFrame, now, sender,
                           fmt::format("frame with sequence {}", frame.sequence));

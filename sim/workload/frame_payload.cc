@@ -15,17 +15,17 @@ using StampBytes = std::array<std::uint8_t, sizeof(FrameStamp)>;
 void write_frame_payload(const FrameStamp& stamp, MutableByteView payload) {
   std::ranges::copy(std::bit_cast<StampBytes>(stamp), payload.begin());
   const std::uint64_t seed = mix_bits((std::uint64_t{stamp.stream} << 32) | stamp.index) +
-                             static_cast<std::uint64_t>(stamp.submit_time.count());
+                             static_cast<std::uint64_t>(stamp.submit_time.count()) + mix_bits(payload.size());
   generate_synthetic_content(seed, 0, payload.subspan(sizeof(FrameStamp)));
 }
 
-std::optional<FrameStamp> read_frame_payload(ByteView payload, std::size_t frame_size) {
-  if (payload.size() != frame_size) return std::nullopt;
+std::optional<FrameStamp> read_frame_payload(ByteView payload) {
+  if (payload.size() < sizeof(FrameStamp) || payload.size() > kMaxFrameSize) return std::nullopt;
   StampBytes stamp_bytes{};
   std::ranges::copy(payload.first(stamp_bytes.size()), stamp_bytes.begin());
   const auto stamp = std::bit_cast<FrameStamp>(stamp_bytes);
   std::array<std::uint8_t, kMaxFrameSize> buffer;  // NOLINT: the next line fills the part in use.
-  const MutableByteView expected_payload(buffer.data(), frame_size);
+  const MutableByteView expected_payload(buffer.data(), payload.size());
   write_frame_payload(stamp, expected_payload);
   if (!std::ranges::equal(payload, expected_payload)) return std::nullopt;
   return stamp;

@@ -6,7 +6,7 @@
 
 namespace roamlink::sim {
 
-/// What a frame says about itself. The rest of its payload is a function of these fields.
+/// What a frame says about itself. The rest of its payload is a function of these fields and its size.
 struct FrameStamp {
   Index stream = 0;
   std::uint32_t index = 0;
@@ -15,8 +15,7 @@ struct FrameStamp {
 
 /// Precondition: `payload` has at least `sizeof(FrameStamp)` bytes.
 void write_frame_payload(const FrameStamp& stamp, MutableByteView payload);
-/// Returns nothing unless `payload` is an unchanged frame of `frame_size` bytes.
-[[nodiscard]] std::optional<FrameStamp> read_frame_payload(ByteView payload,
-                                                           std::size_t frame_size);
+/// Returns nothing unless `payload` is an unchanged frame.
+[[nodiscard]] std::optional<FrameStamp> read_frame_payload(ByteView payload);
 
 }  // namespace roamlink::sim

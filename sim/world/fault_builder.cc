@@ -161,7 +161,8 @@ class FaultBuilder {
     Interval outage = victim.interval;
     std::optional<std::size_t> next_profile;
     if (failure.has_new_address) next_profile = link.epochs.front().profile;
-    if (failure.reattach_profile && !has_other_uplink(victim.phone, link, outage.start)) {
+    const bool reattaches = failure.reattach_profile && !has_other_uplink(victim.phone, link, outage.start);
+    if (reattaches) {
       next_profile = failure.reattach_profile;
       outage.end = outage.start + sampler_.draw(failure.reattach_delay);
     }
@@ -177,6 +178,10 @@ class FaultBuilder {
     if (is_permanent || next_profile) record_change(released_, victim.phone, link, outage.start);
     if (!is_permanent && next_profile) {
       move_link(victim.phone, link, static_cast<Index>(*next_profile), outage.end);
+    }
+    if (reattaches && failure.has_new_address && victim.interval.end > outage.end &&
+        victim.interval.end < kEndOfTime) {
+      move_link(victim.phone, link, link.epochs.front().profile, victim.interval.end);
     }
   }
 

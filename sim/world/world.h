@@ -169,6 +169,7 @@ struct Call : Session {
   RunTime end = kEndOfTime;
   double talk_share = 0;
   bool is_new_call = false;
+  bool is_emergency = false;
 };
 
 struct Transfer : Session {

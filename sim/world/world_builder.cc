@@ -12,6 +12,7 @@ namespace {
 
 /// Keeps a shared link usable in a world so small that almost no voice crosses it.
 constexpr double kMinSharedBitsPerSecond = 1e6;
+constexpr double kMinSharedVoiceBitsPerSecond = 0.6e6;
 
 LocalClock draw_clock(const Scenario& scenario, Sampler& sampler) {
   const double max_drift = scenario.max_clock_drift_ppm * 1e-6;
@@ -122,12 +123,10 @@ void size_shared_links(World& world) {
     const LinkProfile& profile = scenario.link_profiles[link.profile];
     if (profile.shared_rate_mbit_s > 0) {
       link.bits_per_second = profile.shared_rate_mbit_s * 1e6;
+    } else if (profile.shared_kbit_s_per_phone > 0) {
+      link.bits_per_second = std::max(profile.shared_kbit_s_per_phone * 1e3 * phone_counts[index], kMinSharedBitsPerSecond);
     } else {
-      link.bits_per_second =
-          std::max(profile.shared_kbit_s_per_phone > 0
-                       ? profile.shared_kbit_s_per_phone * 1e3 * phone_counts[index]
-                       : voice_bits_per_second[index] / profile.shared_voice_load,
-                   kMinSharedBitsPerSecond);
+      link.bits_per_second = std::max(voice_bits_per_second[index], kMinSharedVoiceBitsPerSecond) / profile.shared_voice_load;
     }
   }
 }

@@ -9,14 +9,17 @@ import pytest
 SCENARIO = Path(__file__).resolve().parents[2] / "scenarios" / "clean_wifi_failure.toml"
 DISTRIBUTIONS = (
     "audio_gap_ms",
-    "resume_ms",
+    "impaired_span_talking_ms",
+    "lost_frame_count",
+    "gap_recovery_ms",
+    "move_bytes",
     "reattach_ms",
     "check_link_share",
     "registration_ms",
     "redundancy_ms",
     "call_setup_ms",
 )
-SCALARS = ("on_time_ratio", "air_byte_ratio", "check_bits_per_s", "file_link_utilization")
+SCALARS = ("on_time_ratio", "mean_frame_size", "mean_frame_size_steady", "air_byte_ratio", "check_bits_per_s", "file_link_utilization")
 
 
 @pytest.fixture

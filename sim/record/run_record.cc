@@ -1,0 +1,15 @@
+#include "sim/record/run_record.h"
+
+#include "sim/network/gateway_tracker.h"
+
+namespace roamlink::sim {
+
+void ObserverRecord::add_drop(const Datagram& datagram, DropCause cause) {
+  DatagramOrigin origin = datagram.origin;
+  ++drop_counts[to_underlying(cause)][to_underlying(origin.traffic_class)];
+  if (origin.traffic_class != TrafficClass::kVoice || !origin.connection_id) return;
+  restore_first_hop(origin);
+  voice_drops.push_back({origin.send_time, origin.phone, *origin.connection_id, cause});
+}
+
+}  // namespace roamlink::sim
