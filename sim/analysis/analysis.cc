@@ -24,13 +24,15 @@ void add_observer_counts(const World& world, const ObserverRecord& observer, Sum
 
 Summary analyze_run(const World& world, const RunRecord& record) {
   Summary summary{.run_count = 1};
-  for (const char* name : {"file_link_utilization", "on_time_ratio", "on_time_ratio_steady", "mean_frame_size", "mean_frame_size_steady"}) {
+  for (const char* name : {"file_link_utilization", "on_time_ratio", "on_time_ratio_steady",
+                           "mean_frame_size", "mean_frame_size_steady"}) {
     summary.ratios[name];
   }
   for (const char* name :
-       {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "impaired_span_ms", "impaired_span_talking_ms", "impaired_span_starting_ms", "lost_frame_count",
-        "gap_recovery_ms", "file_stall_ms", "reattach_ms", "reattach_talking_ms", "check_link_share", "move_bytes",
-        "registration_ms", "redundancy_ms", "call_setup_ms"}) {
+       {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "impaired_span_ms",
+        "impaired_span_talking_ms", "impaired_span_starting_ms", "lost_frame_count",
+        "gap_recovery_ms", "file_stall_ms", "reattach_ms", "reattach_talking_ms",
+        "check_link_share", "move_bytes", "registration_ms", "redundancy_ms", "call_setup_ms"}) {
     summary.distributions[name];
   }
   for (const ObserverRecord& observer : record.observers)

@@ -33,7 +33,8 @@ struct FrameTotals {
   std::map<LinkQueue, double> full_queue_bytes;
 };
 
-/// Classifies the stream and adds its gap, span, reattach and setup samples. Returns the name of its class.
+/// Classifies the stream and adds its gap, span, reattach and setup samples. Returns the name of
+/// its class.
 std::string measure_stream(const AnalysisContext& context, const StreamHistory& history);
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history);
 /// Counts the frames with no feasible path, and those of them that a crew gateway could carry.

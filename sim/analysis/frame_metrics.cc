@@ -40,7 +40,7 @@ Ratio sum_frame_sizes(const AnalysisContext& context, const StreamHistory& histo
   for (const DeliveredFrame& frame : history.get_deliveries()) {
     if (history.is_on_time(frame.index) && window.contains(end.submit_times[frame.index]) &&
         (includes_local_paths || frame.path.kind != PathKind::kLocal)) {
-      sizes.add({static_cast<double>(end.frame_sizes[frame.index]), 1});
+      sizes.add({static_cast<double>(frame.size), 1});
     }
   }
   return sizes;
@@ -71,8 +71,8 @@ bool add_full_queue_bytes(const AnalysisContext& context, const StreamHistory& h
       if (!context.demand.is_full(queue, get_bucket(time))) continue;
       crosses_full_link = true;
       if (!history.is_on_time(frame)) continue;
-      totals.full_queue_bytes[queue] +=
-          static_cast<double>(get_srtp_size(end.frame_sizes[frame], AddressFamily::kIpv4));
+      totals.full_queue_bytes[queue] += static_cast<double>(
+          get_srtp_size(history.find_delivery(frame)->size, AddressFamily::kIpv4));
     }
   }
   return crosses_full_link;
@@ -107,7 +107,8 @@ void measure_frames(const AnalysisContext& context, const StreamHistory& history
   const bool crosses_full_link = add_full_queue_bytes(context, history, totals);
   if (refusal_count > 0) add_overlapping_class("refused");
   if (crosses_full_link) add_overlapping_class("full_link");
-  if (context.world.calls[history.get_stream() / 2].is_emergency) add_overlapping_class("emergency");
+  if (context.world.calls[history.get_stream() / 2].is_emergency)
+    add_overlapping_class("emergency");
 
   if (on_time.denominator < kMinJudgedFrameCount) return;
   const Ratio usable{on_time.numerator >= kMinUsableRatio * on_time.denominator ? 1.0 : 0.0, 1};

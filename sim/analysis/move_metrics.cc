@@ -53,7 +53,8 @@ bool has_only_silent_calls(const AnalysisContext& context, Index phone, const In
   return phone_data.transfers.empty() && std::ranges::none_of(phone_data.calls, [&](Index call) {
            return context.world.calls[call].start >= interval.start ||
                   std::ranges::any_of(std::array{2 * call, 2 * call + 1}, [&](Index stream) {
-                    const std::vector<RunTime>& times = context.record.call_ends[stream].submit_times;
+                    const std::vector<RunTime>& times =
+                        context.record.call_ends[stream].submit_times;
                     const auto next = std::ranges::lower_bound(times, interval.start);
                     return next != times.end() && *next < interval.end;
                   });
@@ -71,8 +72,9 @@ RunTime find_direct_paths_time(const AnalysisContext& context, const Move& move,
     const Call& call = context.world.calls[index];
     const Index peer = call.source == move.phone ? call.target : call.source;
     if (call.start > move.time || call.end < end_time ||
-        std::ranges::none_of(list_paths(context.world, move.phone, peer, end_time),
-                             [&](const TruePath& path) { return is_direct(path.kind, path.sender); })) {
+        std::ranges::none_of(
+            list_paths(context.world, move.phone, peer, end_time),
+            [&](const TruePath& path) { return is_direct(path.kind, path.sender); })) {
       continue;
     }
     const auto sightings = context.connections.get_sightings(move.phone, peer);

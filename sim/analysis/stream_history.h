@@ -22,7 +22,8 @@ struct Gap {
 };
 
 /// Groups the ascending `lost_frames`. `separation` other frames in a row end a group.
-[[nodiscard]] std::vector<Gap> group_frames(const std::vector<std::size_t>& lost_frames, std::size_t separation);
+[[nodiscard]] std::vector<Gap> group_frames(const std::vector<std::size_t>& lost_frames,
+                                            std::size_t separation);
 
 /// The frames of one stream, and the true paths between its phones.
 class StreamHistory {

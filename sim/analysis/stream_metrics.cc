@@ -130,7 +130,9 @@ class StreamMeter {
     add_sample("lost_frame_count", sample);
     std::ptrdiff_t worst_count = 0;
     for (auto first = lost_frames.begin(); first != lost_frames.end(); ++first) {
-      worst_count = std::max(worst_count, std::lower_bound(first, lost_frames.end(), *first + kFramesPerSecond) - first);
+      worst_count =
+          std::max(worst_count,
+                   std::lower_bound(first, lost_frames.end(), *first + kFramesPerSecond) - first);
     }
     sample.value = static_cast<double>(worst_count) / kFramesPerSecond;
     add_sample("worst_second_loss_ratio", sample);
@@ -138,7 +140,8 @@ class StreamMeter {
 
   void measure_recovery(std::size_t first_frame, const Gap& gap) {
     const std::size_t talk_end = history_.find_talkspurt_end(first_frame);
-    if (submit_times_[talk_end - 1] + kFrameInterval - submit_times_[first_frame] < kMinTalkForRecovery) {
+    if (submit_times_[talk_end - 1] + kFrameInterval - submit_times_[first_frame] <
+        kMinTalkForRecovery) {
       return;
     }
     const std::size_t next_frame = std::max(first_frame, gap.first_frame + gap.frame_count);
@@ -221,8 +224,8 @@ class StreamMeter {
     }
     const bool is_delayed = episodes.front().start > open_time;
     class_name_ = is_delayed            ? "new_call_no_path_at_open"
-                 : episodes.size() > 1 ? "new_call_path_lost_during_setup"
-                                       : "new_call";
+                  : episodes.size() > 1 ? "new_call_path_lost_during_setup"
+                                        : "new_call";
     Wait longest;
     for (const Interval& episode : episodes) {
       const Wait wait{std::min(episode.end, end_time) - episode.start, episode.start,

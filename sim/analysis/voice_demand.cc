@@ -10,7 +10,9 @@ constexpr std::size_t kFramesPerBucket = kBucketLength / kFrameInterval;
 }  // namespace
 
 VoiceDemand::VoiceDemand(const World& world, const RunRecord& record)
-    : world_(world), frame_bits_(8 * static_cast<double>(world.scenario.voice.min_frame_size + kFrameOverheadBytes)) {
+    : world_(world),
+      frame_bits_(8 *
+                  static_cast<double>(world.scenario.voice.min_frame_size + kFrameOverheadBytes)) {
   const std::size_t bucket_count = get_bucket(world.scenario.duration) + 1;
   for (Index stream = 0; stream < world.get_stream_count(); ++stream) {
     const StreamHistory history(world, record, stream);

@@ -29,6 +29,7 @@ struct DeliveredFrame {
   std::uint32_t index = 0;  ///< Into `CallEndRecord::submit_times` of the sender.
   std::chrono::duration<std::int32_t, std::micro> delay{};
   FramePath path;
+  std::uint16_t size = 0;  ///< Less than the submitted size if the fallback payload was delivered.
 };
 
 struct CallClosure {
@@ -44,7 +45,7 @@ struct CallEndRecord {
   std::vector<CallClosure> closures;
   std::vector<RunTime> submit_times;
   std::vector<std::uint16_t> frame_sizes;  ///< Indexed like `submit_times`.
-  std::vector<RunTime> refusal_times;  ///< Of each TalkspurtRefusedEvent.
+  std::vector<RunTime> refusal_times;      ///< Of each TalkspurtRefusedEvent.
   /// The frames of the opposite stream, in ascending order of index.
   std::vector<DeliveredFrame> deliveries;
 };

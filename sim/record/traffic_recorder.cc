@@ -29,7 +29,9 @@ void TrafficRecorder::observe_send(const Datagram& datagram) {
   const auto size = static_cast<std::uint32_t>(datagram.get_ip_size());
   sample.total_bytes += size;
   if (origin.traffic_class == TrafficClass::kCheck) sample.check_bytes += size;
-  if (origin.traffic_class != TrafficClass::kVoice && origin.traffic_class != TrafficClass::kFeedback) sample.control_bytes += size;
+  if (origin.traffic_class != TrafficClass::kVoice &&
+      origin.traffic_class != TrafficClass::kFeedback)
+    sample.control_bytes += size;
 }
 
 }  // namespace roamlink::sim

@@ -107,9 +107,9 @@ std::vector<std::string> format_summary_text(const Json& summary) {
   for (const auto& [name, value] : summary.items()) {
     if (name == "event" || (value.is_object() && value.empty())) continue;
     if (value.contains("p99")) {
-      lines.push_back(fmt::format(kRowFormat, name, format_value(value["count"]), format_value(value.value("mean", Json())),
-                                  format_value(value["p50"]), format_value(value["p99"]),
-                                  format_value(value["max"])));
+      lines.push_back(fmt::format(
+          kRowFormat, name, format_value(value["count"]), format_value(value.value("mean", Json())),
+          format_value(value["p50"]), format_value(value["p99"]), format_value(value["max"])));
       if (value.contains("lower_bound_count")) {
         lines.back() += fmt::format("  ({} lower bounds)", value["lower_bound_count"].dump());
       }

@@ -216,6 +216,7 @@ struct RegistryLoadSettings {
 struct VoiceSettings {
   std::size_t frame_size = 80;
   std::size_t min_frame_size = 80;
+  bool supplies_fallback = true;
   Duration deadline = kDefaultFrameDeadline;
   double talk_share = 0.1;
   Duration talkspurt_median = 3s;

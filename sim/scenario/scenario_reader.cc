@@ -19,7 +19,8 @@ constexpr Bounds kPathDelayBounds{0.1, 10'000};
 constexpr Bounds kRateBounds{0.001, 1e6};
 
 constexpr std::array<std::string_view, 4> kLinkKindNames = {"wifi", "cellular", "mesh", "wired"};
-constexpr std::array<std::string_view, 5> kPairingNames = {"crew", "uniform", "zipf", "in_order", "disjoint"};
+constexpr std::array<std::string_view, 5> kPairingNames = {"crew", "uniform", "zipf", "in_order",
+                                                           "disjoint"};
 
 void read_impairments(TableReader& reader, LinkProfile& profile) {
   reader.read("delay_ms", profile.delay, kPathDelayBounds);
@@ -148,7 +149,9 @@ void read_session_group(const std::string& name, TableReader& reader, const Scen
   reader.read_choice("pairing", group.pairing, kPairingNames);
   if ((group.pairing == Pairing::kCrew || group.pairing == Pairing::kDisjoint) &&
       group.to_population != group.from_population) {
-    reader.throw_error("pairing", fmt::format("\"{}\" requires `to` to equal `from`", kPairingNames[static_cast<std::size_t>(group.pairing)]));
+    reader.throw_error("pairing",
+                       fmt::format("\"{}\" requires `to` to equal `from`",
+                                   kPairingNames[static_cast<std::size_t>(group.pairing)]));
   }
   reader.read("zipf_exponent", group.zipf_exponent, {0, 5});
   reader.read("start_s", group.start, kTimeBounds);
@@ -200,6 +203,7 @@ void read_voice(TableReader& reader, VoiceSettings& voice) {
   reader.read("frame_size", voice.frame_size, {16, kMaxFrameSize});
   voice.min_frame_size = voice.frame_size;
   reader.read("min_frame_size", voice.min_frame_size, {16, static_cast<double>(voice.frame_size)});
+  reader.read("supplies_fallback", voice.supplies_fallback);
   reader.read("deadline_ms", voice.deadline,
               {to_milliseconds(kMinFrameDeadline), to_milliseconds(kMaxFrameDeadline)});
   reader.read("talk_share", voice.talk_share, kShareBounds);

@@ -11,8 +11,21 @@ namespace {
 constexpr Duration kRedialDelay = 1s;
 /// The caller of a new call keeps talking until this long after the call has connected.
 constexpr Duration kMinTalkAfterConnect = 1s;
+/// The bitrate of frames of one byte.
+constexpr std::uint32_t kBitratePerFrameByte = 8 * (1s / kFrameInterval);
 
 bool is_caller(Index stream) { return stream % 2 == 0; }
+
+CallOptions make_call_options(const World& world, Index call) {
+  const VoiceSettings& voice = world.scenario.voice;
+  CallOptions options{.deadline = voice.deadline, .label = std::to_string(call)};
+  if (voice.is_elastic()) {
+    options.min_bitrate = static_cast<std::uint32_t>(voice.min_frame_size) * kBitratePerFrameByte;
+    options.max_bitrate = static_cast<std::uint32_t>(voice.frame_size) * kBitratePerFrameByte;
+  }
+  if (world.calls[call].is_emergency) options.priority = CallPriority::kEmergency;
+  return options;
+}
 
 }  // namespace
 
@@ -91,6 +104,19 @@ void CallWorkload::handle_event(const CallClosedEvent& event, const Instant& now
   if (is_caller(end->stream)) schedule_action(*end, ActionKind::kOpenCall, now.time + kRedialDelay);
 }
 
+void CallWorkload::handle_event(const TargetBitrateEvent& event, const Instant& now) {
+  if (const CallEnd* end = find_end(event.call)) {
+    context_.add_trace(end->peer, now.time, "target bitrate {} bit/s", event.bitrate);
+  }
+}
+
+void CallWorkload::handle_event(const TalkspurtRefusedEvent& event, const Instant& now) {
+  const CallEnd* end = find_end(event.call);
+  if (end == nullptr) return;
+  context_.add_trace(end->peer, now.time, "talkspurt refused");
+  context_.record.call_ends[end->stream].refusal_times.push_back(now.time);
+}
+
 void CallWorkload::trace_call_event(CallId call, RunTime now, std::string_view text) {
   if (const CallEnd* end = find_end(call)) context_.add_trace(end->peer, now, "{}", text);
 }
@@ -117,7 +143,7 @@ void CallWorkload::mark_connected(CallEnd& end, RunTime now) {
 
 void CallWorkload::open_call(CallEnd& end, const Instant& now) {
   if (end.call || now.time >= context_.world.calls[end.stream / 2].end) return;
-  const CallOptions options{context_.world.scenario.voice.deadline, std::to_string(end.stream / 2)};
+  const CallOptions options = make_call_options(context_.world, end.stream / 2);
   const Result<CallId> call =
       context_.endpoint->open_call(context_.world.phones[end.peer].name, options, now.local);
   context_.add_trace(end.peer, now.time, "open_call {}", call ? "" : call.error().message);
@@ -142,29 +168,41 @@ void CallWorkload::submit_frame(CallEnd& end, const Instant& now) {
   while (end.schedule.get_frame_time() + kFrameInterval <= now.time) end.schedule.advance_frame();
 
   if (end.schedule.get_frame_time() <= now.time) {
-    CallEndRecord& record = context_.record.call_ends[end.stream];
+    const CallEndRecord& record = context_.record.call_ends[end.stream];
     if (call.is_new_call && is_caller(end.stream) && record.connect_times.empty()) {
       end.schedule.extend_talkspurt(now.time + kMinTalkAfterConnect);
     }
-    if (end.call) {
-      const VoiceSettings& voice = context_.world.scenario.voice;
-      const FrameStamp stamp{end.stream, static_cast<std::uint32_t>(record.submit_times.size()),
-                             now.time};
-      std::array<std::uint8_t, kMaxFrameSize> buffer;  // NOLINT: only the filled part is read.
-      const MutableByteView payload(buffer.data(), voice.frame_size);
-      write_frame_payload(stamp, payload);
-      const FrameOptions options{.ends_talkspurt = voice.marks_talkspurt_end &&
-                                                   end.schedule.is_last_of_talkspurt()};
-      record.submit_times.push_back(now.time);
-      record.frame_sizes.push_back(static_cast<std::uint16_t>(payload.size()));
-      context_.add_trace(end.peer, now.time, "SUBMIT frame {}{}", stamp.index,
-                         options.ends_talkspurt ? " (ends talkspurt)" : "");
-      // A refused frame counts as submitted and lost.
-      std::ignore = context_.endpoint->send_frame(*end.call, payload, options, now.local);
-    }
+    if (end.call) send_frame(end, now);
     end.schedule.advance_frame();
   }
   schedule_action(end, ActionKind::kSubmitFrame, end.schedule.get_frame_time());
+}
+
+void CallWorkload::send_frame(const CallEnd& end, const Instant& now) {
+  const VoiceSettings& voice = context_.world.scenario.voice;
+  CallEndRecord& record = context_.record.call_ends[end.stream];
+  const FrameStamp stamp{end.stream, static_cast<std::uint32_t>(record.submit_times.size()),
+                         now.time};
+  const std::size_t size = std::clamp<std::size_t>(
+      context_.endpoint->get_target_bitrate(*end.call, now.local).value_or(0) /
+          kBitratePerFrameByte,
+      voice.min_frame_size, voice.frame_size);
+  std::array<std::uint8_t, 2 * kMaxFrameSize> buffer;  // NOLINT: only the filled parts are read.
+  const MutableByteView payload(buffer.data(), size);
+  write_frame_payload(stamp, payload);
+  FrameOptions options{.ends_talkspurt =
+                           voice.marks_talkspurt_end && end.schedule.is_last_of_talkspurt()};
+  if (voice.supplies_fallback && size > voice.min_frame_size) {
+    const MutableByteView fallback_payload(buffer.data() + size, voice.min_frame_size);
+    write_frame_payload(stamp, fallback_payload);
+    options.fallback_payload = fallback_payload;
+  }
+  record.submit_times.push_back(now.time);
+  record.frame_sizes.push_back(static_cast<std::uint16_t>(size));
+  context_.add_trace(end.peer, now.time, "SUBMIT frame {} of {} B{}", stamp.index, size,
+                     options.ends_talkspurt ? " (ends talkspurt)" : "");
+  // A refused frame counts as submitted and lost.
+  std::ignore = context_.endpoint->send_frame(*end.call, payload, options, now.local);
 }
 
 void CallWorkload::receive_frames(CallEnd& end, const Instant& now) {

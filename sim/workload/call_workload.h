@@ -22,6 +22,8 @@ class CallWorkload {
   void handle_event(const CallConnectedEvent& event, const Instant& now);
   void handle_event(const FrameReadyEvent& event, const Instant& now);
   void handle_event(const CallClosedEvent& event, const Instant& now);
+  void handle_event(const TargetBitrateEvent& event, const Instant& now);
+  void handle_event(const TalkspurtRefusedEvent& event, const Instant& now);
   void trace_call_event(CallId call, RunTime now, std::string_view text);
 
  private:
@@ -39,6 +41,7 @@ class CallWorkload {
   void open_call(CallEnd& end, const Instant& now);
   void close_call(CallEnd& end, const Instant& now);
   void submit_frame(CallEnd& end, const Instant& now);
+  void send_frame(const CallEnd& end, const Instant& now);
   void receive_frames(CallEnd& end, const Instant& now);
   void schedule_action(const CallEnd& end, ActionKind kind, RunTime time);
 

@@ -12,8 +12,7 @@ using FrameDelay = decltype(DeliveredFrame::delay);
 void record_frame(const ApplicationContext& context, Index stream, const ReceivedFrame& frame,
                   const FramePath* path, RunTime now) {
   const Index sender = context.world.get_sender(stream);
-  const std::optional<FrameStamp> stamp =
-      read_frame_payload(frame.payload);
+  const std::optional<FrameStamp> stamp = read_frame_payload(frame.payload);
   if (!stamp) {
     context.add_violation(Check::kCorruptFrame, now, sender,
                           fmt::format("frame with sequence {}", frame.sequence));
@@ -37,7 +36,8 @@ void record_frame(const ApplicationContext& context, Index stream, const Receive
                     stamp->index, to_milliseconds(delay), to_milliseconds(frame.age));
   const FramePath previous_path = deliveries.empty() ? FramePath{} : deliveries.back().path;
   deliveries.push_back({stamp->index, std::chrono::duration_cast<FrameDelay>(delay),
-                        path != nullptr ? *path : previous_path});
+                        path != nullptr ? *path : previous_path,
+                        static_cast<std::uint16_t>(frame.payload.size())});
 }
 
 }  // namespace roamlink::sim

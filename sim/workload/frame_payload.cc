@@ -15,7 +15,8 @@ using StampBytes = std::array<std::uint8_t, sizeof(FrameStamp)>;
 void write_frame_payload(const FrameStamp& stamp, MutableByteView payload) {
   std::ranges::copy(std::bit_cast<StampBytes>(stamp), payload.begin());
   const std::uint64_t seed = mix_bits((std::uint64_t{stamp.stream} << 32) | stamp.index) +
-                             static_cast<std::uint64_t>(stamp.submit_time.count()) + mix_bits(payload.size());
+                             static_cast<std::uint64_t>(stamp.submit_time.count()) +
+                             mix_bits(payload.size());
   generate_synthetic_content(seed, 0, payload.subspan(sizeof(FrameStamp)));
 }
 

@@ -6,7 +6,8 @@
 
 namespace roamlink::sim {
 
-/// What a frame says about itself. The rest of its payload is a function of these fields and its size.
+/// What a frame says about itself. The rest of its payload is a function of these fields and its
+/// size.
 struct FrameStamp {
   Index stream = 0;
   std::uint32_t index = 0;

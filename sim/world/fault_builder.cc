@@ -161,7 +161,8 @@ class FaultBuilder {
     Interval outage = victim.interval;
     std::optional<std::size_t> next_profile;
     if (failure.has_new_address) next_profile = link.epochs.front().profile;
-    const bool reattaches = failure.reattach_profile && !has_other_uplink(victim.phone, link, outage.start);
+    const bool reattaches =
+        failure.reattach_profile && !has_other_uplink(victim.phone, link, outage.start);
     if (reattaches) {
       next_profile = failure.reattach_profile;
       outage.end = outage.start + sampler_.draw(failure.reattach_delay);

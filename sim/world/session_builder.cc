@@ -47,7 +47,8 @@ class PairSource {
       case Pairing::kZipf:
         return {source, first_target_ + zipf_(sampler_.get_generator())};
       case Pairing::kDisjoint:
-        return {sources_[2 * ordinal % sources_.size()], sources_[(2 * ordinal + 1) % sources_.size()]};
+        return {sources_[2 * ordinal % sources_.size()],
+                sources_[(2 * ordinal + 1) % sources_.size()]};
       case Pairing::kInOrder:
         break;
     }
@@ -85,6 +86,8 @@ class SessionBuilder {
   Result<void> add_all() {
     const Scenario& scenario = world_.scenario;
     add_groups(scenario.call_groups, world_.calls, &Phone::calls);
+    for (const Call& call : world_.calls)
+      world_.phones[call.source].allows_emergency |= call.is_emergency;
     add_groups(scenario.transfer_groups, world_.transfers, &Phone::transfers);
     add_groups(scenario.lookup_groups, world_.lookups, &Phone::lookups);
     if (exhausted_group_ != nullptr) {
@@ -138,9 +141,11 @@ class SessionBuilder {
 
   Call make_item(const Session& session, const CallGroup& group) {
     // A draw from `sampler_` would make the other sessions depend on `emergency_share`.
-    const double emergency_draw = to_unit_interval(derive_seed(world_.seed, SeedPurpose::kSessions, 1 + world_.calls.size()));
+    const double emergency_draw =
+        to_unit_interval(derive_seed(world_.seed, SeedPurpose::kSessions, 1 + world_.calls.size()));
     return {session, group.duration ? session.start + sampler_.draw(*group.duration) : kEndOfTime,
-            group.talk_share.value_or(world_.scenario.voice.talk_share), group.is_new_call, emergency_draw < group.emergency_share};
+            group.talk_share.value_or(world_.scenario.voice.talk_share), group.is_new_call,
+            emergency_draw < group.emergency_share};
   }
   Transfer make_item(const Session& session, const TransferGroup& group) {
     return {session, static_cast<std::uint64_t>(sampler_.draw(group.size_mb) * 1e6)};

@@ -124,9 +124,11 @@ void size_shared_links(World& world) {
     if (profile.shared_rate_mbit_s > 0) {
       link.bits_per_second = profile.shared_rate_mbit_s * 1e6;
     } else if (profile.shared_kbit_s_per_phone > 0) {
-      link.bits_per_second = std::max(profile.shared_kbit_s_per_phone * 1e3 * phone_counts[index], kMinSharedBitsPerSecond);
+      link.bits_per_second = std::max(profile.shared_kbit_s_per_phone * 1e3 * phone_counts[index],
+                                      kMinSharedBitsPerSecond);
     } else {
-      link.bits_per_second = std::max(voice_bits_per_second[index], kMinSharedVoiceBitsPerSecond) / profile.shared_voice_load;
+      link.bits_per_second = std::max(voice_bits_per_second[index], kMinSharedVoiceBitsPerSecond) /
+                             profile.shared_voice_load;
     }
   }
 }

@@ -14,12 +14,13 @@ const std::string kWifiFailure = make_fault("a", "link_failure", "links=['wifi']
 
 /// Adds frames to stream 0. Without `delay`, they are lost.
 void add_frames(RunRecord& record, const Interval& interval,
-                std::optional<std::chrono::milliseconds> delay, const FramePath& path = kLtePath, std::uint16_t size = 80) {
+                std::optional<std::chrono::milliseconds> delay, const FramePath& path = kLtePath,
+                std::uint16_t size = 80) {
   std::vector<RunTime>& submit_times = record.call_ends[0].submit_times;
   for (RunTime time = interval.start; time < interval.end; time += kFrameInterval) {
     if (delay)
       record.call_ends[1].deliveries.push_back(
-          {static_cast<std::uint32_t>(submit_times.size()), *delay, path});
+          {static_cast<std::uint32_t>(submit_times.size()), *delay, path, size});
     submit_times.push_back(time);
     record.call_ends[0].frame_sizes.push_back(size);
   }
@@ -99,10 +100,12 @@ TEST(MetricsTest, LinkIsFullAbove85PercentAtTheMinimumFrameSize) {
 }
 
 TEST(MetricsTest, MoveBytesExcludeTheSteadyRate) {
-  const World world = build_pair_world({make_fault(
-      "a", "link_failure", "indexes=[0], links=['lte'], start_s=10, duration_s=1, has_new_address=true")});
+  const World world = build_pair_world(
+      {make_fault("a", "link_failure",
+                  "indexes=[0], links=['lte'], start_s=10, duration_s=1, has_new_address=true")});
   RunRecord record(world);
-  for (const auto& [bucket, bytes] : {std::pair{60U, 500U}, {105, 900}, {110, 700}, {129, 300}, {135, 400}, {160, 50}}) {
+  for (const auto& [bucket, bytes] :
+       {std::pair{60U, 500U}, {105, 900}, {110, 700}, {129, 300}, {135, 400}, {160, 50}}) {
     record.phones[0].traffic.push_back({.bucket = bucket, .control_bytes = bytes});
   }
   record.phones[1].sightings = {{15s, 0, {}, PathKind::kDirect, {LinkId{1}}}};

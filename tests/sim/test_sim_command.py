@@ -19,7 +19,14 @@ DISTRIBUTIONS = (
     "redundancy_ms",
     "call_setup_ms",
 )
-SCALARS = ("on_time_ratio", "mean_frame_size", "mean_frame_size_steady", "air_byte_ratio", "check_bits_per_s", "file_link_utilization")
+SCALARS = (
+    "on_time_ratio",
+    "mean_frame_size",
+    "mean_frame_size_steady",
+    "air_byte_ratio",
+    "check_bits_per_s",
+    "file_link_utilization",
+)
 
 
 @pytest.fixture

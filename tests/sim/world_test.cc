@@ -90,6 +90,37 @@ TEST(WorldTest, TalkIsStationaryAtTheStatedShare) {
   for (const double count : talking_counts) EXPECT_NEAR(count / stream_count, 0.1, 0.01);
 }
 
+TEST(WorldTest, TwoPartyCaseGivesEachPhoneOneCall) {
+  const World world = build_shipped_world("peak_two_party", {.scale = 0.01});
+  for (const Phone& phone : world.phones) {
+    EXPECT_EQ(phone.calls.size(), phone.name.starts_with("crew") ? 1U : 0U);
+  }
+}
+
+TEST(WorldTest, ReturningTowerTakesItsPhonesBackWithNewAddresses) {
+  const World world = build_shipped_world("peak_tower_returns", {.scale = 0.01});
+  std::size_t returned_count = 0;
+  for (const Phone& phone : world.phones) {
+    const std::vector<LinkEpoch>& epochs = phone.links[0].epochs;
+    if (epochs.size() == 1) continue;
+    ++returned_count;
+    const LinkEpoch& epoch = phone.links[0].get_epoch(epochs[1].start + 5s);
+    EXPECT_TRUE(epoch.is_working());
+    EXPECT_EQ(epoch.shared_link, epochs[0].shared_link);
+    EXPECT_NE(epoch.addresses, epochs[0].addresses);
+  }
+  EXPECT_EQ(returned_count, 300U);
+}
+
+TEST(WorldTest, EmergencyCallersHaveThePermission) {
+  const World world = build_shipped_world("peak_overload", {.scale = 0.1});
+  const auto count = std::ranges::count(world.calls, true, &Call::is_emergency);
+  EXPECT_NEAR(static_cast<double>(count) / static_cast<double>(world.calls.size()), 0.02, 0.004);
+  for (const Call& call : world.calls) {
+    EXPECT_TRUE(!call.is_emergency || world.phones[call.source].allows_emergency);
+  }
+}
+
 TEST(WorldTest, ClockTimeoutsInvertDriftAndSteps) {
   const LocalClock clock{.offset = 1000h, .drift = -100e-6, .steps = {{5s, 2s}}};
   for (const Duration delay : {Duration(1ns), Duration(3s), Duration(5s), Duration(1h)}) {

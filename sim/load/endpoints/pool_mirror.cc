@@ -60,7 +60,8 @@ Result<PoolMirror> PoolMirror::create(const sim::World& world, const FleetAuthor
   for (const sim::Index phone : phones) {
     planned->set_next_serial(kFirstPhoneSerial + phone);
     mirror.fleet_.devices[phone] = std::make_shared<const DeviceIdentity>(
-        planned->issue_device(world.phones[phone].name, random));
+        planned->issue_device(world.phones[phone].name, random,
+                              {.allows_emergency = world.phones[phone].allows_emergency}));
   }
   mirror.pool_secret_ = authority.get_server_identity(ServerId{0}).pool_secret;
   for (const ServerInfo& server : authority.get_pool_map()->get_servers()) {

@@ -15,10 +15,10 @@ namespace sim = roamlink::sim;
 template <typename Value, typename... Types>
 concept IsOneOf = (std::is_same_v<Value, Types> || ...);
 
-template <typename Archive,
-          IsOneOf<roamlink::CandidateStatus, sim::ByteCountSample, sim::CallClosure,
-                  sim::DeliveredFrame, sim::PathSighting, sim::Registration, sim::TrafficSample, sim::VoiceDrop>
-              Value>
+template <typename Archive, IsOneOf<roamlink::CandidateStatus, sim::ByteCountSample,
+                                    sim::CallClosure, sim::DeliveredFrame, sim::PathSighting,
+                                    sim::Registration, sim::TrafficSample, sim::VoiceDrop>
+                                Value>
 void serialize(Archive& archive, Value& value) {
   static_assert(std::is_trivially_copyable_v<Value>);
   archive(binary_data(&value, sizeof(value)));
@@ -39,8 +39,10 @@ void serialize(Archive& archive, roamlink::Result<roamlink::PeerRecord>& result)
 
 template <typename Archive>
 void serialize(Archive& archive, sim::CallEndRecord& record) {
-  auto& [first_open_time, connect_times, closures, submit_times, frame_sizes, refusal_times, deliveries] = record;
-  archive(first_open_time, connect_times, closures, submit_times, frame_sizes, refusal_times, deliveries);
+  auto& [first_open_time, connect_times, closures, submit_times, frame_sizes, refusal_times,
+         deliveries] = record;
+  archive(first_open_time, connect_times, closures, submit_times, frame_sizes, refusal_times,
+          deliveries);
 }
 
 template <typename Archive>
@@ -63,8 +65,10 @@ void serialize(Archive& archive, sim::Violation& violation) {
 
 template <typename Archive>
 void serialize(Archive& archive, sim::ObserverRecord& record) {
-  auto& [violations, sent_traffic, sent_count, relayed_count, arrived_count, drop_counts, voice_drops] = record;
-  archive(violations, sent_traffic, sent_count, relayed_count, arrived_count, drop_counts, voice_drops);
+  auto& [violations, sent_traffic, sent_count, relayed_count, arrived_count, drop_counts,
+         voice_drops] = record;
+  archive(violations, sent_traffic, sent_count, relayed_count, arrived_count, drop_counts,
+          voice_drops);
 }
 
 }  // namespace cereal
