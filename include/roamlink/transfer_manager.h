@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +20,15 @@ enum class DeviceId : std::uint64_t;
 class PeerChannel;
 class PeerConnector;
 struct TransferPacket;
+
+struct TransferPage {
+  std::vector<TransferStatus> transfers;
+  std::optional<TransferId> next_id;  ///< Starts the next page, if there is one.
+};
+
+/// Returns the transfers of all pages from `list_page`, sorted by direction, peer and name.
+[[nodiscard]] std::vector<TransferStatus> collect_transfer_pages(
+    const std::function<TransferPage(TransferId)>& list_page);
 
 /// All transfers of one Endpoint. Performs no I/O and reads no clock. Not thread-safe.
 ///
@@ -54,9 +65,17 @@ class TransferManager {
   /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
   /// end of an incoming stream.
   Result<void> confirm_transfer(TransferId id, TimePoint now);
+  /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
+  /// files among them confirmed.
+  void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
+  /// Queues the storage tasks for files that are submitted but not yet stored. Call it last before
+  /// the destruction of this object.
+  void store_submitted_transfers(TimePoint now);
 
   /// Returns the unfinished and the unconfirmed transfers.
   [[nodiscard]] std::vector<TransferStatus> list_transfers(TimePoint now) const;
+  /// Returns a bounded part of `list_transfers`, in order of the ids. Start with `TransferId{}`.
+  [[nodiscard]] TransferPage list_transfer_page(TransferId first_id, TimePoint now) const;
   [[nodiscard]] Result<TransferStatus> get_transfer_status(TransferId id, TimePoint now) const;
 
   /// `channel` must stay valid until `handle_peer_closed` or the next call for the same peer.

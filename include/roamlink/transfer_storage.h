@@ -23,6 +23,8 @@ struct FileInfo {
   std::uint64_t modification_stamp = 0;
   /// The status change time, which applications cannot set. Only compared for equality.
   std::uint64_t change_stamp = 0;
+
+  friend bool operator==(const FileInfo&, const FileInfo&) = default;
 };
 
 /// An open file. Writes are durable only after `sync`.
@@ -60,6 +62,7 @@ class FileSystem {
   /// Fails with kAlreadyExists instead of replacing `target`.
   virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Result<void> remove_file(const std::string& path) = 0;
+  /// Returns the bytes that incoming transfers may still occupy.
   virtual Result<std::uint64_t> get_free_bytes(const std::string& directory) = 0;
 };
 

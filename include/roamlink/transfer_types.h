@@ -24,10 +24,13 @@ enum class TransferId : std::uint64_t {};
 /// The longest name, directories included. An offer must fit one packet on a path with MTU 1,024.
 inline constexpr std::size_t kMaxTransferNameSize = 880;
 inline constexpr std::size_t kMaxSourcePathSize = 4096;
-/// The most transfers that one device stores, finished ones included.
+/// The most outgoing transfers that one device stores, finished ones included. A device that stores
+/// this many in both directions together refuses incoming ones.
 inline constexpr std::size_t kMaxStoredTransferCount = 200'000;
 /// The most transfers to one peer that run at once. Others wait in submission order.
 inline constexpr std::size_t kMaxActiveTransfersPerPeer = 32;
+/// The default of TransferSettings::max_bytes_per_sender, unless `max_size_bytes` is larger.
+inline constexpr std::uint64_t kDefaultMaxBytesPerSender = std::uint64_t{64} << 30;
 
 struct TransferSettings {
   /// Holds one record per transfer and the spool files of streams. Created on first use.
@@ -43,6 +46,16 @@ struct TransferSettings {
   Duration expiry = std::chrono::hours(7 * 24);
   /// If false, a stored outgoing transfer resumes only when it is submitted again.
   bool resumes_stored_transfers = true;
+  /// Set for an Endpoint that runs with other settings than the device's usual one. It asks senders
+  /// to wait, and only the transfers that are submitted to it expire.
+  bool is_temporary = false;
+  /// Shell patterns, such as "crew-*". If not empty, all other devices' transfers are refused.
+  std::vector<std::string> allowed_senders;
+  /// Shell patterns of devices whose transfers are refused, even if `allowed_senders` matches.
+  std::vector<std::string> refused_senders;
+  /// Each sender's quota of transfers and of file bytes. A transfer counts while it is remembered.
+  std::size_t max_transfers_per_sender = 50'000;
+  std::optional<std::uint64_t> max_bytes_per_sender;
 };
 
 enum class TransferDirection : std::uint8_t { kOutgoing, kIncoming };
@@ -64,8 +77,8 @@ enum class TransferFailure : std::uint8_t {
   kCancelled,
   kCancelledByPeer,
   kUnknownPeer,
-  kPeerUnreachable,  ///< Only for a new transfer. One that reached its peer waits for it instead.
-  kRefused,          ///< The receiver accepts no transfers of this kind.
+  kPeerUnreachable,  ///< Never ends a transfer, which waits for its peer instead.
+  kRefused,          ///< The receiver accepts no transfers of this kind or from this sender.
   kInvalidName,
   kSizeLimitExceeded,
   kTooManyTransfers,
@@ -75,6 +88,8 @@ enum class TransferFailure : std::uint8_t {
   kSourceChanged,
   kHashMismatch,
   kExpired,
+  kRevoked,  ///< The key of either end.
+  kQuotaExceeded,
 };
 
 /// These return snake_case names, such as "source_changed".
@@ -123,7 +138,8 @@ struct TransferProgressEvent {
   std::uint64_t size_bytes = 0;
 };
 
-/// The connection of an outgoing transfer closed or could not be opened. It is retried.
+/// The peer of an outgoing transfer is unreachable or not receiving. The transfer is stored, and is
+/// retried until it is delivered, cancelled or expired.
 struct TransferInterruptedEvent {
   TransferId transfer{};
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "transfer/transfer_table.h"
 
 namespace roamlink {
@@ -11,16 +13,19 @@ class ExpiryTimer {
   ExpiryTimer(TransferContext& context, const TransferTable& table, TimePoint now);
 
   void advance(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return check_time_; }
+  [[nodiscard]] TimePoint get_next_timeout() const { return std::min(check_time_, step_time_); }
 
  private:
-  void expire_transfers(TimePoint now) const;
+  void find_expired_transfers(TimePoint now);
+  void expire_transfers(std::size_t max_count, TimePoint now);
 
   TransferContext& context_;
   const TransferTable& table_;
   TaskScope tasks_;
   TimePoint uptime_origin_;
   TimePoint check_time_ = kNever;  ///< `kNever` while no transfer is stored.
+  std::deque<TransferId> expired_ids_;
+  TimePoint step_time_ = kNever;  ///< `kNever` while `expired_ids_` is empty.
 };
 
 }  // namespace roamlink

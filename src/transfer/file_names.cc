@@ -1,15 +1,12 @@
 #include "transfer/file_names.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
-
-#include "transfer/partial_path.h"
 
 namespace roamlink {
 namespace {
@@ -93,8 +90,8 @@ std::string make_stored_name(std::string_view component, NameForm form, unsigned
   std::string stem = replace_unprintable_bytes(
       component, [](std::uint8_t byte) { return byte == '\\' ? '\\' : '_'; });
   restrict_characters(stem, form);
-  // Some file systems ignore case.
-  if (absl::StartsWithIgnoreCase(stem, std::string(kPartialFilePrefix))) stem.front() = '_';
+  // Programs read their configuration from hidden entries, and partial files are hidden too.
+  if (stem.starts_with('.')) stem.front() = '_';
   std::string suffix = collision_count > 0 ? fmt::format(" ({})", collision_count) : "";
   const std::size_t dot_index = stem.rfind('.');
   if (dot_index != std::string::npos && dot_index > 0 &&

@@ -19,8 +19,8 @@ enum class NameForm : std::uint8_t {
 inline constexpr std::array kNameForms{NameForm::kOriginal, NameForm::kPortable,
                                        NameForm::kShortAscii};
 
-/// Returns the name under which the path component `component` is stored: control characters and
-/// invalid UTF-8 and what `form` excludes become '_', and the stem is shortened to fit. A
+/// Returns the name under which the path component `component` is stored: a leading dot, control
+/// characters, invalid UTF-8 and what `form` excludes become '_', and the stem is shortened to fit. A
 /// `collision_count` above 0 is inserted before the extension, as in "map (2).png".
 [[nodiscard]] std::string make_stored_name(std::string_view component, NameForm form,
                                            unsigned collision_count);

@@ -38,13 +38,16 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
 IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id))) {}
+      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id))) {
+  update_usage();
+}
 
 IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
     : StoredTransfer(context, loaded, now),
       file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))) {
+  update_usage();
   if (record_.phase == RecordPhase::kPublishing) {
-    run_file_task(std::mem_fn(&PartialFile::publish), kIgnoreResult, now);
+    run_file_task(std::mem_fn(&PartialFile::finish_publishing), kIgnoreResult, now);
   }
   if (record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (record_.phase <= RecordPhase::kCompleted) announce_stream();
@@ -61,6 +64,7 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
   }
   if (has_new_phase && record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (has_new_phase && record_.phase == RecordPhase::kFailed) {
+    update_usage();
     TransferError error{record_.failure};
     if (record_.failure == TransferFailure::kSourceChanged) {
       error.detail =
@@ -72,6 +76,22 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
   if (attempt_ && is_finished()) attempt_->buffer.reset();
   serve_stream_read(now);
   request_advance();
+}
+
+void IncomingTransfer::update_usage() {
+  SenderUsage usage{.transfer_count = has_ended_ ? 0U : 1U};
+  if (!has_ended_ && record_.kind == TransferKind::kFile) {
+    if (record_.phase != RecordPhase::kFailed) {
+      usage.byte_count = record_.size;
+    } else if (record_.failure == TransferFailure::kSourceChanged) {
+      usage.byte_count = record_.acknowledged.size;
+    }
+  }
+  SenderUsage& total = context_.sender_usage[get_peer_id()];
+  total.transfer_count += usage.transfer_count - usage_.transfer_count;
+  total.byte_count += usage.byte_count - usage_.byte_count;
+  usage_ = usage;
+  if (total.transfer_count == 0) context_.sender_usage.erase(get_peer_id());
 }
 
 void IncomingTransfer::raise_received_event() {
@@ -107,7 +127,7 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
 }
 
 void IncomingTransfer::end_attempt(TimePoint now) {
-  const bool may_be_open = is_receiving();
+  const bool may_be_open = attempt_ && !is_finished();
   attempt_.reset();
   ++attempt_count_;
   if (!may_be_open) return;
@@ -200,15 +220,26 @@ void IncomingTransfer::write_buffered_bytes(TimePoint now) {
                                                                   FileSystem& file_system) {
         return file.append(file_system, parts, final_digest);
       },
-      [this, is_last = final_digest.has_value()](const TransferResult<void>& result,
-                                                 TimePoint time) {
-        attempt_->is_writing = false;
-        if (!result) return fail_attempt(result.error());
-        // The partial file was deleted while it was open. The sender's next attempt reports it.
-        if (is_last && !is_finished()) return end_attempt(time);
-        rate_meter_.record_offset(record_.acknowledged.size, time);
-      },
+      [this, is_last = final_digest.has_value()](const TransferResult<bool>& is_done,
+                                                 TimePoint time) { handle_write(is_done, is_last, time); },
       now);
+}
+
+void IncomingTransfer::handle_write(const TransferResult<bool>& is_done, bool is_last,
+                                    TimePoint now) {
+  if (is_done && !*is_done) {
+    return run_file_task(
+        std::mem_fn(&PartialFile::publish),
+        [this](const TransferResult<bool>& result, TimePoint time) {
+          handle_write(result, /*is_last=*/true, time);
+        },
+        now);
+  }
+  attempt_->is_writing = false;
+  if (!is_done) return fail_attempt(is_done.error());
+  // The partial file was changed while it was open. The sender's next attempt reports it.
+  if (is_last && !is_finished()) return end_attempt(now);
+  rate_meter_.record_offset(record_.acknowledged.size, now);
 }
 
 std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, TimePoint now) {
@@ -238,7 +269,11 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
                               attempt.limit};
   }
   return TransferProgress{attempt.handle, record_.acknowledged.size, attempt.limit,
-                          attempt.final_digest.has_value(), is_finished()};
+                          attempt.final_digest.has_value(), is_finished(), record_.acknowledged.hash};
+}
+
+void IncomingTransfer::handle_revocation() {
+  if (is_receiving()) raise_event(make_failed_event(record_, {TransferFailure::kRevoked}));
 }
 
 void IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
@@ -318,13 +353,15 @@ void IncomingTransfer::confirm(TimePoint now) {
 bool IncomingTransfer::is_expired(TimePoint now) const {
   // The sender gives up after one expiry, so it no longer repeats its offer after two.
   const int expiry_count = record_.phase == RecordPhase::kConfirmed ? 2 : 1;
-  return record_.phase != RecordPhase::kCompleted &&
+  return !has_ended_ && !context_.settings.is_temporary && record_.phase != RecordPhase::kCompleted &&
          (now - activity_time_) / expiry_count >= context_.settings.expiry;
 }
 
 void IncomingTransfer::expire(TimePoint now) {
   if (!is_finished()) return abandon(TransferFailure::kExpired, /*keeps_bytes=*/false, now);
   end_attempt(now);
+  has_ended_ = true;
+  update_usage();
   context_.ended_transfers.push_back(record_.id);
   tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);
 }

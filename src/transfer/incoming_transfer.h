@@ -26,6 +26,8 @@ class IncomingTransfer final : public StoredTransfer {
   /// Replaces the current attempt. `directory` will hold the partial file.
   void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
   void end_attempt(TimePoint now);
+  /// Reports that the connection closed for good. The bytes stay until they expire.
+  void handle_revocation();
   void handle_abort(TransferFailure failure, TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
@@ -70,6 +72,9 @@ class IncomingTransfer final : public StoredTransfer {
   void accept_attempt(TimePoint now);
   void fail_attempt(const TransferError& error);
   void write_buffered_bytes(TimePoint now);
+  void handle_write(const TransferResult<bool>& is_done, bool is_last, TimePoint now);
+  /// Updates what this transfer counts against its sender's quota.
+  void update_usage();
   void abandon(TransferFailure failure, bool keeps_bytes, TimePoint now);
   void serve_stream_read(TimePoint now);
   void announce_stream();
@@ -81,6 +86,8 @@ class IncomingTransfer final : public StoredTransfer {
   std::uint64_t attempt_count_ = 0;
   std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
   std::optional<std::size_t> requested_read_size_;
+  SenderUsage usage_;
+  bool has_ended_ = false;
   bool is_reading_ = false;
   bool is_stream_announced_ = false;
 };

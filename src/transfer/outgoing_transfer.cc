@@ -15,6 +15,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 /// The receiver reports progress by itself, even at the lowest rate, so a longer silence suggests
 /// a loss.
 constexpr Duration kProgressTimeout = 600ms;
+/// The interval of offers to a peer that is connected but not receiving.
+constexpr Duration kDeferredOfferInterval = 4s;
 
 /// Returns whether sending again can resume after `reason`. `saved_size` is what would be lost.
 bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
@@ -23,7 +25,8 @@ bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
     case TransferFailure::kReceiverIoError:
       return true;  // The receiver may hold more than it acknowledged.
     case TransferFailure::kUnknownPeer:
-    case TransferFailure::kPeerUnreachable:
+    case TransferFailure::kRevoked:
+    case TransferFailure::kQuotaExceeded:
     case TransferFailure::kRefused:
     case TransferFailure::kSizeLimitExceeded:
     case TransferFailure::kTooManyTransfers:
@@ -32,6 +35,25 @@ bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
     default:
       return false;
   }
+}
+
+/// Closing a file may block.
+void close_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader, TimePoint now) {
+  tasks.run_task([reader](FileSystem& /*file_system*/) { reader->close(); }, now);
+}
+
+/// Compares the source of `reader` with `prefix` in a series of tasks, then calls `callback`.
+void verify_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader,
+                   const PrefixDigest& prefix,
+                   const std::function<void(const TransferResult<void>&, TimePoint)>& callback,
+                   TimePoint now) {
+  tasks.run_task(
+      [reader, prefix](FileSystem& file_system) { return reader->verify_prefix(file_system, prefix); },
+      [&tasks, reader, prefix, callback](const TransferResult<bool>& is_done, TimePoint time) {
+        if (is_done && !*is_done) return verify_source(tasks, reader, prefix, callback, time);
+        callback(is_done.map([](bool /*is_done*/) {}), time);
+      },
+      now);
 }
 
 }  // namespace
@@ -46,13 +68,15 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
-      has_reached_peer_(true) {
+      has_reached_peer_(true),
+      has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted) {
     raise_completed_event();
   }
 }
 
 bool OutgoingTransfer::submit() {
+  is_source_unread_ = true;
   is_interruption_raised_ = false;
   if (is_running_) {
     if (attempt_ && attempt_->buffer) raise_started_event();
@@ -76,8 +100,19 @@ void OutgoingTransfer::prepare(TimePoint now) {
       std::bind_front(&OutgoingTransfer::handle_inspection, this), now);
 }
 
+void OutgoingTransfer::store_if_new(TimePoint now) {
+  if (!is_running_ || saved_record_ || is_saving_ || record_.kind == TransferKind::kStream) return;
+  tasks_.run_task(
+      [file = record_file_, record = record_](FileSystem& file_system) {
+        if (const auto inspected = inspect_source(file_system, record)) {
+          std::ignore = file->save(file_system, *inspected);
+        }
+      },
+      now);
+}
+
 void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now) {
-  if (!is_running_) return;
+  if (!is_preparing()) return;
   request_advance();
   if (inspected && saved_record_ && record_.kind != TransferKind::kStream &&
       std::tie(inspected->kind, inspected->size, inspected->source_stamp) !=
@@ -86,10 +121,18 @@ void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspecte
   }
   if (!inspected) return fail(inspected.error(), saved_record_.has_value(), now);
   if (record_.phase == RecordPhase::kCompleted) {
-    is_running_ = false;
-    raise_started_event();
-    if (!is_saving_) raise_completed_event();
-    return;
+    if (record_.kind != TransferKind::kFile) return repeat_completion({}, now);
+    // For a record without the hash, the receiver's answer to an offer supplies it.
+    if (record_.acknowledged.hash != ContentHash{}) {
+      const auto reader = std::make_shared<SourceReader>(record_);
+      return verify_source(
+          tasks_, reader, record_.acknowledged,
+          [this, reader](const TransferResult<void>& result, TimePoint time) {
+            close_source(tasks_, reader, time);
+            repeat_completion(result, time);
+          },
+          now);
+    }
   }
   if (record_.kind != TransferKind::kStream) record_ = std::move(*inspected);
   record_.phase = RecordPhase::kTransferring;
@@ -99,6 +142,15 @@ void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspecte
   if (!record_.is_size_final) raise_event(StreamWritableEvent{record_.id, saved_record_->size});
   spool_input(now);
   save_record(now);
+}
+
+void OutgoingTransfer::repeat_completion(const TransferResult<void>& verification, TimePoint now) {
+  if (!is_preparing()) return;
+  if (!verification) return fail(verification.error(), /*tells_peer=*/false, now);
+  is_running_ = false;
+  request_advance();
+  raise_started_event();
+  if (!is_saving_) raise_completed_event();
 }
 
 Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteView data,
@@ -183,9 +235,7 @@ void OutgoingTransfer::handle_record_saved(TransferRecord saved, TimePoint now) 
   } else if (current.acknowledged.size > previous->acknowledged.size) {
     raise_event(TransferProgressEvent{current.id, current.acknowledged.size, current.size});
   }
-  if (current.phase == RecordPhase::kCompleted) {
-    raise_completed_event();
-  }
+  if (current.phase == RecordPhase::kCompleted && !is_running_) raise_completed_event();
   save_record(now);
 }
 
@@ -193,27 +243,32 @@ std::optional<TransferHandle> OutgoingTransfer::get_handle() const {
   return attempt_ ? std::optional(attempt_->handle) : std::nullopt;
 }
 
+bool OutgoingTransfer::is_attempt_due(TimePoint now) const {
+  return is_running_ && is_prepared() && !attempt_ && now >= retry_time_;
+}
+
 void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
   has_reached_peer_ = true;
+  retry_time_ = kDistantPast;
   attempt_ =
       std::make_unique<Attempt>(Attempt{handle, TaskScope(context_.storage, record_.id), now});
 }
 
 void OutgoingTransfer::end_attempt(TimePoint now) {
-  if (attempt_ && attempt_->reader) {
-    // Closing a file may block.
-    tasks_.run_task([reader = std::move(attempt_->reader)](
-                        FileSystem& /*file_system*/) mutable { reader.reset(); },
-                    now);
-  }
+  if (attempt_ && attempt_->reader) close_source(tasks_, attempt_->reader, now);
   attempt_.reset();
   request_advance();
 }
 
-void OutgoingTransfer::handle_disconnected(TransferFailure reason_if_new, TimePoint now) {
+void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now) {
   if (!is_running_ || record_.phase == RecordPhase::kCompleted) return;
-  if (!has_reached_peer_) return fail({reason_if_new}, /*tells_peer=*/false, now);
-  end_attempt(now);
+  if (reason == TransferFailure::kRevoked || (reason == TransferFailure::kUnknownPeer && !has_waited_)) {
+    return fail({reason}, /*tells_peer=*/false, now);
+  }
+  if (!is_prepared()) return;
+  if (attempt_) end_attempt(now);
+  has_waited_ = true;
+  retry_time_ = kDistantPast;
   if (!std::exchange(is_interruption_raised_, true)) {
     raise_event(TransferInterruptedEvent{record_.id});
   }
@@ -222,22 +277,16 @@ void OutgoingTransfer::handle_disconnected(TransferFailure reason_if_new, TimePo
 void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, TimePoint now) {
   if (attempt_->reader) return;
   attempt_->reader = std::make_shared<SourceReader>(record_);
+  is_source_unread_ = false;
   attempt_->limit = acceptance.limit;
   if (acceptance.prefix.size > record_.size) {
     return fail({TransferFailure::kSourceChanged, "the receiver has more bytes than the source"},
                 /*tells_peer=*/true, now);
   }
-  verify_prefix(acceptance, now);
-}
-
-void OutgoingTransfer::verify_prefix(const TransferAcceptance& acceptance, TimePoint now) {
-  attempt_->tasks.run_task(
-      [reader = attempt_->reader, prefix = acceptance.prefix](FileSystem& file_system) {
-        return reader->verify_prefix(file_system, prefix);
-      },
-      [this, acceptance](const TransferResult<bool>& is_done, TimePoint time) {
-        if (!is_done) return fail(is_done.error(), /*tells_peer=*/true, time);
-        if (!*is_done) return verify_prefix(acceptance, time);
+  verify_source(
+      attempt_->tasks, attempt_->reader, acceptance.prefix,
+      [this, acceptance](const TransferResult<void>& result, TimePoint time) {
+        if (!result) return fail(result.error(), /*tells_peer=*/true, time);
         start_sending(acceptance, time);
       },
       now);
@@ -269,7 +318,7 @@ void OutgoingTransfer::raise_started_event() {
 }
 
 void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoint now) {
-  if (progress.is_complete) return complete(now);
+  if (progress.is_complete) return complete(progress.delivered_hash, now);
   Attempt& attempt = *attempt_;
   attempt.limit = std::max(attempt.limit, progress.limit);
   if (!attempt.buffer || progress.durable_offset > attempt.buffer->get_sent_offset()) return;
@@ -285,19 +334,28 @@ void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoin
   save_record(now);
 }
 
-void OutgoingTransfer::complete(TimePoint now) {
-  const bool has_started = attempt_->buffer.has_value();
-  record_.acknowledged = attempt_->final_digest.value_or(PrefixDigest{record_.size});
+void OutgoingTransfer::complete(const ContentHash& delivered_hash, TimePoint now) {
+  record_.acknowledged = {record_.size, delivered_hash};
   record_.phase = RecordPhase::kCompleted;
-  if (!has_started) raise_started_event();
   activity_time_ = now;
-  is_running_ = false;
+  // The delivered bytes may be older than the latest submission. The preparation compares them.
+  if (record_.kind == TransferKind::kFile && is_source_unread_ && delivered_hash != ContentHash{}) {
+    stage_ = Stage::kSubmitted;
+  } else {
+    if (!attempt_->buffer) raise_started_event();
+    is_running_ = false;
+  }
   end_attempt(now);
   save_record(now);
 }
 
 void OutgoingTransfer::handle_message(const TransferRejection& rejection, TimePoint now) {
   if (!rejection.failure) return end_attempt(now);
+  if (rejection.failure == TransferFailure::kPeerUnreachable) {
+    handle_disconnected(TransferFailure::kPeerUnreachable, now);
+    retry_time_ = now + kDeferredOfferInterval;
+    return;
+  }
   TransferError error{convert_peer_failure(*rejection.failure)};
   if (error.reason == TransferFailure::kSizeLimitExceeded) {
     error.detail = fmt::format("{} bytes; the limit is {}", record_.size, rejection.max_size);
@@ -312,7 +370,7 @@ bool OutgoingTransfer::is_awaiting_answer() const {
 }
 
 std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, TimePoint now) {
-  if (now < get_next_timeout()) return std::nullopt;
+  if (!attempt_ || now < get_next_timeout()) return std::nullopt;
   Attempt& attempt = *attempt_;
   const unsigned backoff = 1U << std::min(attempt.unanswered_count++ / 2, 5U);
   attempt.message_time =
@@ -324,6 +382,7 @@ std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, Time
 }
 
 TimePoint OutgoingTransfer::get_next_timeout() const {
+  if (retry_time_ != kDistantPast) return retry_time_;
   return is_awaiting_answer() ? attempt_->message_time : kNever;
 }
 
@@ -361,6 +420,7 @@ void OutgoingTransfer::handle_chunk(TransferResult<SourceReader::Chunk> chunk, T
 
 void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
   TransferFailedEvent event = make_failed_event(record_, error);
+  retry_time_ = kDistantPast;
   is_running_ = false;
   end_attempt(now);
   // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
@@ -379,10 +439,20 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   }
 }
 
-void OutgoingTransfer::remove(TimePoint now) {
+void OutgoingTransfer::mark_ended() {
   has_ended_ = true;
   is_running_ = false;
   context_.ended_transfers.push_back(record_.id);
+}
+
+bool OutgoingTransfer::detach_record() {
+  if (record_.kind == TransferKind::kStream || is_running_ || is_saving_) return false;
+  mark_ended();
+  return true;
+}
+
+void OutgoingTransfer::remove(TimePoint now) {
+  mark_ended();
   tasks_.run_task(
       [file = record_file_, record = record_](FileSystem& file_system) {
         if (record.kind == TransferKind::kStream) {
@@ -404,10 +474,15 @@ void OutgoingTransfer::cancel(TimePoint now) {
   fail({TransferFailure::kCancelled}, saved_record_.has_value(), now);
 }
 
-void OutgoingTransfer::confirm(TimePoint now) { remove(now); }
+void OutgoingTransfer::confirm(TimePoint now) {
+  // A later submission awaits its own completion event, which is confirmed in turn.
+  if (!is_running_) remove(now);
+}
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
-  return !has_ended_ && now - activity_time_ >= context_.settings.expiry;
+  const bool is_completed = record_.phase == RecordPhase::kCompleted;
+  const bool is_exempt = is_running_ ? is_completed : context_.settings.is_temporary;
+  return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }
 
 void OutgoingTransfer::expire(TimePoint now) {

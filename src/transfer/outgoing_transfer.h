@@ -20,23 +20,31 @@ class OutgoingTransfer final : public StoredTransfer {
 
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();
-  /// Checks the source and saves the record. Precondition: `is_running()`.
+  [[nodiscard]] bool needs_preparation() const { return is_running_ && stage_ == Stage::kSubmitted; }
+  /// Checks the source and saves the record. Precondition: `needs_preparation()`.
   void prepare(TimePoint now);
+  /// Saves the record of a new transfer in one task, for a shutdown that runs no more callbacks.
+  void store_if_new(TimePoint now);
   [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return is_running_; }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
+  /// Confirms a completed file or directory, and leaves the removal of its record to the caller.
+  /// Returns false, without any effect, if `confirm` must be used instead.
+  [[nodiscard]] bool detach_record();
 
   Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
   void finish_stream(TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
-  /// Precondition: `is_running()`, `is_prepared()` and no attempt exists.
+  [[nodiscard]] bool is_attempt_due(TimePoint now) const;
+  /// Precondition: `is_attempt_due(now)`.
   void start_attempt(TransferHandle handle, TimePoint now);
-  void handle_connected() { has_reached_peer_ = true; }
-  void handle_disconnected(TransferFailure reason_if_new, TimePoint now);
+  /// Ends the attempt. The transfer waits for its peer, unless `reason` is kRevoked, or is
+  /// kUnknownPeer and the transfer has not waited before. Idempotent.
+  void handle_disconnected(TransferFailure reason, TimePoint now);
 
   /// Precondition for these: an attempt exists, and a message has its handle.
   void handle_message(const TransferAcceptance& acceptance, TimePoint now);
@@ -80,15 +88,16 @@ class OutgoingTransfer final : public StoredTransfer {
   };
 
   void handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now);
-  void verify_prefix(const TransferAcceptance& acceptance, TimePoint now);
+  void repeat_completion(const TransferResult<void>& verification, TimePoint now);
   void start_sending(const TransferAcceptance& acceptance, TimePoint now);
   void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
-  void complete(TimePoint now);
+  void complete(const ContentHash& delivered_hash, TimePoint now);
   void end_attempt(TimePoint now);
   void spool_input(TimePoint now);
   void save_record(TimePoint now);
   void handle_record_saved(TransferRecord saved, TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
+  void mark_ended();
   void remove(TimePoint now);
   void raise_started_event();
   void raise_completed_event();
@@ -98,12 +107,16 @@ class OutgoingTransfer final : public StoredTransfer {
   std::optional<TransferRecord> saved_record_;
   std::unique_ptr<Attempt> attempt_;
   StreamInput input_;
+  TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   bool is_queued_ = false;
   bool is_running_ = false;
   Stage stage_ = Stage::kSubmitted;
   bool is_saving_ = false;
   bool has_ended_ = false;
   bool has_reached_peer_ = false;
+  /// No attempt has opened the source since the latest submission.
+  bool is_source_unread_ = false;
+  bool has_waited_ = false;
   bool is_interruption_raised_ = false;
 };
 

@@ -9,6 +9,9 @@
 namespace roamlink {
 namespace {
 
+/// A disk or another program that damages every copy must not cause endless retransmission.
+constexpr unsigned kMaxFailedVerificationCount = 3;
+
 TransferError to_receiver_error(const Error& error) {
   const bool is_full = error.code == ErrorCode::kLimitExceeded;
   return {is_full ? TransferFailure::kDiskFull : TransferFailure::kReceiverIoError, error.message};
@@ -19,15 +22,20 @@ TransferError to_receiver_error(const Error& error) {
 void PartialFile::close() {
   file_.reset();
   hasher_.reset();
+  delivery_.reset();
+  release_space(kMaxTransferOffset);
 }
 
 TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::string& directory) {
-  if (auto published = publish(file_system); !published) return tl::unexpected(published.error());
+  if (auto is_published = publish(file_system); !is_published.value_or(false)) return is_published;
   if (record_.phase != RecordPhase::kTransferring) return true;
   auto is_done = (file_ ? Result<void>() : open_file(file_system, directory)).and_then([&] {
     return verify_stored_bytes(file_system);
   });
-  if (!is_done) close();
+  if (!is_done) {
+    close();
+    if (record_.acknowledged.size == 0) std::ignore = file_system.remove_file(get_path());
+  }
   return is_done.map_error(to_receiver_error);
 }
 
@@ -69,80 +77,125 @@ Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
   }
   record_.acknowledged = hasher_->get_digest();
   return result.and_then([&] { return file_->truncate(record_.acknowledged.size); })
-      .and_then([&] { return check_free_space(file_system); })
+      .and_then([&] { return reserve_space(file_system, record_.size - record_.acknowledged.size); })
       .map([] { return true; });
 }
 
-Result<void> PartialFile::check_free_space(FileSystem& file_system) const {
-  return file_system.get_free_bytes(record_.path).and_then([&](auto free_size) -> Result<void> {
-    if (record_.acknowledged.size + free_size >= record_.size) return {};
-    return make_error(ErrorCode::kLimitExceeded,
-                      fmt::format("{} has {} free bytes, {} are required", record_.path, free_size,
-                                  record_.size - record_.acknowledged.size));
-  });
+Result<void> PartialFile::reserve_space(FileSystem& file_system, std::uint64_t size) {
+  return record_file_.get_store().reserve_space(file_system, record_.id, record_.path, size);
 }
 
-TransferResult<void> PartialFile::append(FileSystem& file_system,
+void PartialFile::release_space(std::uint64_t size) {
+  record_file_.get_store().release_space(record_.id, size);
+}
+
+TransferResult<bool> PartialFile::append(FileSystem& file_system,
                                          std::span<const SharedBytes> parts,
                                          const std::optional<PrefixDigest>& final_digest) {
-  if (!file_) return {};
+  if (!file_) return true;
   Result<void> result;
+  if (!record_.is_size_final) {
+    std::uint64_t size = 0;
+    for (const SharedBytes& part : parts) size += part.view.size();
+    result = reserve_space(file_system, size);
+  }
   for (const SharedBytes& part : parts) {
     result = result.and_then([&] { return file_->write(hasher_->get_size(), part.view); });
     hasher_->append(part.view);
+    release_space(part.view.size());
   }
   TransferRecord record = record_;
   record.acknowledged = hasher_->get_digest();
   record.size = std::max(record.size, record.acknowledged.size);
-  if (final_digest) {
-    if (*final_digest != record.acknowledged) {
-      abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
-      return {};
-    }
-    record.is_size_final = true;
-    record.phase =
-        record.kind == TransferKind::kStream ? RecordPhase::kCompleted : RecordPhase::kPublishing;
+  if (final_digest && *final_digest != record.acknowledged) {
+    abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
+    return true;
   }
-  result = result.and_then([&] { return file_->sync(); });
-  if (final_digest) close();
-  result = result.and_then([&] {
-    return record.phase == RecordPhase::kPublishing ? publish_record(file_system, std::move(record))
-                                                    : save_record(file_system, std::move(record));
+  result = result.and_then([&] { return file_->sync(); }).and_then([&] {
+    return final_digest ? Result<void>() : save_record(file_system, record);
   });
-  if (!result) close();
-  return result.map_error(to_receiver_error);
+  if (!result || final_digest) close();
+  if (!result) return tl::unexpected(to_receiver_error(result.error()));
+  if (!final_digest) return true;
+  start_delivery(file_system, std::move(record));
+  return publish(file_system);
 }
 
-TransferResult<void> PartialFile::publish(FileSystem& file_system) {
-  if (record_.phase != RecordPhase::kPublishing) return {};
-  return publish_record(file_system, record_).map_error(to_receiver_error);
+TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
+  if (!delivery_ && record_.phase == RecordPhase::kPublishing) start_delivery(file_system, record_);
+  if (!delivery_) return true;
+  const Result<bool> is_done = continue_delivery(file_system);
+  if (is_done.value_or(true)) delivery_.reset();
+  return is_done.map_error(to_receiver_error);
 }
 
-/// Delivers the verified transfer `record`, unless an interrupted rename already did.
-Result<void> PartialFile::publish_record(FileSystem& file_system, TransferRecord record) {
-  if (record.kind == TransferKind::kDirectory)
-    return publish_directory(file_system, std::move(record));
+TransferResult<void> PartialFile::finish_publishing(FileSystem& file_system) {
+  TransferResult<bool> is_done = record_.phase != RecordPhase::kPublishing;
+  while (is_done && !*is_done) is_done = publish(file_system);
+  return is_done.map([](bool /*is_done*/) {});
+}
+
+void PartialFile::start_delivery(FileSystem& file_system, TransferRecord record) {
   const std::string final_path = fmt::format("{}/{}", record.path, record.stored_name);
-  const Result<FileInfo> partial = file_system.get_info(get_path());
-  const Result<FileInfo> target = file_system.get_info(final_path);
-  if (!partial && partial.error().code != ErrorCode::kNotFound) {
-    return tl::unexpected(partial.error());
+  bool is_renamed = false;
+  if (!record.stored_name.empty()) {
+    const Result<FileInfo> partial = file_system.get_info(get_path());
+    const Result<FileInfo> target = file_system.get_info(final_path);
+    // Without a journal, a power loss can leave both names.
+    is_renamed = target && (partial ? partial->inode == target->inode
+                                    : partial.error().code == ErrorCode::kNotFound);
   }
-  const auto is_whole = [&](const Result<FileInfo>& info) {
-    return info && info->type == FileType::kRegular && info->size == record.size;
-  };
-  // Without a journal, a power loss can leave both names.
-  if (is_whole(target) && (!partial || partial->inode == target->inode)) {
-    return file_system.sync_directory(get_parent_path(final_path))
-        .and_then([&] { return partial ? file_system.remove_file(get_path()) : Result<void>(); })
-        .and_then([&] { return file_system.sync_directory(record_.path); })
-        .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
+  FileVerifier verifier(is_renamed ? final_path : get_path(), record.acknowledged);
+  delivery_ =
+      std::make_unique<Delivery>(Delivery{std::move(record), is_renamed, std::move(verifier)});
+}
+
+Result<bool> PartialFile::continue_delivery(FileSystem& file_system) {
+  TransferRecord record = delivery_->record;
+  if (record.kind == TransferKind::kDirectory) {
+    return publish_directory(file_system, std::move(record)).map([] { return true; });
   }
-  if (is_whole(partial)) return move_to_final_path(file_system, std::move(record));
-  // The next `open` finds that the bytes are lost.
-  record.phase = RecordPhase::kTransferring;
+  const auto verdict = delivery_->verifier.verify_next_part(file_system);
+  if (!verdict) return tl::unexpected(verdict.error());
+  if (*verdict == FileVerifier::Verdict::kUnfinished) return false;
+  const bool has_matched = *verdict == FileVerifier::Verdict::kMatches;
+  if (has_matched) {
+    Result<bool> is_delivered = complete_delivery(file_system, *delivery_);
+    if (is_delivered.value_or(true)) return is_delivered;
+  }
   record.stored_name.clear();
-  return save_record(file_system, std::move(record));
+  if (++failed_verification_count_ == kMaxFailedVerificationCount) {
+    record_.phase = RecordPhase::kTransferring;
+    abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
+    return true;
+  }
+  if (has_matched) {
+    // The change may have been one of the metadata only.
+    start_delivery(file_system, std::move(record));
+    return false;
+  }
+  // The next `open` finds which bytes are lost.
+  record.phase = RecordPhase::kTransferring;
+  return save_record(file_system, std::move(record)).map([] { return true; });
+}
+
+Result<bool> PartialFile::complete_delivery(FileSystem& file_system, const Delivery& delivery) {
+  TransferRecord record = delivery.record;
+  if (record.kind == TransferKind::kStream) {
+    if (!delivery.verifier.is_unchanged(file_system)) return false;
+    record.is_size_final = true;
+    record.phase = RecordPhase::kCompleted;
+    return save_record(file_system, std::move(record)).map([] { return true; });
+  }
+  if (!delivery.is_renamed) return move_to_final_path(file_system, delivery);
+  const std::string final_path = fmt::format("{}/{}", record.path, record.stored_name);
+  return file_system.sync_directory(get_parent_path(final_path))
+      .and_then([&] {
+        return file_system.get_info(get_path()) ? file_system.remove_file(get_path())
+                                                : Result<void>();
+      })
+      .and_then([&] { return finish_rename(file_system, record.path); })
+      .map([] { return true; });
 }
 
 Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRecord record) {
@@ -156,28 +209,37 @@ Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRec
       });
 }
 
-Result<void> PartialFile::move_to_final_path(FileSystem& file_system, TransferRecord record) {
+Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Delivery& delivery) {
+  TransferRecord record = delivery.record;
+  record.phase = RecordPhase::kPublishing;
   const std::string_view base_name = get_base_name(record.name);
   const Result<std::string> parent = create_stored_directories(
       file_system, record.path, record.name.substr(0, record.name.size() - base_name.size()));
   if (!parent) return tl::unexpected(parent.error());
+  bool is_unchanged = false;
   const auto rename_partial_file = [&](const std::string& path) {
     record.stored_name = path.substr(record.path.size() + 1);
     return save_record(file_system, record).and_then([&] {
-      return file_system.rename_file(get_path(), path);
+      is_unchanged = delivery.verifier.is_unchanged(file_system);
+      return is_unchanged ? file_system.rename_file(get_path(), path) : Result<void>();
     });
   };
   return create_stored_file(file_system, *parent, base_name, rename_partial_file)
-      .and_then([&] { return file_system.sync_directory(*parent); })
+      .and_then([&] { return is_unchanged ? finish_rename(file_system, *parent) : Result<void>(); })
+      .map([&] { return is_unchanged; });
+}
+
+Result<void> PartialFile::finish_rename(FileSystem& file_system, const std::string& final_directory) {
+  return file_system.sync_directory(final_directory)
       .and_then([&] {
-        return *parent == record_.path ? Result<void>() : file_system.sync_directory(record_.path);
+        return final_directory == record_.path ? Result<void>() : file_system.sync_directory(record_.path);
       })
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }
 
 void PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes) {
   close();
-  std::ignore = publish(file_system);
+  std::ignore = finish_publishing(file_system);
   if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed) return;
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-#include "transfer/file_operations.h"
+#include "transfer/file_verifier.h"
 #include "transfer/transfer_error.h"
 
 namespace roamlink {
@@ -12,7 +12,7 @@ namespace roamlink {
 ///
 /// Invariant, after a crash at any instant: the record's acknowledged prefix is in the partial
 /// file, or the record is past RecordPhase::kTransferring and the whole file is in the partial
-/// file or at its final path.
+/// file or at its final path. A file gets its name only after its bytes were read back and matched.
 class PartialFile {
  public:
   PartialFile(TransferRecord record, RecordFile record_file)
@@ -26,11 +26,16 @@ class PartialFile {
   /// Checks the stored bytes against the record, resetting the record if they are lost, and
   /// finishes an interrupted `publish`. Returns false if it must be called again.
   TransferResult<bool> open(FileSystem& file_system, const std::string& directory);
-  /// Durably appends `parts`. With `final_digest`, also verifies and delivers the transfer.
-  TransferResult<void> append(FileSystem& file_system, std::span<const SharedBytes> parts,
+  /// Durably appends `parts`. With `final_digest`, also starts the delivery of the transfer, and
+  /// returns false if `publish` must continue it.
+  TransferResult<bool> append(FileSystem& file_system, std::span<const SharedBytes> parts,
                               const std::optional<PrefixDigest>& final_digest);
-  /// Finishes the delivery of a record in RecordPhase::kPublishing.
-  TransferResult<void> publish(FileSystem& file_system);
+  /// Continues the delivery that `append` started, or that of a record in RecordPhase::kPublishing.
+  /// If the bytes on disk differ, leaves the record in RecordPhase::kTransferring for the next
+  /// `open`. Returns false if it must be called again.
+  TransferResult<bool> publish(FileSystem& file_system);
+  /// Completes the delivery of a record in RecordPhase::kPublishing in one call.
+  TransferResult<void> finish_publishing(FileSystem& file_system);
 
   /// Moves an undelivered transfer to RecordPhase::kFailed.
   void abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
@@ -41,15 +46,27 @@ class PartialFile {
                                            std::size_t size) const;
 
  private:
+  /// A transfer with all of its bytes, which are being read back.
+  struct Delivery {
+    TransferRecord record;
+    bool is_renamed = false;  ///< Before a crash.
+    FileVerifier verifier;
+  };
+
   Result<void> save_record(FileSystem& file_system, TransferRecord record);
   Result<void> save_phase(FileSystem& file_system, RecordPhase phase);
   Result<void> reset_progress(FileSystem& file_system);
   Result<void> open_file(FileSystem& file_system, const std::string& directory);
   Result<bool> verify_stored_bytes(FileSystem& file_system);
-  Result<void> check_free_space(FileSystem& file_system) const;
-  Result<void> publish_record(FileSystem& file_system, TransferRecord record);
+  Result<void> reserve_space(FileSystem& file_system, std::uint64_t size);
+  void release_space(std::uint64_t size);
+  void start_delivery(FileSystem& file_system, TransferRecord record);
+  Result<bool> continue_delivery(FileSystem& file_system);
+  /// Returns false if the file changed after it was read.
+  Result<bool> complete_delivery(FileSystem& file_system, const Delivery& delivery);
+  Result<void> finish_rename(FileSystem& file_system, const std::string& final_directory);
   Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
-  Result<void> move_to_final_path(FileSystem& file_system, TransferRecord record);
+  Result<bool> move_to_final_path(FileSystem& file_system, const Delivery& delivery);
   void move_to_directory(FileSystem& file_system, const std::string& directory);
   [[nodiscard]] std::string get_path() const;
 
@@ -57,6 +74,8 @@ class PartialFile {
   RecordFile record_file_;
   std::unique_ptr<File> file_;           ///< Null while closed.
   std::optional<ContentHasher> hasher_;  ///< Has a value while `file_` is not null.
+  std::unique_ptr<Delivery> delivery_;
+  unsigned failed_verification_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -1,10 +1,12 @@
 #include "transfer/peer_receiver.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "crypto/certificate.h"
 #include "transfer/control_message.h"
 #include "transfer/file_names.h"
 
@@ -19,6 +21,14 @@ constexpr std::uint64_t kSharedWindow = 24 << 20;
 constexpr std::uint64_t kMinWindow = 256 << 10;
 /// An attempt without packets is dropped; its sender offers it again if it still exists.
 constexpr Duration kAttemptTimeout = 10min;
+
+bool is_allowed_sender(const TransferSettings& settings, std::string_view sender) {
+  const auto matches_sender = [name = std::string(sender)](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  };
+  return std::ranges::none_of(settings.refused_senders, matches_sender) &&
+         (settings.allowed_senders.empty() || std::ranges::any_of(settings.allowed_senders, matches_sender));
+}
 
 }  // namespace
 
@@ -109,9 +119,15 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
     }
     if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
   }
-  if (is_stream ? !settings.accepts_streams : settings.receive_directory.empty()) {
-    return TransferError{TransferFailure::kRefused};
+  if (!is_allowed_sender(settings, channel_.get_peer_name())) {
+    return TransferError{TransferFailure::kRefused, "the sender is not allowed"};
   }
+  const bool accepts_kind = is_stream ? settings.accepts_streams : !settings.receive_directory.empty();
+  // Another Endpoint of this device has accepted the transfer, or will decide on it.
+  if (settings.is_temporary || (!accepts_kind && stored != nullptr)) {
+    return TransferError{TransferFailure::kPeerUnreachable};
+  }
+  if (!accepts_kind) return TransferError{TransferFailure::kRefused};
   if (!is_stream && !is_valid_transfer_name(offer.name)) {
     return TransferError{TransferFailure::kInvalidName};
   }
@@ -123,6 +139,24 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
   if (attempts_.size() >= kMaxAttemptCount || (stored == nullptr && table_.is_full())) {
     return TransferError{TransferFailure::kTooManyTransfers};
   }
+  return stored == nullptr ? check_quota(offer) : std::nullopt;
+}
+
+std::optional<TransferError> PeerReceiver::check_quota(const TransferOffer& offer) const {
+  const TransferSettings& settings = context_.settings;
+  const auto entry = context_.sender_usage.find(compute_device_id(channel_.get_peer_name()));
+  const SenderUsage usage = entry == context_.sender_usage.end() ? SenderUsage() : entry->second;
+  if (usage.transfer_count >= settings.max_transfers_per_sender) {
+    return TransferError{TransferFailure::kQuotaExceeded,
+                         fmt::format("the limit is {} transfers", settings.max_transfers_per_sender)};
+  }
+  const std::uint64_t max_byte_count = settings.max_bytes_per_sender.value_or(
+      std::max(kDefaultMaxBytesPerSender, settings.max_size_bytes));
+  if (offer.kind == TransferKind::kFile && usage.byte_count + offer.size > max_byte_count) {
+    return TransferError{TransferFailure::kQuotaExceeded,
+                         fmt::format("{} bytes after {}; the limit is {}", offer.size,
+                                     usage.byte_count, max_byte_count)};
+  }
   return std::nullopt;
 }
 
@@ -130,6 +164,7 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
                                 TimePoint now) {
   send_message(TransferRejection{offer.handle, error.reason, context_.settings.max_size_bytes},
                latest_route_, now);
+  if (error.reason == TransferFailure::kPeerUnreachable) return;
   if (std::ranges::find(refused_handles_, offer.handle) != refused_handles_.end()) return;
   if (refused_handles_.size() == kMaxAttemptCount) refused_handles_.erase(refused_handles_.begin());
   refused_handles_.push_back(offer.handle);
@@ -144,8 +179,11 @@ void PeerReceiver::handle_abort(const TransferAbort& abort, TimePoint now) {
   send_message(AbortConfirmation{abort.id}, latest_route_, now);
 }
 
-void PeerReceiver::handle_disconnected(TimePoint now) {
-  for (const auto& [handle, attempt] : attempts_) attempt.transfer->end_attempt(now);
+void PeerReceiver::handle_disconnected(CloseReason reason, TimePoint now) {
+  for (const auto& [handle, attempt] : attempts_) {
+    if (reason == CloseReason::kRevoked) attempt.transfer->handle_revocation();
+    attempt.transfer->end_attempt(now);
+  }
   attempts_.clear();
 }
 

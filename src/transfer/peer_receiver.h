@@ -23,7 +23,7 @@ class PeerReceiver {
   /// Ignores the messages that a receiver sends.
   void handle_message(const TransferMessage& message, const TransferPacket& packet, TimePoint now);
   /// Ends all attempts. Must precede the destruction of this object, except at shutdown.
-  void handle_disconnected(TimePoint now);
+  void handle_disconnected(CloseReason reason, TimePoint now);
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -54,6 +54,7 @@ class PeerReceiver {
   void handle_abort(const TransferAbort& abort, TimePoint now);
   [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,
                                                          const StoredTransfer* stored) const;
+  [[nodiscard]] std::optional<TransferError> check_quota(const TransferOffer& offer) const;
   void refuse_offer(const TransferOffer& offer, const TransferError& error, TimePoint now);
   [[nodiscard]] TransferRecord make_record(const TransferOffer& offer) const;
   [[nodiscard]] IncomingTransfer* find_transfer(TransferHandle handle, TimePoint now);

@@ -1,6 +1,7 @@
 #include "transfer/peer_sender.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/overloaded.h"
 
@@ -17,9 +18,12 @@ constexpr unsigned kMaxPacketsPerAdvance = 256;
 
 }  // namespace
 
-void PeerSender::enqueue_transfer(std::shared_ptr<OutgoingTransfer> transfer) {
-  if (paths_) transfer->handle_connected();
-  submitted_.push_back(std::move(transfer));
+void PeerSender::submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
+  if (transfer->submit()) {
+    queue_.emplace(submission_count_++, transfer);
+  } else if (outage_) {
+    transfer->handle_disconnected(TransferFailure::kPeerUnreachable, now);
+  }
 }
 
 void PeerSender::enqueue_abort(TransferFailedEvent event, TimePoint now) {
@@ -28,16 +32,20 @@ void PeerSender::enqueue_abort(TransferFailedEvent event, TimePoint now) {
 
 void PeerSender::handle_connected(PeerChannel& channel, TimePoint now) {
   paths_.emplace(context_, channel, now);
-  for (const TransferList* list : {&submitted_, &preparing_, &waiting_}) {
-    for (const auto& transfer : *list) transfer->handle_connected();
-  }
+  outage_.reset();
+  has_connected_ = true;
 }
 
-void PeerSender::handle_disconnected(TransferFailure reason_if_new, TimePoint now) {
+void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
   paths_.reset();
-  for (const auto& transfer : active_) transfer->handle_disconnected(reason_if_new, now);
-  for (const TransferList* list : {&waiting_, &preparing_, &submitted_}) {
-    for (const auto& transfer : *list) transfer->handle_disconnected(reason_if_new, now);
+  if (reason == TransferFailure::kUnknownPeer && has_connected_) {
+    reason = TransferFailure::kPeerUnreachable;
+  }
+  for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
+  if (reason != TransferFailure::kPeerUnreachable) {
+    outage_ = {reason, 0, submission_count_};
+  } else if (!outage_ || outage_->reason != reason) {
+    outage_ = {reason, 0, std::numeric_limits<std::uint64_t>::max()};
   }
 }
 
@@ -69,13 +77,16 @@ OutgoingTransfer* PeerSender::find_transfer(TransferHandle handle) const {
 }
 
 void PeerSender::advance(TimePoint now) {
+  const bool is_step_due = step_time_ == kNever || now >= step_time_;
+  if (is_step_due) step_time_ = kNever;
+  if (is_step_due && outage_) notify_queue(now);
   advance_queues(now);
   if (paths_ && active_.empty()) paths_->suspend(now);
   if (paths_ && !active_.empty()) {
     paths_->advance(now);
     requeue_lost_segments();
     for (const auto& transfer : active_) {
-      if (!transfer->get_handle()) transfer->start_attempt(context_.allocate_handle(), now);
+      if (transfer->is_attempt_due(now)) transfer->start_attempt(context_.allocate_handle(), now);
       if (auto message = transfer->poll_message(paths_->get_max_rtt(), now)) {
         paths_->send_message(*message, now);
       }
@@ -92,24 +103,70 @@ void PeerSender::advance_queues(TimePoint now) {
     return !transfer->is_running();
   };
   std::erase_if(active_, dequeue_if_stopped);
-  while (!preparing_.empty() && !preparing_.front()->is_preparing()) {
-    waiting_.splice(waiting_.end(), preparing_, preparing_.begin());
+  std::erase_if(preparing_indices_, [&](std::uint64_t index) {
+    const auto entry = queue_.find(index);
+    if (entry == queue_.end()) return true;
+    if (entry->second->is_preparing()) return false;
+    if (dequeue_if_stopped(entry->second)) queue_.erase(entry);
+    return true;
+  });
+  std::size_t stopped_count = 0;
+  const auto can_continue = [&] {
+    if (stopped_count == kBulkStepSize) step_time_ = std::min(step_time_, now + kBulkStepInterval);
+    return stopped_count < kBulkStepSize;
+  };
+  for (auto entry = queue_.lower_bound(unprepared_index_);
+       entry != queue_.end() && preparing_indices_.size() < kMaxPreparingCount && can_continue();) {
+    unprepared_index_ = entry->first + 1;
+    if (dequeue_if_stopped(entry->second)) {
+      entry = queue_.erase(entry);
+      ++stopped_count;
+      continue;
+    }
+    entry->second->prepare(now);
+    preparing_indices_.push_back(entry++->first);
   }
-  for (; !submitted_.empty() && preparing_.size() < kMaxPreparingCount; submitted_.pop_front()) {
-    if (dequeue_if_stopped(submitted_.front())) continue;
-    preparing_.push_back(submitted_.front());
-    preparing_.back()->prepare(now);
+  // A final reason applies to the queue as a whole, so no transfer may leave it unnotified.
+  const bool is_failing = outage_ && outage_->reason != TransferFailure::kPeerUnreachable;
+  while (!is_failing && !queue_.empty() && active_.size() < kMaxActiveTransfersPerPeer && can_continue()) {
+    const auto& [index, transfer] = *queue_.begin();
+    if (index >= unprepared_index_ || transfer->is_preparing()) break;
+    if (dequeue_if_stopped(transfer)) {
+      ++stopped_count;
+    } else {
+      active_.push_back(transfer);
+    }
+    queue_.erase(queue_.begin());
   }
-  for (; !waiting_.empty() && active_.size() < kMaxActiveTransfersPerPeer; waiting_.pop_front()) {
-    if (!dequeue_if_stopped(waiting_.front())) active_.push_back(waiting_.front());
-  }
-  // A transfer that stopped and was submitted again before it left the queues starts over.
   for (const auto& transfer : active_) {
-    if (!transfer->is_prepared()) submitted_.push_front(transfer);
+    // A transfer that stopped and was submitted again before it left the queue starts over.
+    if (transfer->needs_preparation()) transfer->prepare(now);
+    if (outage_) transfer->handle_disconnected(TransferFailure::kPeerUnreachable, now);
   }
-  if (std::erase_if(active_, [](const auto& transfer) { return !transfer->is_prepared(); }) > 0) {
-    advance_queues(now);
+}
+
+void PeerSender::notify_queue(TimePoint now) {
+  Outage& outage = *outage_;
+  const bool is_final = outage.reason != TransferFailure::kPeerUnreachable;
+  auto entry = queue_.lower_bound(outage.next_index);
+  for (std::size_t count = 0; entry != queue_.end() && entry->first < outage.end_index; ++count) {
+    OutgoingTransfer& transfer = *entry->second;
+    // A transfer reports that it waits only once it is stored.
+    if (!is_final && (entry->first >= unprepared_index_ || transfer.is_preparing())) return;
+    if (count == kBulkStepSize) {
+      step_time_ = now + kBulkStepInterval;
+      return;
+    }
+    outage.next_index = entry->first + 1;
+    transfer.handle_disconnected(outage.reason, now);
+    if (transfer.is_running()) {
+      ++entry;
+    } else {
+      transfer.mark_dequeued();
+      entry = queue_.erase(entry);
+    }
   }
+  if (is_final) outage_.reset();
 }
 
 void PeerSender::advance_aborts(TimePoint now) {
@@ -158,6 +215,7 @@ bool PeerSender::send_next_segment(PathSender& path, TimePoint now) {
 
 TimePoint PeerSender::get_next_timeout() const {
   TimePoint timeout = paths_ && !active_.empty() ? paths_->get_next_timeout() : kNever;
+  timeout = std::min(timeout, step_time_);
   for (const auto& transfer : active_) timeout = std::min(timeout, transfer->get_next_timeout());
   for (const Abort& abort : aborts_) {
     timeout = std::min({timeout, abort.deadline, paths_ ? abort.send_time : kNever});
@@ -166,8 +224,7 @@ TimePoint PeerSender::get_next_timeout() const {
 }
 
 bool PeerSender::has_work() const {
-  return !submitted_.empty() || !preparing_.empty() || !waiting_.empty() || !active_.empty() ||
-         !aborts_.empty();
+  return !queue_.empty() || !active_.empty() || !aborts_.empty();
 }
 
 LinkSet PeerSender::get_used_links(TimePoint now) const {

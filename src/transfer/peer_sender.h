@@ -1,6 +1,7 @@
 #pragma once
 
-#include <list>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,14 +17,15 @@ class PeerSender {
  public:
   explicit PeerSender(TransferContext& context) : context_(context) {}
 
-  void enqueue_transfer(std::shared_ptr<OutgoingTransfer> transfer);
+  /// Starts or resumes `transfer`.
+  void submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now);
   /// Tells the peer of a failure, and raises `event` when it confirms or after a timeout.
   void enqueue_abort(TransferFailedEvent event, TimePoint now);
 
   /// `channel` must stay valid until `handle_disconnected`.
   void handle_connected(PeerChannel& channel, TimePoint now);
-  /// Fails the transfers that never reached the peer with `reason_if_new`.
-  void handle_disconnected(TransferFailure reason_if_new, TimePoint now);
+  /// Passes `reason` to OutgoingTransfer::handle_disconnected; for queued transfers, in steps.
+  void handle_disconnected(TransferFailure reason, TimePoint now);
   void handle_paths_changed();
   /// Ignores the messages that a sender sends. Precondition: the peer is connected.
   void handle_message(const TransferMessage& message, TimePoint now);
@@ -35,7 +37,12 @@ class PeerSender {
   [[nodiscard]] LinkSet get_used_links(TimePoint now) const;
 
  private:
-  using TransferList = std::list<std::shared_ptr<OutgoingTransfer>>;
+  /// The state of the queue's notification that the peer is not connected.
+  struct Outage {
+    TransferFailure reason{};
+    std::uint64_t next_index = 0;  ///< The transfers below it are notified.
+    std::uint64_t end_index = 0;   ///< `reason` does not apply to later submissions.
+  };
 
   struct Abort {
     TransferFailedEvent event;
@@ -44,6 +51,7 @@ class PeerSender {
   };
 
   void advance_queues(TimePoint now);
+  void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
   void finish_aborts(const std::function<bool(const Abort&)>& is_finished);
   void requeue_lost_segments();
@@ -52,10 +60,14 @@ class PeerSender {
   [[nodiscard]] OutgoingTransfer* find_transfer(TransferHandle handle) const;
 
   TransferContext& context_;
-  // A transfer moves through these four in order.
-  TransferList submitted_;
-  TransferList preparing_;
-  TransferList waiting_;
+  /// The transfers that are not yet active, by the index of their submission.
+  absl::btree_map<std::uint64_t, std::shared_ptr<OutgoingTransfer>> queue_;
+  std::uint64_t submission_count_ = 0;
+  std::uint64_t unprepared_index_ = 0;  ///< Preparation has started for the transfers below it.
+  std::vector<std::uint64_t> preparing_indices_;
+  std::optional<Outage> outage_;
+  TimePoint step_time_ = kNever;  ///< When the next step of bulk work on `queue_` is due.
+  bool has_connected_ = false;
   std::vector<std::shared_ptr<OutgoingTransfer>> active_;
   std::size_t next_active_index_ = 0;
   std::vector<Abort> aborts_;

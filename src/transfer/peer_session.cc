@@ -12,6 +12,12 @@ constexpr Duration kMinReconnectBackoff = 500ms;
 /// Bounds the time from a peer's return to the resumption of its transfers.
 constexpr Duration kMaxReconnectBackoff = 8s;
 
+TransferFailure convert_close_reason(CloseReason reason) {
+  if (reason == CloseReason::kRevoked) return TransferFailure::kRevoked;
+  return reason == CloseReason::kUnknownPeer ? TransferFailure::kUnknownPeer
+                                             : TransferFailure::kPeerUnreachable;
+}
+
 }  // namespace
 
 PeerSession::PeerSession(TransferContext& context, TransferTable& table, PeerConnector& connector,
@@ -31,12 +37,9 @@ void PeerSession::handle_connected(PeerChannel& channel, TimePoint now) {
 }
 
 void PeerSession::handle_closed(CloseReason reason, TimePoint now) {
-  if (receiver_) receiver_->handle_disconnected(now);
+  if (receiver_) receiver_->handle_disconnected(reason, now);
   receiver_.reset();
-  sender_.handle_disconnected(reason == CloseReason::kUnknownPeer
-                                  ? TransferFailure::kUnknownPeer
-                                  : TransferFailure::kPeerUnreachable,
-                              now);
+  sender_.handle_disconnected(convert_close_reason(reason), now);
   is_retained_ = false;
   backoff_ = std::clamp(2 * backoff_, kMinReconnectBackoff, kMaxReconnectBackoff);
   connect_time_ = now + generate_jitter(context_.random, backoff_);

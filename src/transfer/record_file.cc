@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "transfer/file_operations.h"
 
@@ -10,6 +11,8 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kRecordExtension = ".transfer";
+/// A file of copies of the records that are being deleted. Its own deletion commits theirs.
+constexpr std::string_view kUndoLogExtension = ".undo";
 constexpr std::uint32_t kRecordMagic = 0x524c5452;  // "RLTR"
 constexpr std::uint8_t kRecordVersion = 1;
 /// 35 years; keeps time points far from overflow.
@@ -65,7 +68,7 @@ Result<Slot> decode_slot(ByteView bytes) {
              read_enumerator(reader, TransferDirection::kIncoming),
              read_enumerator(reader, TransferKind::kStream),
              read_enumerator(reader, RecordPhase::kFailed),
-             read_enumerator(reader, TransferFailure::kExpired),
+             read_enumerator(reader, kLastTransferFailure),
              read_enumerator(reader, true),
              reader.read<std::uint64_t>(),
              reader.read<std::uint64_t>(),
@@ -90,26 +93,80 @@ Result<Slot> decode_newest_slot(ByteView content) {
   return is_second_torn ? first : second;
 }
 
-Result<LoadedRecord> load_record(FileSystem& file_system,
-                                 const std::shared_ptr<TransferStore>& store,
-                                 const std::string& path) {
-  auto file = file_system.open_file(path, OpenMode::kWrite);
-  const Result<FileInfo> info = file.and_then([](auto& opened) { return opened->get_info(); });
+std::string make_store_path(const TransferStore& store, TransferId id, std::string_view extension) {
+  return fmt::format("{}/{}{}", store.get_record_directory(), to_string(id), extension);
+}
+
+Result<Bytes> read_record_file(File& file) {
+  const Result<FileInfo> info = file.get_info();
   if (!info) return tl::unexpected(info.error());
   if (info->size == 0 || info->size > 2 * kMaxSlotSize || info->size % (2 * kSectorSize) != 0) {
     return make_error(ErrorCode::kCorruptData, {});
   }
   Bytes content(info->size);
-  auto slot =
-      read_exactly(**file, 0, content).and_then([&] { return decode_newest_slot(content); });
+  return read_exactly(file, 0, content).map([&] { return std::move(content); });
+}
+
+Result<LoadedRecord> load_record(FileSystem& file_system,
+                                 const std::shared_ptr<TransferStore>& store,
+                                 const std::string& path) {
+  auto file = file_system.open_file(path, OpenMode::kWrite);
+  const Result<Bytes> content = file.and_then([](auto& opened) { return read_record_file(*opened); });
+  auto slot = content.and_then(decode_newest_slot);
   if (!slot) return tl::unexpected(slot.error());
   // A killed process may have left the newest slot in the page cache only. A confirmed record
   // promises nothing more than its predecessor.
   if (slot->record.phase != RecordPhase::kConfirmed) {
     if (auto synced = (*file)->sync(); !synced) return tl::unexpected(synced.error());
   }
-  RecordFile record_file(store, slot->record.id, slot->sequence, content.size() / 2);
+  RecordFile record_file(store, slot->record.id, slot->sequence, content->size() / 2);
   return LoadedRecord{std::move(slot->record), std::move(record_file), slot->save_uptime};
+}
+
+/// Writes the newest slot of each record of `ids`, preceded by its size in 2 bytes.
+Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
+                            std::span<const TransferId> ids, File& log) {
+  std::uint64_t offset = 0;
+  for (const TransferId id : ids) {
+    const Result<Slot> slot =
+        file_system.open_file(make_store_path(store, id, kRecordExtension), OpenMode::kRead)
+            .and_then([](const auto& file) { return read_record_file(*file); })
+            .and_then(decode_newest_slot);
+    if (!slot) continue;
+    const Bytes encoded = encode_slot(0, slot->save_uptime, slot->record);
+    Bytes entry(sizeof(std::uint16_t) + encoded.size());
+    ByteWriter writer(entry);
+    writer.write(static_cast<std::uint16_t>(encoded.size()));
+    writer.write_bytes(encoded);
+    if (auto written = log.write(offset, entry); !written) return written;
+    offset += entry.size();
+  }
+  return log.sync().and_then([&] { return file_system.sync_directory(store.get_record_directory()); });
+}
+
+/// Saves the records of `log` that `records` lacks, and adds them. A torn log ends early, but no
+/// record was deleted before it was durable.
+Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
+                            File& log, std::vector<LoadedRecord>& records) {
+  std::set<TransferId> ids;
+  for (const LoadedRecord& loaded : records) ids.insert(loaded.record.id);
+  for (std::uint64_t offset = 0;;) {
+    Bytes entry(sizeof(std::uint16_t));
+    Result<Slot> slot = read_exactly(log, offset, entry)
+        .and_then([&] {
+          offset += entry.size();
+          entry.resize(ByteReader(entry).read<std::uint16_t>());
+          return read_exactly(log, offset, entry);
+        })
+        .and_then([&] { return decode_slot(entry); });
+    if (!slot && slot.error().code == ErrorCode::kCorruptData) return {};
+    if (!slot) return tl::unexpected(slot.error());
+    offset += entry.size();
+    if (!ids.insert(slot->record.id).second) continue;
+    RecordFile file(store, slot->record.id);
+    std::ignore = file.save(file_system, slot->record);  // A full disk still sends files.
+    records.push_back({std::move(slot->record), std::move(file), slot->save_uptime});
+  }
 }
 
 }  // namespace
@@ -117,8 +174,7 @@ Result<LoadedRecord> load_record(FileSystem& file_system,
 RecordFile::RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std::uint64_t sequence,
                        std::size_t slot_size)
     : store_(std::move(store)),
-      path_(
-          fmt::format("{}/{}{}", store_->get_record_directory(), to_string(id), kRecordExtension)),
+      path_(make_store_path(*store_, id, kRecordExtension)),
       sequence_(sequence),
       slot_size_(slot_size) {}
 
@@ -157,6 +213,24 @@ Result<void> RecordFile::remove(FileSystem& file_system) {
       [&] { return file_system.sync_directory(store_->get_record_directory()); });
 }
 
+void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
+                               std::span<const TransferId> ids) {
+  const std::string& directory = store->get_record_directory();
+  const std::string log_path = make_store_path(*store, ids.front(), kUndoLogExtension);
+  if (ids.size() > 1) {
+    // Without the log, as on a full disk, a crash can leave a part of the records.
+    std::ignore = file_system.open_file(log_path, OpenMode::kWrite).and_then([&](const auto& log) {
+      return write_undo_log(file_system, *store, ids, *log);
+    });
+  }
+  for (const TransferId id : ids) {
+    std::ignore = file_system.remove_file(make_store_path(*store, id, kRecordExtension));
+  }
+  std::ignore = file_system.sync_directory(directory)
+                    .and_then([&] { return file_system.remove_file(log_path); })
+                    .and_then([&] { return file_system.sync_directory(directory); });
+}
+
 std::vector<LoadedRecord> load_records(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store) {
   const std::string& directory = store->get_record_directory();
@@ -173,10 +247,18 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
       std::ignore = file_system.remove_file(path);
     }
   }
+  Duration uptime = store->read_uptime(file_system);
+  for (const LoadedRecord& loaded : records) uptime = std::max(uptime, loaded.save_uptime);
+  store->set_uptime(uptime);
+  for (const std::string& name : *names) {
+    if (!name.ends_with(kUndoLogExtension)) continue;
+    const std::string path = fmt::format("{}/{}", directory, name);
+    std::ignore = file_system.open_file(path, OpenMode::kRead)
+        .and_then([&](const auto& log) { return apply_undo_log(file_system, store, *log, records); })
+        .and_then([&] { return file_system.remove_file(path); });
+  }
   std::ignore = file_system.sync_directory(directory);
   std::ranges::stable_sort(records, {}, &LoadedRecord::save_uptime);
-  store->set_uptime(std::max(store->read_uptime(file_system),
-                             records.empty() ? Duration{} : records.back().save_uptime));
   return records;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,11 @@ struct LoadedRecord {
   RecordFile file;
   Duration save_uptime{};  ///< TransferStore::get_uptime when the record was last saved.
 };
+
+/// Deletes the records of `ids`. After a crash at any instant, `load_records` returns all of them
+/// or none. Blocks. Precondition: `ids` is not empty, and no RecordFile of these records is in use.
+void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
+                               std::span<const TransferId> ids);
 
 /// Returns the stored records, oldest first, makes them durable, and restores the uptime of
 /// `store`. Deletes record files whose creation was interrupted, and skips those that it cannot

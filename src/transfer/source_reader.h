@@ -30,6 +30,7 @@ class SourceReader {
   TransferResult<bool> verify_prefix(FileSystem& file_system, const PrefixDigest& prefix);
   /// Precondition: `verify_prefix` returned true.
   TransferResult<Chunk> read_chunk(std::size_t size, bool is_last);
+  void close() { file_.reset(); }
 
  private:
   /// Returns FileInfo::change_stamp if the size and the modification time are as recorded.

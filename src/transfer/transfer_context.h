@@ -3,7 +3,9 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <deque>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +24,17 @@ struct PendingAbort {
   TransferFailedEvent event;
 };
 
+/// Work on many queued transfers runs in steps of this size, at this interval, so that neither it
+/// nor its events delay a frame.
+inline constexpr std::size_t kBulkStepSize = 64;
+inline constexpr Duration kBulkStepInterval = std::chrono::milliseconds(4);
+
+/// What stored incoming transfers count against their sender's quota.
+struct SenderUsage {
+  std::size_t transfer_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
 /// What the transfers of one Endpoint share, and their requests to the TransferManager.
 struct TransferContext {
   TransferSettings settings;
@@ -34,7 +47,8 @@ struct TransferContext {
 
   std::list<TransferEvent> events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
-  std::vector<TransferId> ended_transfers;
+  std::deque<TransferId> ended_transfers;
+  std::map<DeviceId, SenderUsage> sender_usage;
   std::vector<PendingAbort> aborts;
   TransferHandle latest_handle = kProbeHandle;
 

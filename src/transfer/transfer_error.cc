@@ -13,13 +13,14 @@ struct FailureText {
 };
 
 /// Indexed by TransferFailure.
-constexpr std::array<FailureText, 14> kFailureTexts{{
+constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFailureTexts{{
     {"it was cancelled", ""},
     {"the peer cancelled it", ""},
     {"the pool has no device of that name", "check the name, and that the device has been online"},
     {"the peer is offline or unreachable", "send again when it is online"},
-    {"the receiver does not accept transfers of this kind",
-     "give the receiver a receive directory (roamlink up --receive-dir DIR) or enable streams"},
+    {"the receiver does not accept transfers of this kind or from this sender",
+     "give the receiver a receive directory (roamlink up --receive-dir DIR) or enable streams, "
+     "and allow the sender"},
     {R"(the name is absolute or has an empty, "." or ".." component)", "use a relative name"},
     {"it exceeds the receiver's size limit", "raise the limit at the receiver"},
     {"the receiver has reached its limit of stored transfers", "send again later"},
@@ -29,6 +30,8 @@ constexpr std::array<FailureText, 14> kFailureTexts{{
     {"the source changed after the transfer began", "send again to transfer the new content"},
     {"the received bytes do not match the sender's hash", "send again"},
     {"it expired without progress and its partial data was deleted", "send again"},
+    {"the key of the sender or the receiver was revoked", "enroll the revoked device again"},
+    {"the sender has used up its quota at the receiver", "raise the quota there, or send later"},
 }};
 
 }  // namespace

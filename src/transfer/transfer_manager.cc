@@ -15,6 +15,9 @@
 namespace roamlink {
 namespace {
 
+/// Describing this many transfers takes about a millisecond.
+constexpr std::size_t kTransferPageSize = 1024;
+
 Result<void> validate_submission(const TransferRecord& record) {
   if (auto valid = validate_device_name(record.peer); !valid) return valid;
   if (record.name.empty() || record.name.size() > kMaxTransferNameSize) {
@@ -58,7 +61,7 @@ class TransferManager::Implementation {
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
     if (!transfer || transfer->has_ended()) {
-      if (table_.is_full()) {
+      if (table_.is_full_of_outgoing()) {
         return make_error(ErrorCode::kLimitExceeded,
                           fmt::format("{} transfers are stored; confirm or cancel some",
                                       kMaxStoredTransferCount));
@@ -143,8 +146,10 @@ class TransferManager::Implementation {
       for (const DeviceId peer : std::exchange(context_.ready_peers, {}))
         advance_session(peer, now);
     }
-    for (const TransferId id : std::exchange(context_.ended_transfers, {})) {
-      table_.erase_transfer(id);
+    std::deque<TransferId>& ended_ids = context_.ended_transfers;
+    for (std::size_t count = 0; count < 2 * kBulkStepSize && !ended_ids.empty(); ++count) {
+      table_.erase_transfer(ended_ids.front());
+      ended_ids.pop_front();
     }
   }
 
@@ -152,6 +157,7 @@ class TransferManager::Implementation {
     if (!context_.ready_peers.empty()) return latest_time_;
     const TimePoint timeout =
         std::min({timers_.empty() ? kNever : timers_.begin()->first,
+                  context_.ended_transfers.empty() ? kNever : latest_time_ + kBulkStepInterval,
                   context_.storage.get_next_timeout(), expiry_timer_->get_next_timeout()});
     return std::max(timeout, latest_time_);
   }
@@ -177,7 +183,7 @@ class TransferManager::Implementation {
   void enqueue_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
     PeerSession& session = obtain_session(transfer->get_record().peer, now);
     session.reset_backoff();
-    if (transfer->submit()) session.get_sender().enqueue_transfer(transfer);
+    session.get_sender().submit_transfer(transfer, now);
   }
 
   PeerSession& obtain_session(std::string_view name, TimePoint now) {
@@ -281,11 +287,58 @@ Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
   });
 }
 
-std::vector<TransferStatus> TransferManager::list_transfers(TimePoint now) const {
-  std::vector<TransferStatus> statuses;
+void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoint now) {
+  std::vector<TransferId> detached_ids;
+  for (const TransferId id : ids) {
+    const auto transfer = implementation_->get_table().find_transfer(id);
+    if (!transfer || transfer->get_state() != TransferState::kCompleted) continue;
+    auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
+    if (outgoing != nullptr && outgoing->detach_record()) {
+      detached_ids.push_back(id);
+    } else {
+      transfer->confirm(now);
+    }
+  }
+  if (detached_ids.empty()) return;
+  TransferContext& context = implementation_->get_context();
+  TaskScope tasks(context.storage, detached_ids.front());
+  tasks.run_task(
+      [store = context.store, removed_ids = std::move(detached_ids)](FileSystem& file_system) {
+        remove_records_atomically(file_system, store, removed_ids);
+      },
+      now);
+}
+
+void TransferManager::store_submitted_transfers(TimePoint now) {
   for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
-    if (transfer->get_state())
-      statuses.push_back(implementation_->describe_transfer(*transfer, now));
+    if (auto* outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get())) outgoing->store_if_new(now);
+  }
+}
+
+std::vector<TransferStatus> TransferManager::list_transfers(TimePoint now) const {
+  return collect_transfer_pages([&](TransferId first_id) { return list_transfer_page(first_id, now); });
+}
+
+TransferPage TransferManager::list_transfer_page(TransferId first_id, TimePoint now) const {
+  const TransferTable::Transfers& transfers = implementation_->get_table().get_transfers();
+  TransferPage page;
+  auto entry = transfers.lower_bound(first_id);
+  for (std::size_t count = 0; entry != transfers.end() && count < kTransferPageSize; ++count, ++entry) {
+    if (entry->second->get_state()) {
+      page.transfers.push_back(implementation_->describe_transfer(*entry->second, now));
+    }
+  }
+  if (entry != transfers.end()) page.next_id = entry->first;
+  return page;
+}
+
+std::vector<TransferStatus> collect_transfer_pages(
+    const std::function<TransferPage(TransferId)>& list_page) {
+  std::vector<TransferStatus> statuses;
+  for (std::optional<TransferId> first_id = TransferId{}; first_id;) {
+    TransferPage page = list_page(*first_id);
+    std::ranges::move(page.transfers, std::back_inserter(statuses));
+    first_id = page.next_id;
   }
   std::ranges::stable_sort(statuses, {}, [](const TransferStatus& status) {
     return std::tie(status.direction, status.peer, status.name);

@@ -1,5 +1,7 @@
 #include "transfer/transfer_store.h"
 
+#include <fmt/format.h>
+
 #include <array>
 
 #include "transfer/file_names.h"
@@ -8,18 +10,26 @@
 namespace roamlink {
 namespace {
 
-/// Whole seconds, and their complement as a check.
-using UptimeBytes = std::array<std::uint8_t, 2 * sizeof(std::uint32_t)>;
+constexpr std::uint32_t kUptimeMagic = 0x524c5550;  // "RLUP"
+constexpr std::uint8_t kUptimeVersion = 1;
+/// Whole seconds, and their complement as a check. Version 0 has nothing else.
+constexpr std::size_t kUptimeValueSize = 2 * sizeof(std::uint32_t);
+using UptimeBytes =
+    std::array<std::uint8_t, sizeof(kUptimeMagic) + sizeof(kUptimeVersion) + kUptimeValueSize>;
+/// A file occupies whole blocks, which commonly have this size.
+constexpr std::uint64_t kBlockSize = 4096;
 
 }  // namespace
 
 Duration TransferStore::read_uptime(FileSystem& file_system) const {
   UptimeBytes bytes{};
-  std::ignore =
-      file_system.open_file(get_uptime_path(), OpenMode::kRead).and_then([&](const auto& file) {
-        return read_exactly(*file, 0, bytes);
-      });
+  const std::size_t size = file_system.open_file(get_uptime_path(), OpenMode::kRead)
+      .and_then([&](const auto& file) { return file->read(0, bytes); }).value_or(0);
   ByteReader reader(bytes);
+  if (size != kUptimeValueSize && (reader.read<std::uint32_t>() != kUptimeMagic ||
+                                   reader.read<std::uint8_t>() != kUptimeVersion)) {
+    return {};
+  }
   const auto seconds = reader.read<std::uint32_t>();
   return std::chrono::seconds(reader.read<std::uint32_t>() == ~seconds ? seconds : 0);
 }
@@ -28,6 +38,8 @@ void TransferStore::save_uptime(FileSystem& file_system) const {
   const auto seconds = static_cast<std::uint32_t>(get_uptime() / std::chrono::seconds(1));
   UptimeBytes bytes{};
   ByteWriter writer(bytes);
+  writer.write(kUptimeMagic);
+  writer.write(kUptimeVersion);
   writer.write(seconds);
   writer.write(~seconds);
   std::ignore = write_durably(file_system, get_uptime_path(), 0, bytes);
@@ -40,6 +52,35 @@ void TransferStore::remove_uptime(FileSystem& file_system) const {
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {
   const std::scoped_lock lock(directory_mutex_);
   return create_directories(file_system, path);
+}
+
+Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId transfer,
+                                          const std::string& directory, std::uint64_t size) {
+  const std::scoped_lock lock(reservation_mutex_);
+  reservations_.erase(transfer);
+  if (size == 0) return {};
+  std::uint64_t reserved_size = 0;
+  for (const auto& [id, reservation] : reservations_) {
+    if (reservation.directory != directory) continue;
+    reserved_size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  }
+  return file_system.get_free_bytes(directory).and_then([&](auto free_size) -> Result<void> {
+    if (reserved_size + size > free_size) {
+      return make_error(ErrorCode::kLimitExceeded,
+                        fmt::format("{} has {} free bytes, other transfers have reserved {}, and {} "
+                                    "are required", directory, free_size, reserved_size, size));
+    }
+    reservations_[transfer] = {directory, size};
+    return {};
+  });
+}
+
+void TransferStore::release_space(TransferId transfer, std::uint64_t size) {
+  const std::scoped_lock lock(reservation_mutex_);
+  const auto entry = reservations_.find(transfer);
+  if (entry == reservations_.end()) return;
+  entry->second.size -= std::min(size, entry->second.size);
+  if (entry->second.size == 0) reservations_.erase(entry);
 }
 
 Result<void> TransferStore::create_directories(FileSystem& file_system, const std::string& path) {

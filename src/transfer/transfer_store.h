@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -32,7 +33,20 @@ class TransferStore {
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
+  /// Replaces the reservation of `transfer` with `size` bytes in `directory`. Fails with
+  /// kLimitExceeded if the free space does not cover it and all other reservations there.
+  Result<void> reserve_space(FileSystem& file_system, TransferId transfer,
+                             const std::string& directory, std::uint64_t size);
+  /// Reduces the reservation of `transfer` by up to `size` bytes.
+  void release_space(TransferId transfer, std::uint64_t size);
+
  private:
+  struct Reservation {
+    std::string directory;
+    std::uint64_t size = 0;
+  };
+
+
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
   [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
 
@@ -40,6 +54,8 @@ class TransferStore {
   std::atomic<Duration> uptime_{};
   std::mutex directory_mutex_;
   std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
+  std::mutex reservation_mutex_;
+  std::map<TransferId, Reservation> reservations_;
 };
 
 }  // namespace roamlink

@@ -27,7 +27,7 @@ constexpr std::array kFailureNames{"cancelled",
                                    "source_unreadable",
                                    "source_changed",
                                    "hash_mismatch",
-                                   "expired"};
+                                   "expired", "revoked", "quota_exceeded"};
 
 }  // namespace
 

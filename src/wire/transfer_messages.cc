@@ -108,11 +108,13 @@ void write_body(const TransferProgress& message, ByteWriter& writer) {
   writer.write_varint(message.limit);
   writer.write(message.has_final_digest);
   writer.write(message.is_complete);
+  if (message.is_complete) writer.write_bytes(message.delivered_hash);
 }
 
 void read_body(ByteReader& reader, TransferProgress& message) {
   message = {read_handle(reader), read_offset(reader), read_offset(reader), read_flag(reader),
              read_flag(reader)};
+  if (message.is_complete) message.delivered_hash = reader.read_array<sizeof(ContentHash)>();
 }
 
 void write_body(const TransferRejection& message, ByteWriter& writer) {
@@ -124,7 +126,7 @@ void write_body(const TransferRejection& message, ByteWriter& writer) {
 
 void read_body(ByteReader& reader, TransferRejection& message) {
   message.handle = read_handle(reader);
-  if (read_flag(reader)) message.failure = read_enumerator(reader, TransferFailure::kExpired);
+  if (read_flag(reader)) message.failure = read_enumerator(reader, kLastTransferFailure);
   message.max_size = reader.read_varint();
 }
 
@@ -134,7 +136,7 @@ void write_body(const TransferAbort& message, ByteWriter& writer) {
 }
 
 void read_body(ByteReader& reader, TransferAbort& message) {
-  message = {reader.read<TransferId>(), read_enumerator(reader, TransferFailure::kExpired)};
+  message = {reader.read<TransferId>(), read_enumerator(reader, kLastTransferFailure)};
 }
 
 void write_body(const AbortConfirmation& message, ByteWriter& writer) { writer.write(message.id); }

@@ -30,6 +30,7 @@ inline constexpr std::uint64_t kMaxTransferOffset = std::uint64_t{1} << 56;
 inline constexpr std::size_t kMaxSegmentHeaderSize = 14;
 inline constexpr std::size_t kMaxTransferMessageSize = kMaxTransferNameSize + 40;
 inline constexpr std::size_t kMaxAcknowledgedRangeCount = 16;
+inline constexpr TransferFailure kLastTransferFailure = TransferFailure::kQuotaExceeded;
 
 /// The payload of a packet in a file space.
 struct FileSegment {
@@ -102,11 +103,13 @@ struct TransferProgress {
   std::uint64_t limit = 0;
   bool has_final_digest = false;
   bool is_complete = false;
+  ContentHash delivered_hash{};  ///< Sent only if `is_complete` is set.
 
   friend bool operator==(const TransferProgress&, const TransferProgress&) = default;
 };
 
 /// The receiver ends an attempt. Without a failure it does not know the handle.
+/// TransferFailure::kPeerUnreachable asks the sender to repeat its offer later.
 struct TransferRejection {
   TransferHandle handle{};
   std::optional<TransferFailure> failure;

@@ -24,5 +24,58 @@ TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   EXPECT_EQ(load_records(disk, store).at(0).record, record);
 }
 
+TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
+  const std::array ids{TransferId{1}, TransferId{2}, TransferId{3}};
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    bool is_halted = true;
+    for (std::uint64_t operation_count = 0; is_halted; ++operation_count) {
+      VirtualFileSystem disk;
+      const auto store = std::make_shared<TransferStore>("/records");
+      for (const TransferId id : ids) {
+        ASSERT_THAT(RecordFile(store, id).save(disk, {.id = id, .peer = "bob"}), IsOk());
+      }
+      disk.set_operation_limit(disk.get_operation_count() + operation_count);
+      remove_records_atomically(disk, store, ids);
+      is_halted = disk.is_halted();
+      disk.set_operation_limit(std::nullopt);
+      if (seed % 4 != 1) disk.lose_power(seed);
+
+      const std::size_t record_count = load_records(disk, store).size();
+      EXPECT_THAT(record_count, testing::AnyOf(0, is_halted ? ids.size() : 0))
+          << "seed " << seed << ", operation " << operation_count;
+      disk.lose_power(0);
+      EXPECT_EQ(load_records(disk, store).size(), record_count);
+      EXPECT_EQ(disk.list_directory("/records")->size(), record_count);
+    }
+  }
+}
+
+Duration load_uptime(const Bytes& bytes) {
+  VirtualFileSystem disk;
+  SparseContent content;
+  content.write(0, bytes);
+  disk.put_file("/records/uptime", content);
+  return TransferStore("/records").read_uptime(disk);
+}
+
+TEST(UptimeFileTest, ReadsVersions0And1AndIgnoresLaterOnes) {
+  EXPECT_EQ(load_uptime({0, 0, 1, 0, 0xff, 0xff, 0xfe, 0xff}), std::chrono::seconds(256));
+  Bytes bytes{'R', 'L', 'U', 'P', 1, 0, 0, 1, 0, 0xff, 0xff, 0xfe, 0xff};
+  EXPECT_EQ(load_uptime(bytes), std::chrono::seconds(256));
+  bytes[4] = 2;
+  EXPECT_EQ(load_uptime(bytes), Duration{});
+}
+
+TEST(UptimeFileTest, SavesVersion1) {
+  VirtualFileSystem disk;
+  disk.put_file("/records/uptime", SparseContent(1, 8));
+  TransferStore store("/records");
+  store.set_uptime(std::chrono::seconds(256));
+  store.save_uptime(disk);
+  Bytes bytes(20);
+  bytes.resize(disk.find_node("/records/uptime")->content.read(0, bytes));
+  EXPECT_EQ(bytes, (Bytes{'R', 'L', 'U', 'P', 1, 0, 0, 1, 0, 0xff, 0xff, 0xfe, 0xff}));
+}
+
 }  // namespace
 }  // namespace roamlink::test

@@ -67,12 +67,74 @@ TEST_F(RefusalTest, ReportsUnknownPeer) {
   expect_failure(alice, TransferFailure::kUnknownPeer, "carol");
 }
 
-TEST_F(RefusalTest, ReportsOfflinePeerAndStoresNothing) {
-  bob.kill();
+TEST_F(RefusalTest, RefusesSenderOutsideTheAllowedPatterns) {
+  restart_device(bob, [](TransferSettings& settings) { settings.allowed_senders = {"crew-*"}; });
   send_file("map");
-  expect_failure(alice, TransferFailure::kPeerUnreachable, "offline");
+  expect_refusal(TransferFailure::kRefused, "from this sender");
+
+  restart_device(bob, [](TransferSettings& settings) { settings.allowed_senders = {"x", "a*"}; });
+  send_file("map");
+  EXPECT_TRUE(wait_for_completion());
+}
+
+TEST_F(RefusalTest, RefusesStreamOfRefusedSenderThatIsAlsoAllowed) {
+  restart_device(bob, [](TransferSettings& settings) {
+    settings.allowed_senders = {"*"};
+    settings.refused_senders = {"alice"};
+  });
+  ASSERT_THAT(alice.get_manager().open_stream("bob", "log", get_time()), IsOk());
+  expect_refusal(TransferFailure::kRefused, "from this sender");
+}
+
+TEST_F(RefusalTest, TransferQuotaLastsAcrossRestartsAndLimitsOnlyItsSender) {
+  restart_device(bob, [](TransferSettings& settings) { settings.max_transfers_per_sender = 2; });
+  create_and_send("first", 0);
+  create_and_send("second", 0);
+  ASSERT_TRUE(wait_for_completion(2));
+  restart_device(bob);
+  send_file("map");
+  expect_failure(alice, TransferFailure::kQuotaExceeded, "quota");
+  expect_failure(bob, TransferFailure::kQuotaExceeded, "the limit is 2 transfers");
+
+  TestDevice carol(network, "carol");
+  carol.add_path(bob, {{&network.add_link({})}, {&network.add_link({})}});
+  carol.get_disk().put_file("/note", SparseContent(1, 100));
+  carol.start();
+  ASSERT_THAT(carol.get_manager().send_file("bob", "/note", {}, get_time()), IsOk());
+  EXPECT_TRUE(wait_for_events<TransferCompletedEvent>(carol));
+}
+
+TEST_F(RefusalTest, ByteQuotaCountsDeliveredFilesButNotCancelledOnes) {
+  restart_device(bob, [](TransferSettings& settings) { settings.max_bytes_per_sender = 5'000'999; });
+  const TransferId cancelled_id = create_and_send("cancelled", 5'000'000);
+  ASSERT_TRUE(wait_for_progress(1));
+  ASSERT_THAT(alice.get_manager().cancel_transfer(cancelled_id, get_time()), IsOk());
   network.run_for(1s);
-  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  create_and_send("delivered", 5'000'000);
+  ASSERT_TRUE(wait_for_completion());
+  send_file("map");
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 2));
+  EXPECT_EQ(list_failures(alice).back(), TransferFailure::kQuotaExceeded);
+  EXPECT_THAT(list_inbox(), ElementsAre("delivered"));
+}
+
+TEST_F(RefusalTest, StoresNoHiddenFileOrDirectory) {
+  ASSERT_THAT(send_as(".ssh/authorized_keys"), IsOk());
+  ASSERT_THAT(send_as("project/.git/..config"), IsOk());
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_TRUE(has_received("_ssh/authorized_keys", 1000));
+  EXPECT_TRUE(has_received("project/_git/_.config", 1000));
+  EXPECT_THAT(list_inbox(), ElementsAre("_ssh", "project"));
+}
+
+TEST_F(RefusalTest, DeliversTheConcurrentFilesThatFitAndRefusesOthersBeforeTheirFirstByte) {
+  bob.get_disk().set_capacity(2'100'000);
+  for (int index = 0; index < 12; ++index) create_and_send(std::to_string(index), 400'000 + index);
+  network.run_for(20s);
+  EXPECT_EQ(alice.count_events<TransferStartedEvent>(), 5);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 5);
+  EXPECT_EQ(list_failures(alice), std::vector(7, TransferFailure::kDiskFull));
+  EXPECT_EQ(list_inbox().size(), 5);
 }
 
 TEST_F(RefusalTest, RejectsInvalidArguments) {

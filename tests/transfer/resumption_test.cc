@@ -175,6 +175,114 @@ TEST_F(ResumptionTest, ReportsPartialFileDeletedWhileOpen) {
   expect_data_loss_report();
 }
 
+TEST_F(ResumptionTest, ReportsPartialFileOverwrittenWhileOpen) {
+  checks_progress = false;
+  overwrite_byte(bob, partial_path_, 1000);
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsPartialFileTruncatedWhileOpen) {
+  checks_progress = false;
+  ASSERT_THAT(bob.get_disk().open_file(partial_path_, OpenMode::kWrite).value()->truncate(0), IsOk());
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsPartialFileReplacedByOneOfTheFinalSize) {
+  checks_progress = false;
+  ASSERT_THAT(bob.get_disk().remove_file(partial_path_), IsOk());
+  bob.get_disk().put_file(partial_path_, SparseContent(1, kFileSize));
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, FailsIfEveryCopyIsDamaged) {
+  checks_progress = false;
+  for (std::size_t count = 1; count <= 3; ++count) {
+    ASSERT_TRUE(wait_for_events<TransferStartedEvent>(alice, count));
+    network.run_for(500ms);
+    overwrite_byte(bob, partial_path_, 1000);
+  }
+  expect_failures(TransferFailure::kHashMismatch, TransferFailure::kHashMismatch);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(ResumptionTest, VerifiesPartialFileAgainAfterCrashBeforeTheRename) {
+  checks_progress = false;
+  // The file system rejects the rename, which leaves the record as a crash before it does.
+  bob.get_disk().set_forbidden_characters("p");
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  bob.kill();
+  bob.get_disk().set_forbidden_characters("");
+  overwrite_byte(bob, partial_path_, 1000);
+  bob.start();
+  send_file("map");
+  expect_data_loss_report();
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedAfterUnconfirmedDelivery) {
+  ASSERT_TRUE(wait_for_completion());
+  change_source_keeping_its_time({1000});
+  send_file("map");
+  network.run_for(5s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+}
+
+TEST_F(ResumptionTest, ReportsSourceChangedAfterDeliveryThatTheSenderMissed) {
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  alice.kill();
+  change_source_keeping_its_time({1000});
+  alice.start();
+  send_file("map");
+  network.run_for(5s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+}
+
+TEST_F(ResumptionTest, ReportsSourceReplacedBeforeASecondSubmission) {
+  ASSERT_THAT(alice.get_disk().remove_file(kSourcePath), IsOk());
+  alice.get_disk().put_file(kSourcePath, SparseContent(1, kFileSize));
+  EXPECT_EQ(send_file("map"), id_);
+  network.run_for(20s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+}
+
+TEST_F(ResumptionTest, SubmissionCompletesAlthoughAnEarlierOneIsConfirmedMeanwhile) {
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(send_file("map"), id_);
+  ASSERT_THAT(alice.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  ASSERT_TRUE(wait_for_completion(2));
+  expect_one_copy();
+}
+
+TEST_F(ResumptionTest, WaitsWhileTheReceiverHasNoReceiveDirectory) {
+  restart_device(bob, [](TransferSettings& settings) { settings.receive_directory.clear(); });
+  network.run_for(1min);
+  restart_device(bob, [](TransferSettings& settings) { settings.receive_directory = kReceiveDirectory; });
+  expect_resumption();
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  EXPECT_THAT(list_failures(bob), IsEmpty());
+}
+
+TEST_F(ResumptionTest, TemporaryEndpointsExpireNothingStored) {
+  for (const bool is_temporary : {true, false}) {
+    for (TestDevice* device : {&alice, &bob}) {
+      restart_device(*device, [&](TransferSettings& settings) {
+        settings.is_temporary = is_temporary;
+        settings.resumes_stored_transfers = !is_temporary;
+        settings.expiry = is_temporary ? 1h : 100h;
+      });
+    }
+    network.run_for(is_temporary ? 3h : 0h);
+  }
+  expect_resumption();
+}
+
+TEST_F(ResumptionTest, RevocationFailsTheTransferAtBothEnds) {
+  alice.disconnect(bob, CloseReason::kRevoked);
+  expect_failures(TransferFailure::kRevoked, TransferFailure::kRevoked);
+}
+
 TEST_F(ResumptionTest, ReportsSourceChangedWhileSending) {
   overwrite_byte(alice, kSourcePath, 1000);
   expect_failures(TransferFailure::kSourceChanged, TransferFailure::kSourceChanged);

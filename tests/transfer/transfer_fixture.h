@@ -75,6 +75,13 @@ class TransferWorld {
     return bob.get_disk().list_directory(kReceiveDirectory).value_or(std::vector<std::string>());
   }
 
+  static void restart_device(TestDevice& device,
+                             const std::function<void(TransferSettings&)>& change_settings = {}) {
+    device.kill();
+    if (change_settings) change_settings(device.get_settings());
+    device.start();
+  }
+
   void set_links_down(bool is_down) {
     for (TestLink* link : {&wifi, &wifi_reverse, &lte, &lte_reverse}) link->is_down = is_down;
   }

@@ -31,6 +31,8 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
       TransferQuery{kHandle, digest},
       TransferQuery{kHandle},
       TransferProgress{kHandle, 1, 2, true, false},
+      TransferProgress{kHandle, 1, 2, true, true, digest.hash},
+      TransferRejection{kHandle, kLastTransferFailure},
       TransferRejection{kHandle, TransferFailure::kExpired, 9},
       TransferRejection{kHandle},
       TransferAbort{TransferId{7}, TransferFailure::kSourceChanged},

@@ -17,6 +17,9 @@ namespace {
 constexpr mode_t kFileMode = 0666;
 constexpr mode_t kDirectoryMode = 0777;
 constexpr mode_t kPrivateDirectoryMode = 0700;
+/// Senders leave this fraction of a file system, up to this size, to the device's other data.
+constexpr std::uint64_t kKeptFreeDivisor = 50;
+constexpr std::uint64_t kMaxKeptFreeSize = 256 << 20;
 
 /// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
@@ -168,7 +171,9 @@ Result<void> PosixFileSystem::remove_file(const std::string& path) {
 Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& directory) {
   struct statvfs status {};
   return check_status(statvfs(directory.c_str(), &status), "inspect", directory).map([&] {
-    return std::uint64_t{status.f_bavail} * status.f_frsize;
+    const std::uint64_t free_size = std::uint64_t{status.f_bavail} * status.f_frsize;
+    const std::uint64_t total_size = std::uint64_t{status.f_blocks} * status.f_frsize;
+    return free_size - std::min({free_size, total_size / kKeptFreeDivisor, kMaxKeptFreeSize});
   });
 }
 

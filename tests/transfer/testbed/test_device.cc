@@ -138,11 +138,11 @@ void TestDevice::kill() {
   for (const auto& [name, channel] : channels_) disconnect(channel->get_peer());
 }
 
-void TestDevice::disconnect(TestDevice& peer) {
+void TestDevice::disconnect(TestDevice& peer, CloseReason reason) {
   Channel& channel = *channels_.at(peer.name_);
   if (!channel.is_open()) return;
-  channel.close(CloseReason::kHoldExpired);
-  peer.channels_.at(name_)->close(CloseReason::kHoldExpired);
+  channel.close(reason);
+  peer.channels_.at(name_)->close(reason);
 }
 
 TransferManager& TestDevice::get_manager() {

@@ -43,7 +43,7 @@ class TestDevice final : public PeerConnector {
   /// Kills the process. Its peers see their connections close.
   void kill();
   /// Closes the connection, as when the hold expires.
-  void disconnect(TestDevice& peer);
+  void disconnect(TestDevice& peer, CloseReason reason = CloseReason::kHoldExpired);
   [[nodiscard]] bool is_running() const { return manager_ != nullptr; }
 
   /// Returns the manager, and schedules an `advance` for whatever the caller does with it.

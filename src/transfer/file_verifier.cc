@@ -1,0 +1,32 @@
+#include "transfer/file_verifier.h"
+
+namespace roamlink {
+
+Result<FileVerifier::Verdict> FileVerifier::verify_next_part(FileSystem& file_system) {
+  const auto convert_error = [](const Error& error) -> Result<Verdict> {
+    const bool is_lost =
+        error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
+    if (is_lost) return Verdict::kDiffers;
+    return tl::unexpected(error);
+  };
+  if (!file_) {
+    const Result<FileInfo> info = file_system.get_info(path_);
+    if (!info) return convert_error(info.error());
+    if (info->type != FileType::kRegular || info->size != digest_.size) return Verdict::kDiffers;
+    auto file = file_system.open_file(path_, OpenMode::kRead);
+    if (!file) return convert_error(file.error());
+    initial_info_ = *info;
+    file_ = std::move(*file);
+  }
+  const Result<bool> is_done = hash_next_part(*file_, digest_.size, hasher_);
+  if (!is_done) return convert_error(is_done.error());
+  if (!*is_done) return Verdict::kUnfinished;
+  return hasher_.get_digest() == digest_ ? Verdict::kMatches : Verdict::kDiffers;
+}
+
+bool FileVerifier::is_unchanged(FileSystem& file_system) const {
+  const Result<FileInfo> info = file_system.get_info(path_);
+  return info && *info == initial_info_;
+}
+
+}  // namespace roamlink
