@@ -42,14 +42,16 @@ Result<Transfer> find_transfer(const Endpoint& endpoint, const Json& request) {
 
 }  // namespace
 
-ClientHandler::ClientHandler(DaemonContext context, CallManager& calls, FileDescriptor socket,
-                             Callback on_close)
+ClientHandler::ClientHandler(DaemonContext context, CallManager& calls, SendTracker& sends,
+                             FileDescriptor socket, Callback on_close)
     : context_(context),
       calls_(calls),
+      sends_(sends),
       connection_(context.loop, std::move(socket),
                   std::bind_front(&ClientHandler::handle_request, this), std::move(on_close)) {}
 
 ClientHandler::~ClientHandler() {
+  sends_.remove_client(*this);
   calls_.hang_up(conversation_);
   if (probe_call_) {
     probe_call_->close();
@@ -78,6 +80,7 @@ Result<void> ClientHandler::dispatch_request(const Json& request) {
       {"lookup", &ClientHandler::start_lookup},
       {"send_file", &ClientHandler::send_file},
       {"confirm_transfer", &ClientHandler::confirm_transfer},
+      {"confirm_sent_files", &ClientHandler::confirm_sent_files},
       {"cancel_transfer", &ClientHandler::cancel_transfer},
       {"status", &ClientHandler::report_status},
       {"ping", &ClientHandler::answer_ping}};
@@ -155,18 +158,24 @@ Result<void> ClientHandler::send_file(const Json& request) {
                       fmt::format("peer '{}' is this device; name another device of the fleet",
                                   context_.endpoint.get_name()));
   }
+  const bool has_more = request.value("has_more", false);
   return context_.endpoint
       .send_file(request.at("peer").get<std::string>(), request.at("path").get<std::string>(),
                  {.name = request.at("name")})
-      .map([this](const Transfer& transfer) {
-        transfers_.insert(transfer.get_id());
+      .map([&](const Transfer& transfer) {
+        sends_.add_transfer(*this, transfer.get_id(), has_more);
         send_reply(to_string(transfer.get_id()));
       });
 }
 
 Result<void> ClientHandler::confirm_transfer(const Json& request) {
-  // Fails only if another client that followed the same transfer has confirmed it.
   (void)find_transfer(context_.endpoint, request).and_then(&Transfer::confirm);
+  return {};
+}
+
+Result<void> ClientHandler::confirm_sent_files(const Json& /*request*/) {
+  sends_.confirm_transfers(*this);
+  send_reply(nullptr);
   return {};
 }
 

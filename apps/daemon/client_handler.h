@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "control/control_connection.h"
 #include "daemon/call_manager.h"
+#include "daemon/send_tracker.h"
 
 namespace roamlink {
 
@@ -12,8 +12,8 @@ namespace roamlink {
 class ClientHandler : public std::enable_shared_from_this<ClientHandler> {
  public:
   /// `on_close` must destroy the handler.
-  ClientHandler(DaemonContext context, CallManager& calls, FileDescriptor socket,
-                Callback on_close);
+  ClientHandler(DaemonContext context, CallManager& calls, SendTracker& sends,
+                FileDescriptor socket, Callback on_close);
   /// Ends the client's calls. Its transfers continue.
   ~ClientHandler();
   ClientHandler(const ClientHandler&) = delete;
@@ -23,7 +23,9 @@ class ClientHandler : public std::enable_shared_from_this<ClientHandler> {
   void handle_lookup_result(const LookupCompletedEvent& event);
 
   [[nodiscard]] bool has_backlog() const { return connection_.has_backlog(); }
-  [[nodiscard]] bool follows_transfer(TransferId id) const { return transfers_.contains(id); }
+  [[nodiscard]] bool follows_transfer(TransferId id) const {
+    return sends_.follows_transfer(*this, id);
+  }
   /// Returns true for `status --watch`, which is no reason to keep an Endpoint running.
   [[nodiscard]] bool is_watching() const { return is_watching_; }
 
@@ -37,6 +39,7 @@ class ClientHandler : public std::enable_shared_from_this<ClientHandler> {
   Result<void> start_lookup(const Json& request);
   Result<void> send_file(const Json& request);
   Result<void> confirm_transfer(const Json& request);
+  Result<void> confirm_sent_files(const Json& request);
   Result<void> cancel_transfer(const Json& request);
   Result<void> report_status(const Json& request);
   Result<void> answer_ping(const Json& request);
@@ -44,11 +47,11 @@ class ClientHandler : public std::enable_shared_from_this<ClientHandler> {
 
   DaemonContext context_;
   CallManager& calls_;
+  SendTracker& sends_;
   ControlConnection connection_;
   std::weak_ptr<Conversation> conversation_;
   std::optional<Call> probe_call_;
   std::optional<LookupId> lookup_;
-  std::set<TransferId> transfers_;
   bool is_watching_ = false;
 };
 

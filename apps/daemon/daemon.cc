@@ -39,6 +39,7 @@ Result<void> prepare_trace_file(const std::string& path) {
 Result<Endpoint> open_endpoint(const DaemonOptions& options) {
   EndpointOptions endpoint_options = options.endpoint;
   endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
+  endpoint_options.transfer.is_temporary = options.role != DaemonRole::kResident;
   Result<Endpoint> endpoint = Endpoint::open(endpoint_options);
   for (const auto& [peer, address] : options.peer_addresses) {
     if (endpoint) {
@@ -129,8 +130,8 @@ bool Daemon::stop_if_unused() {
 
 std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
   const int key = socket.get();
-  return clients_[key] = std::make_shared<ClientHandler>(context_, calls_, std::move(socket),
-                                                         [this, key] { clients_.erase(key); });
+  return clients_[key] = std::make_shared<ClientHandler>(
+             context_, calls_, sends_, std::move(socket), [this, key] { clients_.erase(key); });
 }
 
 void Daemon::accept_clients() {

@@ -26,7 +26,7 @@ struct SendCommandOptions {
 /// Returns true if `reason` applies to every transfer to the peer.
 bool affects_all_transfers(std::string_view reason) {
   return reason == to_string(TransferFailure::kUnknownPeer) ||
-         reason == to_string(TransferFailure::kPeerUnreachable) ||
+         reason == to_string(TransferFailure::kRevoked) ||
          reason == to_string(TransferFailure::kRefused);
 }
 
@@ -41,7 +41,8 @@ class SendOperation {
       const Result<Json> id = session_.execute_request({{"command", "send_file"},
                                                         {"peer", options_.peer},
                                                         {"path", source.path},
-                                                        {"name", source.name}});
+                                                        {"name", source.name},
+                                                        {"has_more", &source != &sources.back()}});
       if (!id) {
         return tl::unexpected(id.error());
       }
@@ -50,6 +51,7 @@ class SendOperation {
         ++progress_.file_count;
       }
     }
+    last_progress_time_ = steady_clock::now();
     return {};
   }
 
@@ -75,6 +77,7 @@ class SendOperation {
   struct TrackedTransfer {
     std::string name;
     std::uint64_t acknowledged_bytes = 0;
+    bool has_started = false;
     bool is_finished = false;
   };
 
@@ -82,7 +85,8 @@ class SendOperation {
     return make_error(ErrorCode::kClosed,
                       fmt::format("{}; {}", cause,
                                   session_.owns_endpoint()
-                                      ? "run the same command again to resume"
+                                      ? "the unsent files stay queued: run 'roamlink up', or the "
+                                        "same command again to resume"
                                       : "the running Endpoint continues the transfer: run the same "
                                         "command again to follow it, or use 'roamlink cancel'"));
   }
@@ -101,7 +105,17 @@ class SendOperation {
       return {};
     }
     TrackedTransfer& transfer = entry->second;
+    transfer.has_started |= name == "transfer_started";
+    // Such an event precedes this submission, after which the source is checked again.
+    if (name == "transfer_completed" && !transfer.has_started) {
+      return {};
+    }
     event["name"] = transfer.name;
+    if (name == "transfer_interrupted") {
+      event["message"] = fmt::format(
+          "{} is unreachable or not receiving; waiting for it (the transfer stays queued)",
+          options_.peer);
+    }
     if (options_.device.is_json) {
       print_line(format_json(event));
     } else {
@@ -148,7 +162,7 @@ class SendOperation {
     } else if (name == "receiver_data_lost") {
       text = fmt::format("{}: {}", file_name, event.at("message").get<std::string>());
     } else if (name == "transfer_interrupted" && !is_waiting_for_peer_) {
-      text = fmt::format("{} is unreachable; the transfer resumes when it returns", options_.peer);
+      text = event.at("message");
     }
     is_waiting_for_peer_ = name == "transfer_interrupted";
     if (!text.empty()) {
@@ -159,10 +173,9 @@ class SendOperation {
 
   /// Until this point, running the command again skips the files that were delivered.
   Result<void> confirm_transfers() {
-    for (const auto& [id, transfer] : transfers_) {
-      session_.send_request({{"command", "confirm_transfer"}, {"id", id}});
-    }
-    return session_.execute_request({{"command", "ping"}}).map([](const Json& /*reply*/) {});
+    // The files are delivered, so a signal or a stopped Endpoint is no failure any more.
+    std::ignore = session_.execute_request({{"command", "confirm_sent_files"}});
+    return {};
   }
 
   Result<void> report_failures() {
@@ -206,7 +219,8 @@ void add_send_command(CLI::App& app) {
   auto options = std::make_shared<SendCommandOptions>();
   CLI::App& command = add_command(
       app, {.name = "send",
-            .description = "Send files and directories. Running the same command again resumes.",
+            .description = "Send files and directories, or queue them until the peer is online. "
+                           "Running the same command again resumes.",
             .example = "roamlink send --state-dir fleet/devices/alice bob map.pdf photos/"});
   command.add_option("PEER", options->peer, "The receiver; it must run 'up' with --receive-dir")
       ->required()

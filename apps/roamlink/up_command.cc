@@ -58,6 +58,27 @@ void add_receive_options(CLI::App& command, TransferSettings& settings) {
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
   command
+      .add_option("--allow-sender", settings.allowed_senders,
+                  "Accept files only from these devices (default: from the whole fleet)")
+      ->type_name("PATTERN")
+      ->delimiter(',');
+  command
+      .add_option("--refuse-sender", settings.refused_senders, "Refuse files from these devices")
+      ->type_name("PATTERN")
+      ->delimiter(',');
+  command
+      .add_option("--max-files-per-sender", settings.max_transfers_per_sender,
+                  "Each sender's quota of files within twice the expiry (default: 50000)")
+      ->type_name("COUNT")
+      ->check(make_range_validator(1, kMaxStoredTransferCount));
+  command
+      .add_option_function<std::uint64_t>(
+          "--max-size-per-sender",
+          [&settings](std::uint64_t size) { settings.max_bytes_per_sender = size; },
+          "Each sender's quota of bytes within twice the expiry (default: 64GiB)")
+      ->type_name("SIZE")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
+  command
       .add_option_function<double>(
           "--partial-expiry",
           [&settings](double hours) { settings.expiry = convert_seconds(hours * 3600); },

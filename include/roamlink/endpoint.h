@@ -53,6 +53,9 @@ class Endpoint {
   [[nodiscard]] Result<Transfer> open_stream(std::string_view peer, std::string_view name);
   /// Returns a handle of the transfer that an event names.
   [[nodiscard]] Transfer get_transfer(TransferId id) const { return {driver_, id}; }
+  /// Confirms those of `ids` that are complete, as Transfer::confirm does. A crash leaves either
+  /// all or none of the outgoing files among them confirmed.
+  void confirm_transfers(std::span<const TransferId> ids);
   /// Returns the unfinished and the unconfirmed transfers.
   [[nodiscard]] std::vector<TransferStatus> list_transfers() const;
 

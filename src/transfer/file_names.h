@@ -20,8 +20,8 @@ inline constexpr std::array kNameForms{NameForm::kOriginal, NameForm::kPortable,
                                        NameForm::kShortAscii};
 
 /// Returns the name under which the path component `component` is stored: a leading dot, control
-/// characters, invalid UTF-8 and what `form` excludes become '_', and the stem is shortened to fit. A
-/// `collision_count` above 0 is inserted before the extension, as in "map (2).png".
+/// characters, invalid UTF-8 and what `form` excludes become '_', and the stem is shortened to fit.
+/// A `collision_count` above 0 is inserted before the extension, as in "map (2).png".
 [[nodiscard]] std::string make_stored_name(std::string_view component, NameForm form,
                                            unsigned collision_count);
 

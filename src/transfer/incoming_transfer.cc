@@ -221,7 +221,9 @@ void IncomingTransfer::write_buffered_bytes(TimePoint now) {
         return file.append(file_system, parts, final_digest);
       },
       [this, is_last = final_digest.has_value()](const TransferResult<bool>& is_done,
-                                                 TimePoint time) { handle_write(is_done, is_last, time); },
+                                                 TimePoint time) {
+        handle_write(is_done, is_last, time);
+      },
       now);
 }
 
@@ -268,8 +270,9 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
     return TransferAcceptance{attempt.handle, *attempt.accepted_prefix, attempt.expected_offset,
                               attempt.limit};
   }
-  return TransferProgress{attempt.handle, record_.acknowledged.size, attempt.limit,
-                          attempt.final_digest.has_value(), is_finished(), record_.acknowledged.hash};
+  return TransferProgress{attempt.handle, record_.acknowledged.size,
+                          attempt.limit,  attempt.final_digest.has_value(),
+                          is_finished(),  record_.acknowledged.hash};
 }
 
 void IncomingTransfer::handle_revocation() {
@@ -353,7 +356,8 @@ void IncomingTransfer::confirm(TimePoint now) {
 bool IncomingTransfer::is_expired(TimePoint now) const {
   // The sender gives up after one expiry, so it no longer repeats its offer after two.
   const int expiry_count = record_.phase == RecordPhase::kConfirmed ? 2 : 1;
-  return !has_ended_ && !context_.settings.is_temporary && record_.phase != RecordPhase::kCompleted &&
+  return !has_ended_ && !context_.settings.is_temporary &&
+         record_.phase != RecordPhase::kCompleted &&
          (now - activity_time_) / expiry_count >= context_.settings.expiry;
 }
 

@@ -48,7 +48,9 @@ void verify_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader
                    const std::function<void(const TransferResult<void>&, TimePoint)>& callback,
                    TimePoint now) {
   tasks.run_task(
-      [reader, prefix](FileSystem& file_system) { return reader->verify_prefix(file_system, prefix); },
+      [reader, prefix](FileSystem& file_system) {
+        return reader->verify_prefix(file_system, prefix);
+      },
       [&tasks, reader, prefix, callback](const TransferResult<bool>& is_done, TimePoint time) {
         if (is_done && !*is_done) return verify_source(tasks, reader, prefix, callback, time);
         callback(is_done.map([](bool /*is_done*/) {}), time);
@@ -262,7 +264,8 @@ void OutgoingTransfer::end_attempt(TimePoint now) {
 
 void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now) {
   if (!is_running_ || record_.phase == RecordPhase::kCompleted) return;
-  if (reason == TransferFailure::kRevoked || (reason == TransferFailure::kUnknownPeer && !has_waited_)) {
+  if (reason == TransferFailure::kRevoked ||
+      (reason == TransferFailure::kUnknownPeer && !has_waited_)) {
     return fail({reason}, /*tells_peer=*/false, now);
   }
   if (!is_prepared()) return;

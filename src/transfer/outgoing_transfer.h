@@ -20,7 +20,9 @@ class OutgoingTransfer final : public StoredTransfer {
 
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();
-  [[nodiscard]] bool needs_preparation() const { return is_running_ && stage_ == Stage::kSubmitted; }
+  [[nodiscard]] bool needs_preparation() const {
+    return is_running_ && stage_ == Stage::kSubmitted;
+  }
   /// Checks the source and saves the record. Precondition: `needs_preparation()`.
   void prepare(TimePoint now);
   /// Saves the record of a new transfer in one task, for a shutdown that runs no more callbacks.

@@ -77,7 +77,8 @@ Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
   }
   record_.acknowledged = hasher_->get_digest();
   return result.and_then([&] { return file_->truncate(record_.acknowledged.size); })
-      .and_then([&] { return reserve_space(file_system, record_.size - record_.acknowledged.size); })
+      .and_then(
+          [&] { return reserve_space(file_system, record_.size - record_.acknowledged.size); })
       .map([] { return true; });
 }
 
@@ -229,10 +230,12 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
       .map([&] { return is_unchanged; });
 }
 
-Result<void> PartialFile::finish_rename(FileSystem& file_system, const std::string& final_directory) {
+Result<void> PartialFile::finish_rename(FileSystem& file_system,
+                                        const std::string& final_directory) {
   return file_system.sync_directory(final_directory)
       .and_then([&] {
-        return final_directory == record_.path ? Result<void>() : file_system.sync_directory(record_.path);
+        return final_directory == record_.path ? Result<void>()
+                                               : file_system.sync_directory(record_.path);
       })
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }

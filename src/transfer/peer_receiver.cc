@@ -27,7 +27,8 @@ bool is_allowed_sender(const TransferSettings& settings, std::string_view sender
     return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
   };
   return std::ranges::none_of(settings.refused_senders, matches_sender) &&
-         (settings.allowed_senders.empty() || std::ranges::any_of(settings.allowed_senders, matches_sender));
+         (settings.allowed_senders.empty() ||
+          std::ranges::any_of(settings.allowed_senders, matches_sender));
 }
 
 }  // namespace
@@ -122,7 +123,8 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
   if (!is_allowed_sender(settings, channel_.get_peer_name())) {
     return TransferError{TransferFailure::kRefused, "the sender is not allowed"};
   }
-  const bool accepts_kind = is_stream ? settings.accepts_streams : !settings.receive_directory.empty();
+  const bool accepts_kind =
+      is_stream ? settings.accepts_streams : !settings.receive_directory.empty();
   // Another Endpoint of this device has accepted the transfer, or will decide on it.
   if (settings.is_temporary || (!accepts_kind && stored != nullptr)) {
     return TransferError{TransferFailure::kPeerUnreachable};
@@ -147,8 +149,9 @@ std::optional<TransferError> PeerReceiver::check_quota(const TransferOffer& offe
   const auto entry = context_.sender_usage.find(compute_device_id(channel_.get_peer_name()));
   const SenderUsage usage = entry == context_.sender_usage.end() ? SenderUsage() : entry->second;
   if (usage.transfer_count >= settings.max_transfers_per_sender) {
-    return TransferError{TransferFailure::kQuotaExceeded,
-                         fmt::format("the limit is {} transfers", settings.max_transfers_per_sender)};
+    return TransferError{
+        TransferFailure::kQuotaExceeded,
+        fmt::format("the limit is {} transfers", settings.max_transfers_per_sender)};
   }
   const std::uint64_t max_byte_count = settings.max_bytes_per_sender.value_or(
       std::max(kDefaultMaxBytesPerSender, settings.max_size_bytes));

@@ -128,7 +128,8 @@ void PeerSender::advance_queues(TimePoint now) {
   }
   // A final reason applies to the queue as a whole, so no transfer may leave it unnotified.
   const bool is_failing = outage_ && outage_->reason != TransferFailure::kPeerUnreachable;
-  while (!is_failing && !queue_.empty() && active_.size() < kMaxActiveTransfersPerPeer && can_continue()) {
+  while (!is_failing && !queue_.empty() && active_.size() < kMaxActiveTransfersPerPeer &&
+         can_continue()) {
     const auto& [index, transfer] = *queue_.begin();
     if (index >= unprepared_index_ || transfer->is_preparing()) break;
     if (dequeue_if_stopped(transfer)) {

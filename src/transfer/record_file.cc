@@ -111,7 +111,8 @@ Result<LoadedRecord> load_record(FileSystem& file_system,
                                  const std::shared_ptr<TransferStore>& store,
                                  const std::string& path) {
   auto file = file_system.open_file(path, OpenMode::kWrite);
-  const Result<Bytes> content = file.and_then([](auto& opened) { return read_record_file(*opened); });
+  const Result<Bytes> content =
+      file.and_then([](auto& opened) { return read_record_file(*opened); });
   auto slot = content.and_then(decode_newest_slot);
   if (!slot) return tl::unexpected(slot.error());
   // A killed process may have left the newest slot in the page cache only. A confirmed record
@@ -141,7 +142,8 @@ Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
     if (auto written = log.write(offset, entry); !written) return written;
     offset += entry.size();
   }
-  return log.sync().and_then([&] { return file_system.sync_directory(store.get_record_directory()); });
+  return log.sync().and_then(
+      [&] { return file_system.sync_directory(store.get_record_directory()); });
 }
 
 /// Saves the records of `log` that `records` lacks, and adds them. A torn log ends early, but no
@@ -153,12 +155,12 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
   for (std::uint64_t offset = 0;;) {
     Bytes entry(sizeof(std::uint16_t));
     Result<Slot> slot = read_exactly(log, offset, entry)
-        .and_then([&] {
-          offset += entry.size();
-          entry.resize(ByteReader(entry).read<std::uint16_t>());
-          return read_exactly(log, offset, entry);
-        })
-        .and_then([&] { return decode_slot(entry); });
+                            .and_then([&] {
+                              offset += entry.size();
+                              entry.resize(ByteReader(entry).read<std::uint16_t>());
+                              return read_exactly(log, offset, entry);
+                            })
+                            .and_then([&] { return decode_slot(entry); });
     if (!slot && slot.error().code == ErrorCode::kCorruptData) return {};
     if (!slot) return tl::unexpected(slot.error());
     offset += entry.size();
@@ -254,8 +256,10 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     if (!name.ends_with(kUndoLogExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
     std::ignore = file_system.open_file(path, OpenMode::kRead)
-        .and_then([&](const auto& log) { return apply_undo_log(file_system, store, *log, records); })
-        .and_then([&] { return file_system.remove_file(path); });
+                      .and_then([&](const auto& log) {
+                        return apply_undo_log(file_system, store, *log, records);
+                      })
+                      .and_then([&] { return file_system.remove_file(path); });
   }
   std::ignore = file_system.sync_directory(directory);
   std::ranges::stable_sort(records, {}, &LoadedRecord::save_uptime);

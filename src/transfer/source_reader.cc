@@ -16,7 +16,8 @@ TransferError to_source_error(const Error& error) {
 }
 
 /// Fails unless `file` ends at `info.size`, which the files of /proc and /sys do not.
-TransferResult<void> check_reported_size(File& file, const FileInfo& info, const std::string& path) {
+TransferResult<void> check_reported_size(File& file, const FileInfo& info,
+                                         const std::string& path) {
   const std::uint64_t offset = info.size - std::min<std::uint64_t>(info.size, 1);
   std::array<std::uint8_t, 2> bytes{};
   const Result<std::size_t> size = file.read(offset, bytes);
@@ -28,21 +29,25 @@ TransferResult<void> check_reported_size(File& file, const FileInfo& info, const
   return make_transfer_error(
       TransferFailure::kSourceUnreadable,
       fmt::format("the content of {} does not have the {} bytes that its file system reports, so "
-                  "only a copy of it can be sent", path, info.size));
+                  "only a copy of it can be sent",
+                  path, info.size));
 }
 
 }  // namespace
 
 TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferRecord record) {
   auto file = file_system.open_file(record.path, OpenMode::kRead);
-  const Result<FileInfo> info = file.and_then([](const auto& opened) { return opened->get_info(); });
+  const Result<FileInfo> info =
+      file.and_then([](const auto& opened) { return opened->get_info(); });
   if (!info) return tl::unexpected(to_source_error(info.error()));
   if (info->type == FileType::kOther) {
     return make_transfer_error(TransferFailure::kSourceUnreadable,
                                fmt::format("{} is not a regular file", record.path));
   }
   const bool is_file = info->type == FileType::kRegular;
-  if (auto checked = is_file ? check_reported_size(**file, *info, record.path) : TransferResult<void>(); !checked) {
+  if (auto checked =
+          is_file ? check_reported_size(**file, *info, record.path) : TransferResult<void>();
+      !checked) {
     return tl::unexpected(checked.error());
   }
   record.kind = is_file ? TransferKind::kFile : TransferKind::kDirectory;

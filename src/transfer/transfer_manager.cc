@@ -311,19 +311,22 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
 
 void TransferManager::store_submitted_transfers(TimePoint now) {
   for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
-    if (auto* outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get())) outgoing->store_if_new(now);
+    if (auto* outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get()))
+      outgoing->store_if_new(now);
   }
 }
 
 std::vector<TransferStatus> TransferManager::list_transfers(TimePoint now) const {
-  return collect_transfer_pages([&](TransferId first_id) { return list_transfer_page(first_id, now); });
+  return collect_transfer_pages(
+      [&](TransferId first_id) { return list_transfer_page(first_id, now); });
 }
 
 TransferPage TransferManager::list_transfer_page(TransferId first_id, TimePoint now) const {
   const TransferTable::Transfers& transfers = implementation_->get_table().get_transfers();
   TransferPage page;
   auto entry = transfers.lower_bound(first_id);
-  for (std::size_t count = 0; entry != transfers.end() && count < kTransferPageSize; ++count, ++entry) {
+  for (std::size_t count = 0; entry != transfers.end() && count < kTransferPageSize;
+       ++count, ++entry) {
     if (entry->second->get_state()) {
       page.transfers.push_back(implementation_->describe_transfer(*entry->second, now));
     }

@@ -24,7 +24,8 @@ constexpr std::uint64_t kBlockSize = 4096;
 Duration TransferStore::read_uptime(FileSystem& file_system) const {
   UptimeBytes bytes{};
   const std::size_t size = file_system.open_file(get_uptime_path(), OpenMode::kRead)
-      .and_then([&](const auto& file) { return file->read(0, bytes); }).value_or(0);
+                               .and_then([&](const auto& file) { return file->read(0, bytes); })
+                               .value_or(0);
   ByteReader reader(bytes);
   if (size != kUptimeValueSize && (reader.read<std::uint32_t>() != kUptimeMagic ||
                                    reader.read<std::uint8_t>() != kUptimeVersion)) {
@@ -66,9 +67,11 @@ Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId tr
   }
   return file_system.get_free_bytes(directory).and_then([&](auto free_size) -> Result<void> {
     if (reserved_size + size > free_size) {
-      return make_error(ErrorCode::kLimitExceeded,
-                        fmt::format("{} has {} free bytes, other transfers have reserved {}, and {} "
-                                    "are required", directory, free_size, reserved_size, size));
+      return make_error(
+          ErrorCode::kLimitExceeded,
+          fmt::format("{} has {} free bytes, other transfers have reserved {}, and {} "
+                      "are required",
+                      directory, free_size, reserved_size, size));
     }
     reservations_[transfer] = {directory, size};
     return {};

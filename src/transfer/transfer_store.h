@@ -46,7 +46,6 @@ class TransferStore {
     std::uint64_t size = 0;
   };
 
-
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
   [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
 

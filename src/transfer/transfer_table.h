@@ -18,7 +18,9 @@ class TransferTable {
   [[nodiscard]] const Transfers& get_transfers() const { return transfers_; }
   [[nodiscard]] bool is_full() const { return transfers_.size() >= kMaxStoredTransferCount; }
   /// Incoming transfers do not count, so that no sender can keep this device from sending.
-  [[nodiscard]] bool is_full_of_outgoing() const { return outgoing_ids_.size() >= kMaxStoredTransferCount; }
+  [[nodiscard]] bool is_full_of_outgoing() const {
+    return outgoing_ids_.size() >= kMaxStoredTransferCount;
+  }
 
   void insert_transfer(const std::shared_ptr<StoredTransfer>& transfer) {
     const TransferRecord& record = transfer->get_record();

@@ -27,7 +27,9 @@ constexpr std::array kFailureNames{"cancelled",
                                    "source_unreadable",
                                    "source_changed",
                                    "hash_mismatch",
-                                   "expired", "revoked", "quota_exceeded"};
+                                   "expired",
+                                   "revoked",
+                                   "quota_exceeded"};
 
 }  // namespace
 

@@ -5,6 +5,7 @@ import filecmp
 import os
 import pty
 import random
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -157,6 +158,97 @@ def test_repeating_a_partly_failed_send_duplicates_nothing(alice, bob, tmp_path)
         "10.bin",
         "2000.bin",
     ]
+
+
+def count_records(device):
+    return len(list(device.state_directory.glob("transfers/*.transfer")))
+
+
+@pytest.fixture
+def photos(tmp_path):
+    for index in range(200):
+        write_random_file(tmp_path / "photos" / f"{index}.jpg", index)
+    return tmp_path / "photos"
+
+
+def test_files_for_an_offline_peer_stay_queued_after_the_timeout(alice, bob, photos):
+    bob.start_receiver().terminate()
+    send = alice.run_command("send", "bob", photos, "--timeout=0.001", expected_status=1)
+    assert "stay queued" in send.read_stderr()
+    assert count_records(alice) == 200
+
+    alice.start_up()
+    up = bob.start_receiver()
+    wait_until(lambda: len(up.get_events("file_received")) == 200, "the files", timeout_s=60)
+    assert read_tree(bob.receive_directory / "photos") == read_tree(photos)
+
+
+def test_send_waits_while_the_peer_runs_another_command(alice, bob, tmp_path):
+    bob.start_receiver().terminate()
+    status = bob.start_command("status", "--watch")
+    send = alice.start_command("send", "bob", write_random_file(tmp_path / "map.bin", 10))
+    assert "waiting" in send.wait_for_event("transfer_interrupted", timeout_s=60)["message"]
+    status.terminate()
+    bob.start_receiver()
+    send.wait_for_success(60)
+
+
+def test_source_changed_after_an_unconfirmed_delivery_is_reported(alice, bob, photos, tmp_path):
+    bob.start_receiver("--max-file-size=1kB")
+    refused_path = write_random_file(tmp_path / "refused.bin", 2000)
+    alice.run_command("send", "bob", photos, refused_path, expected_status=1)
+    path = photos / "199.jpg"
+    metadata = path.stat()
+    path.write_bytes(bytes(199))
+    os.utime(path, ns=(metadata.st_atime_ns, metadata.st_mtime_ns))
+
+    send = alice.run_command("send", "bob", path.parent, expected_status=1)
+    assert [event["reason"] for event in send.get_events("transfer_failed")] == ["source_changed"]
+    alice.run_command("send", "bob", path.parent)
+    assert (bob.receive_directory / "photos" / "199 (1).jpg").read_bytes() == bytes(199)
+    assert len(read_tree(bob.receive_directory / "photos")) == 201
+
+
+def test_overlapping_sends_deliver_one_copy_although_the_later_one_is_killed(alice, bob, photos):
+    up = bob.start_receiver()
+    alice.start_up()
+    up.pause()
+    second = alice.start_command("send", "bob", photos / "1.jpg", photos / "2.jpg")
+    wait_until(lambda: count_records(alice) == 2, "the second command's files")
+    second.pause()
+    up.resume()
+    alice.run_command("send", "bob", *sorted(photos.iterdir()))
+    second.kill()
+
+    alice.run_command("send", "bob", *sorted(photos.iterdir()))
+    assert read_tree(bob.receive_directory) == read_tree(photos)
+    assert alice.get_status()["transfers"] == []
+
+
+@pytest.mark.parametrize("path", ["/proc/version", "/sys/devices/system/cpu/online"])
+def test_source_with_a_false_size_is_refused_and_its_copy_is_sent(alice, bob, tmp_path, path):
+    bob.start_receiver()
+    send = alice.run_command("send", "bob", path, expected_status=1)
+    assert send.events[-1]["reason"] == "source_unreadable"
+    assert "copy" in send.read_stderr()
+    assert read_tree(bob.receive_directory) == {}
+    alice.run_command("send", "bob", shutil.copy(path, tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("option", "reason"),
+    [
+        ("--allow-sender=carol,crew-*", "refused"),
+        ("--refuse-sender=a*", "refused"),
+        ("--max-files-per-sender=1", "quota_exceeded"),
+        ("--max-size-per-sender=1kB", "quota_exceeded"),
+    ],
+)
+def test_receiver_limits_its_senders(alice, bob, tmp_path, option, reason):
+    bob.start_receiver(option)
+    paths = [write_random_file(tmp_path / f"{size}.bin", size) for size in (600, 700)]
+    send = alice.run_command("send", "bob", *paths, expected_status=1)
+    assert send.get_events("transfer_failed")[0]["reason"] == reason
 
 
 def test_progress_bar_appears_only_on_a_terminal(alice, bob, large_file):

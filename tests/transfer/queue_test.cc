@@ -64,7 +64,8 @@ TEST_F(QueueTest, SecondSubmissionReportsTheWaitAtOnce) {
 TEST_F(QueueTest, WaitingTransferOutlastsAPoolThatHasLostThePeer) {
   send_files(1);
   ASSERT_TRUE(wait_for_events<TransferInterruptedEvent>(alice));
-  alice.get_manager().handle_peer_closed(compute_device_id("bob"), CloseReason::kUnknownPeer, get_time());
+  alice.get_manager().handle_peer_closed(compute_device_id("bob"), CloseReason::kUnknownPeer,
+                                         get_time());
   bob.start();
   EXPECT_TRUE(wait_for_completion());
 }
@@ -112,7 +113,8 @@ TEST_F(QueueTest, LongQueueReportsAnOutageInSteps) {
 TEST_F(QueueTest, LongQueueFailsInStepsAfterARevocation) {
   send_files(kLongQueueSize);
   ASSERT_TRUE(wait_for_events<TransferInterruptedEvent>(alice, kLongQueueSize));
-  alice.get_manager().handle_peer_closed(compute_device_id("bob"), CloseReason::kRevoked, get_time());
+  alice.get_manager().handle_peer_closed(compute_device_id("bob"), CloseReason::kRevoked,
+                                         get_time());
   EXPECT_LE(measure_event_burst<TransferFailedEvent>(kLongQueueSize), kMaxBurstSize);
   EXPECT_EQ(list_failures(alice), std::vector(kLongQueueSize, TransferFailure::kRevoked));
 }

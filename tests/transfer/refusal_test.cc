@@ -105,7 +105,8 @@ TEST_F(RefusalTest, TransferQuotaLastsAcrossRestartsAndLimitsOnlyItsSender) {
 }
 
 TEST_F(RefusalTest, ByteQuotaCountsDeliveredFilesButNotCancelledOnes) {
-  restart_device(bob, [](TransferSettings& settings) { settings.max_bytes_per_sender = 5'000'999; });
+  restart_device(bob,
+                 [](TransferSettings& settings) { settings.max_bytes_per_sender = 5'000'999; });
   const TransferId cancelled_id = create_and_send("cancelled", 5'000'000);
   ASSERT_TRUE(wait_for_progress(1));
   ASSERT_THAT(alice.get_manager().cancel_transfer(cancelled_id, get_time()), IsOk());

@@ -183,7 +183,8 @@ TEST_F(ResumptionTest, ReportsPartialFileOverwrittenWhileOpen) {
 
 TEST_F(ResumptionTest, ReportsPartialFileTruncatedWhileOpen) {
   checks_progress = false;
-  ASSERT_THAT(bob.get_disk().open_file(partial_path_, OpenMode::kWrite).value()->truncate(0), IsOk());
+  ASSERT_THAT(bob.get_disk().open_file(partial_path_, OpenMode::kWrite).value()->truncate(0),
+              IsOk());
   expect_data_loss_report();
 }
 
@@ -258,7 +259,8 @@ TEST_F(ResumptionTest, SubmissionCompletesAlthoughAnEarlierOneIsConfirmedMeanwhi
 TEST_F(ResumptionTest, WaitsWhileTheReceiverHasNoReceiveDirectory) {
   restart_device(bob, [](TransferSettings& settings) { settings.receive_directory.clear(); });
   network.run_for(1min);
-  restart_device(bob, [](TransferSettings& settings) { settings.receive_directory = kReceiveDirectory; });
+  restart_device(
+      bob, [](TransferSettings& settings) { settings.receive_directory = kReceiveDirectory; });
   expect_resumption();
   EXPECT_THAT(list_failures(alice), IsEmpty());
   EXPECT_THAT(list_failures(bob), IsEmpty());

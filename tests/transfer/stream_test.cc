@@ -116,9 +116,8 @@ TEST(StreamTest, KeepsWrittenBytesWhileThePeerIsOffline) {
   StreamWorld world(1000);
   world.bob.kill();
   world.open_stream();
-  ASSERT_TRUE(world.wait_for_events<TransferFailedEvent>(world.alice));
+  ASSERT_TRUE(world.wait_for_events<TransferInterruptedEvent>(world.alice));
   world.bob.start();
-  EXPECT_EQ(world.alice.get_manager().open_stream("bob", "telemetry", world.get_time()), world.id);
   world.expect_delivery();
 }
 

@@ -71,12 +71,20 @@ Result<Transfer> Endpoint::open_stream(std::string_view peer, std::string_view n
       .map([this](TransferId id) { return get_transfer(id); });
 }
 
+void Endpoint::confirm_transfers(std::span<const TransferId> ids) {
+  driver_->get_core().update_core(
+      [&](EndpointCore& core, TimePoint now) { core.get_transfers().confirm_transfers(ids, now); });
+}
+
 std::vector<TransferStatus> Endpoint::list_transfers() const {
-  return driver_->get_core()
-      .read_core([](EndpointCore& core, TimePoint now) -> Result<std::vector<TransferStatus>> {
-        return core.get_transfers().list_transfers(now);
-      })
-      .value_or(std::vector<TransferStatus>());
+  // Frames pass between the pages.
+  return collect_transfer_pages([this](TransferId first_id) {
+    return driver_->get_core()
+        .read_core([&](EndpointCore& core, TimePoint now) -> Result<TransferPage> {
+          return core.get_transfers().list_transfer_page(first_id, now);
+        })
+        .value_or(TransferPage());
+  });
 }
 
 Result<LookupId> Endpoint::start_lookup(std::string_view peer) {

@@ -1,5 +1,7 @@
 #include "platform/driver/guarded_core.h"
 
+#include "roamlink/transfer_manager.h"
+
 namespace roamlink {
 
 GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
@@ -17,6 +19,7 @@ void GuardedCore::close() {
   const TimePoint now = read_clock();
   core_->close_connections(now);
   advance_core(*core_, now);
+  core_->get_transfers().store_submitted_transfers(now);
   core_.reset();
   for (const LinkId id : links_.get_link_ids()) links_.remove_link(id);
   has_call_activity_.notify_all();
