@@ -3,11 +3,14 @@
 import argparse
 import json
 import socket
+import time
 from pathlib import Path
 
 TCP_CONGESTION = 13  # From <netinet/tcp.h>; the type stubs of Debian 12 lack it.
 DATA_PORT = 9000
 BUFFER_SIZE = 1 << 16
+PROGRESS_INTERVAL_S = 0.1
+"""That of Roamlink's progress events, so that both stalls have the same resolution."""
 
 
 def create_socket(*, uses_cubic: bool) -> socket.socket:
@@ -30,11 +33,12 @@ def receive_upload(listener: socket.socket) -> None:
 
 
 def read_stream(stream: socket.socket) -> None:
-    received_size = reported_size = 0
+    received_size = 0
+    report_time = time.monotonic()
     while data := stream.recv(BUFFER_SIZE):
         received_size += len(data)
-        if received_size - reported_size >= BUFFER_SIZE:
-            reported_size = received_size
+        if time.monotonic() >= report_time:
+            report_time = time.monotonic() + PROGRESS_INTERVAL_S
             print_event("progress", acknowledged_bytes=received_size)
     print_event("progress", acknowledged_bytes=received_size)
     print_event("transfer_completed")

@@ -248,6 +248,7 @@ def test_gateway_puts_its_own_voice_first(lab, fleet):
     ratios = [call.forward.get_report(start_time, start_time + 5).on_time_ratio for call in calls]
     print("on-time ratios:", ratios)
     assert ratios[0] > max(ratios[1:])
+    assert ratios[0] > 0.8
 
 
 def test_revocation_spreads_over_a_mesh_to_phones_with_no_uplink(lab, fleet):

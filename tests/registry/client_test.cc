@@ -48,23 +48,38 @@ TEST_F(ClientTest, ReachesPoolWithAnyOneDeadLinkAndAnyOneDeadServer) {
   }
 }
 
-TEST_F(ClientTest, LookupsAfterOutageTakeUnderOneSecondWithDeadLinkDeadServerAndLoss) {
-  const std::uint64_t version = pool.run_update(writer);
-  reader.client->add_link(LinkId{1}, make_link_config(LinkKind::kCellular), pool.now);
-  for (int trial = 0; trial < 60; ++trial) {
-    pool.should_hold = [&](const Packet& packet) { return packet.source == reader.node; };
-    pool.start_update(reader);
-    std::ignore = look_up_writer();
-    int reply_count = 0;
-    pool.should_hold = [&](const Packet& packet) {
-      return packet.has_endpoint(trial % 3) ||
-             (!packet.is_replication() && to_underlying(packet.device_link) == trial % 2) ||
-             (packet.destination == reader.node && ++reply_count <= 2);
-    };
-    const TimePoint start_time = pool.now;
-    EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
-    EXPECT_LT(pool.now - start_time, 1s) << "trial " << trial;
+class LookupAfterOutageTest : public ClientTest {
+ protected:
+  /// Each trial has one dead link and one dead server, and loses the first `lost_reply_count`
+  /// replies on the others.
+  Duration measure_slowest_lookup(int lost_reply_count) {
+    const std::uint64_t version = pool.run_update(writer);
+    reader.client->add_link(LinkId{1}, make_link_config(LinkKind::kCellular), pool.now);
+    Duration slowest{};
+    for (int trial = 0; trial < 60; ++trial) {
+      pool.should_hold = [&](const Packet& packet) { return packet.source == reader.node; };
+      pool.start_update(reader);
+      std::ignore = look_up_writer();
+      int reply_count = 0;
+      pool.should_hold = [&](const Packet& packet) {
+        return packet.has_endpoint(trial % 3) ||
+               (!packet.is_replication() && to_underlying(packet.device_link) == trial % 2) ||
+               (packet.destination == reader.node && ++reply_count <= lost_reply_count);
+      };
+      const TimePoint start_time = pool.now;
+      EXPECT_THAT(look_up_writer(), IsCurrentVersion(version)) << "trial " << trial;
+      slowest = std::max(slowest, pool.now - start_time);
+    }
+    return slowest;
   }
+};
+
+TEST_F(LookupAfterOutageTest, TakesUnder500MsWithDeadLinkAndDeadServer) {
+  EXPECT_LT(measure_slowest_lookup(/*lost_reply_count=*/0), 500ms);
+}
+
+TEST_F(LookupAfterOutageTest, TakesUnderOneSecondWithDeadLinkDeadServerAndLoss) {
+  EXPECT_LT(measure_slowest_lookup(/*lost_reply_count=*/2), 1s);
 }
 
 TEST_F(ClientTest, ReplyOfPausedServerDoesNotDelayLaterRetries) {
