@@ -88,10 +88,22 @@ class Counters:
 
 
 @dataclass(frozen=True)
+class PortLoss:
+    """The entry times of the first and the last packet that `loss_ratio` dropped."""
+
+    device: str
+    is_uplink: bool
+    start_time: float
+    end_time: float
+
+
+@dataclass(frozen=True)
 class Statistics:
     time: float
     counters: dict[str, Counters]
     """By `Port.device`."""
+    losses: list[PortLoss]
+    """Since the previous sample."""
     overflow_count: int
     """Packets that the emulator lost because it could not keep up."""
     max_lag_ms: float
@@ -164,7 +176,8 @@ class Sandbox:
         """Also flushes the packet captures."""
         reply = self._send_request([], include_statistics=True)
         counters = {device: Counters(**values) for device, values in reply.pop("counters").items()}
-        return Statistics(counters=counters, **reply)
+        losses = [PortLoss(**values) for values in reply.pop("losses")]
+        return Statistics(counters=counters, losses=losses, **reply)
 
     def run_script(self, script: str, namespace: str | None = None) -> str:
         """Run a shell script in a node's `namespace` or the emulator's, and return its stdout."""

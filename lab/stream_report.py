@@ -9,6 +9,8 @@ FRAME_INTERVAL_MS = 20
 DEADLINE_MS = 110
 STALE_DELAY_MS = 1000
 """No scheduling delay of a busy test machine explains a delivery this late."""
+RECOVERY_FRAME_COUNT = 10
+"""The consecutive on-time frames that end an impaired span."""
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import argparse
 import json
 import sys
+from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
 
@@ -82,6 +83,9 @@ def check_recordings(output_directory: Path) -> int:
         for finding in findings:
             elapsed_s = finding.time - history.start_time
             print(f"{label} {finding.check} at {elapsed_s:.2f} s: {finding.message}")
+    for label, findings in (("stalled", verdict.stalled), ("violations", verdict.violations)):
+        counts = Counter(finding.check for finding in findings)
+        print(f"total {label}: {len(findings)} {dict(sorted(counts.items()))}")
     return 1 if verdict.violations else 0
 
 

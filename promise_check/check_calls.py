@@ -13,13 +13,14 @@ from lab.stream_report import (
     check_stream,
 )
 from promise_check.check_gaps import RESUME_LIMIT_S, check_gaps
-from promise_check.connectivity import Interval, find_outages
+from promise_check.connectivity import find_outages
 from promise_check.history import (
     KILL_KINDS,
     CallRecord,
     CommandRun,
     FaultKind,
     History,
+    Interval,
     StreamRecord,
 )
 from promise_check.verdict import Verdict

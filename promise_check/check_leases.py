@@ -34,7 +34,6 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
     # What a paused relay has in its socket buffer is in flight, and no sender can recall it.
     relay = history.servers_by_address.get(first.source, "")
     pauses = history.find_faults([relay], last.time - PAUSE_END_S, last.time, FaultKind.PAUSE)
-    pause_ms = sum(pause.end_time - pause.start_time for pause in pauses) * 1000
     for check, start_time, limit_ms in (
         ("p1.stop_after_unanswered", first.time, UNANSWERED_LIMIT_MS),
         ("p1.stop_after_change", change_time, LEASE_LIMIT_MS),
@@ -43,6 +42,9 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
         verdict.counts[check] += 1
         verdict.update_maximum(f"{check}_ms", duration_ms)
         if (excess_ms := duration_ms - limit_ms - PATH_DELAY_SPREAD_MS) > 0:
+            pause_ms = (
+                sum(pause.measure_overlap_s(start_time, last.time) for pause in pauses) * 1000
+            )
             devices = [*history.link_names, *history.server_names]
             verdict.add_missed_bound(
                 check,

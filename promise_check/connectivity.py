@@ -2,9 +2,7 @@
 
 import itertools
 
-from promise_check.history import FaultKind, History
-
-Interval = tuple[float, float]
+from promise_check.history import FaultKind, History, Interval
 
 HOME_SERVER_COUNT = 3
 """With fewer faulty servers than this, every phone has a home server that can relay to it."""

@@ -65,7 +65,7 @@ class Deployment:
         self.plan = plan
         self.machine = machine
         self.journal = journal
-        self.stall_monitor = StallMonitor(lab, journal)
+        self.stall_monitor = StallMonitor(journal)
         self.bystander = lab.add_host(BYSTANDER)
         host_number = FIRST_BYSTANDER_HOST_NUMBER + machine.index
         self.bystander.add_link("eth0", lab.internet, host_number=host_number).start_capture()
@@ -90,6 +90,23 @@ class Deployment:
     def record_addresses(self, phone: Phone) -> None:
         addresses = [str(each.ip) for link in phone.links.values() for each in link.addresses]
         self.journal.write_record("addresses", phone=phone.name, addresses=addresses)
+
+    def record_stalls_and_losses(self) -> None:
+        statistics = self.lab.get_statistics()
+        self.stall_monitor.take_sample(statistics)
+        link_names = {
+            link.port.device: f"{name}/{link.name}"
+            for name, phone in self.phones.items()
+            for link in phone.links.values()
+        }
+        for loss in statistics.losses:
+            self.journal.write_record(
+                "random_loss",
+                time=loss.start_time,
+                duration_s=round(loss.end_time - loss.start_time, 4),
+                link=link_names[loss.device],
+                is_uplink=loss.is_uplink,
+            )
 
     def start_device(self, device: Device) -> None:
         start_time = time.monotonic()

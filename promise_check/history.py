@@ -4,13 +4,17 @@ An event's time is when the recorder read it, so it is never earlier than the ev
 start time is taken before the process starts, so it is never later.
 """
 
+import bisect
 import enum
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from lab.process import Event
 from lab.stream_report import FrameRecord
+
+Interval = tuple[float, float]
 
 
 class FaultKind(enum.StrEnum):
@@ -40,6 +44,9 @@ class Fault:
 
     def overlaps(self, start_time: float, end_time: float) -> bool:
         return self.start_time <= end_time and start_time <= self.end_time
+
+    def measure_overlap_s(self, start_time: float, end_time: float) -> float:
+        return max(min(self.end_time, end_time) - max(self.start_time, start_time), 0)
 
 
 @dataclass(frozen=True)
@@ -151,6 +158,10 @@ class History:
     """Every IP address that each phone has had."""
     faults_by_target: dict[str, list[Fault]] = field(default_factory=lambda: defaultdict(list))
     stalls: list[Stall] = field(default_factory=list)
+    random_losses: dict[tuple[str, bool], list[Interval]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
+    """When a link lost packets at random, by `(PHONE/LINK, is_uplink)`. In time order."""
     daemon_runs: list[CommandRun] = field(default_factory=list)
     """Of `roamlink up` and `roamlink-server`."""
     calls: list[CallRecord] = field(default_factory=list)
@@ -169,6 +180,16 @@ class History:
 
     def add_fault(self, fault: Fault) -> None:
         self.faults_by_target[fault.target].append(fault)
+
+    def has_random_loss(self, sender: str, receiver: str, interval: Interval) -> bool:
+        """Whether an uplink of `sender` or a downlink of `receiver` lost a packet at random."""
+        links = [(link, True) for link in self.link_names[sender]]
+        for key in links + [(link, False) for link in self.link_names[receiver]]:
+            losses = self.random_losses.get(key, [])
+            index = bisect.bisect_left(losses, interval[0], key=itemgetter(1))
+            if index < len(losses) and losses[index][0] <= interval[1]:
+                return True
+        return False
 
     def find_faults(
         self, targets: list[str], start_time: float, end_time: float, *kinds: FaultKind

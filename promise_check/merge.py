@@ -49,6 +49,19 @@ def merge_recordings(output_directory: Path) -> History:
     return merger.complete_history()
 
 
+def list_disk_samples(transfer: TransferRecord, scans: list[Record]) -> list[DiskSample]:
+    """Up to the scan that finds the complete file, which the final hashes then cover."""
+    if not transfer.runs or transfer.size_bytes < NAME_SIZE:
+        return []
+    first = bisect.bisect(scans, transfer.runs[0].start_time, key=itemgetter("time"))
+    # A scan's time is its start, so the previous scan may have found a small file complete.
+    later_scans = itertools.islice(scans, max(first - 1, 0), None)
+    return [
+        DiskSample(scan["time"], scan["partial"].get(transfer.name, 0))
+        for scan in itertools.takewhile(lambda s: transfer.name not in s["complete"], later_scans)
+    ]
+
+
 class _Merger:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
@@ -103,7 +116,7 @@ class _Merger:
             transfer.delivered_hashes.append(record["hash"] if is_right_phone else record["phone"])
         history.transfers = list(self._transfers.values())
         for transfer in history.transfers:
-            self._add_disk_samples(transfer)
+            transfer.disk_samples = list_disk_samples(transfer, self._disk_scans[transfer.receiver])
         history.lookups = [run for run in history.lookups if run.exit_status is not None]
         history.handshake_samples = [
             HandshakeSample(
@@ -149,6 +162,9 @@ class _Merger:
                 duration_ms = record["duration_ms"]
                 target = f"network{machine_index}"
                 history.stalls.append(Stall(target, time - duration_ms / 1000, time, duration_ms))
+            case "random_loss":
+                key = record["link"], record["is_uplink"]
+                history.random_losses[key].append((time, time + record["duration_s"]))
             case "run_interval" if machine_index == 0:
                 history.start_time, history.end_time = time, time + record["duration_s"]
             case "addresses":
@@ -223,17 +239,3 @@ class _Merger:
             if frame.data in sent_data or not is_missing_from_journal(frame)
         ]
         return StreamRecord(sender, receiver, sent, received)
-
-    def _add_disk_samples(self, transfer: TransferRecord) -> None:
-        """Up to the scan that finds the complete file, which the final hashes then cover."""
-        if not transfer.runs or transfer.size_bytes < NAME_SIZE:
-            return
-        scans = self._disk_scans[transfer.receiver]
-        first = bisect.bisect(scans, transfer.runs[0].start_time, key=itemgetter("time"))
-        # A scan's time is its start, so the previous scan may have found a small file complete.
-        for scan in itertools.islice(scans, max(first - 1, 0), None):
-            if transfer.name in scan["complete"]:
-                return
-            transfer.disk_samples.append(
-                DiskSample(scan["time"], scan["partial"].get(transfer.name, 0))
-            )

@@ -159,7 +159,7 @@ class _Recorder:
 
     def _monitor_programs(self, _: random.Random) -> None:
         while not self._abort_event.wait(SAMPLE_INTERVAL_S):
-            self._deployment.stall_monitor.take_sample()
+            self._deployment.record_stalls_and_losses()
             self._deployment.record_crashes()
 
     def _start_tasks(self, label: str, tasks: list[Task]) -> list[threading.Thread]:

@@ -4,7 +4,7 @@ import contextlib
 import time
 from pathlib import Path
 
-from lab import Lab
+from lab.sandbox import Statistics
 from promise_check.journal import Journal
 
 SAMPLE_INTERVAL_S = 0.1
@@ -12,18 +12,17 @@ MIN_STALL_MS = 1.0
 
 
 class StallMonitor:
-    def __init__(self, lab: Lab, journal: Journal) -> None:
+    def __init__(self, journal: Journal) -> None:
         self.process_ids: dict[str, int] = {}
         """The current process of each device."""
-        self._lab = lab
         self._journal = journal
         self._wait_times_ms: dict[Path, float] = {}
         self._sample_time = time.monotonic()
 
-    def take_sample(self) -> None:
+    def take_sample(self, statistics: Statistics) -> None:
         """Always writes a record, so the last one shows when the machine lost its power."""
         start_time, self._sample_time = self._sample_time, time.monotonic()
-        durations_ms = {"emulator": self._lab.get_statistics().max_lag_ms}
+        durations_ms = {"emulator": statistics.max_lag_ms}
         for name, process_id in list(self.process_ids.items()):
             with contextlib.suppress(OSError):
                 threads = Path(f"/proc/{process_id}/task").iterdir()

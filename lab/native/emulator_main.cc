@@ -19,6 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortConfig, device, segment, routes, is_isola
                                    uplink, downlink, capture_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortCounters, sent_packets, sent_bytes, received_packets,
                                    received_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortLoss, start_time, end_time, device, is_uplink)
 
 namespace {
 
@@ -68,6 +69,7 @@ class Emulator {
       switch_.flush_captures();
       overflow_count_ += socket_.take_overflow_count();
       reply["counters"] = switch_.get_counters();
+      reply["losses"] = switch_.take_losses();
       reply["overflow_count"] = overflow_count_;
       reply["max_lag_ms"] = std::chrono::duration<double, std::milli>(max_lag_).count();
       max_lag_ = {};

@@ -23,6 +23,7 @@ std::optional<TimePoint> LinkQueue::schedule_packet(std::size_t size, bool is_ud
   if (conditions_.is_failed || size > conditions_.mtu || (is_udp && conditions_.is_udp_blocked)) {
     return std::nullopt;
   }
+  const double entry_time = to_seconds(now);
   if (conditions_.rate_mbit_s > 0) {
     if (transmission_end_ - now > from_milliseconds(conditions_.queue_ms)) {
       return std::nullopt;
@@ -34,6 +35,7 @@ std::optional<TimePoint> LinkQueue::schedule_packet(std::size_t size, bool is_ud
   }
   // A lost packet has used its transmission time, as on a radio.
   if (draw_loss(now)) {
+    losses_ = {losses_ ? losses_->start_time : entry_time, entry_time};
     return std::nullopt;
   }
   const double delay_ms = conditions_.delay_ms + draw_uniform(conditions_.jitter_ms);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <utility>
 
 #include "lab/native/system.h"
 
@@ -22,6 +23,12 @@ struct LinkConditions {
   bool is_udp_blocked = false;
 };
 
+/// When the first and the last of some packets entered a link, in seconds of the true clock.
+struct LossPeriod {
+  double start_time = 0;
+  double end_time = 0;
+};
+
 /// Decides the fate of the packets of one direction of a link. Performs no I/O.
 class LinkQueue {
  public:
@@ -32,6 +39,8 @@ class LinkQueue {
   /// Returns when a packet that enters at `now` leaves, or `std::nullopt` if it is dropped.
   [[nodiscard]] std::optional<TimePoint> schedule_packet(std::size_t size, bool is_udp,
                                                          TimePoint now);
+  /// Covers the packets that `loss_ratio` has dropped since the previous call.
+  [[nodiscard]] std::optional<LossPeriod> take_loss_period() { return std::exchange(losses_, {}); }
 
  private:
   bool draw_loss(TimePoint now);
@@ -43,6 +52,7 @@ class LinkQueue {
   TimePoint last_departure_;
   TimePoint loss_start_;
   std::optional<TimePoint> loss_end_;  // Of the current or next loss period.
+  std::optional<LossPeriod> losses_;
 };
 
 }  // namespace roamlink::lab

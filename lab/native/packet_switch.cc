@@ -103,6 +103,18 @@ std::map<std::string, PortCounters> PacketSwitch::get_counters() const {
   return counters;
 }
 
+std::vector<PortLoss> PacketSwitch::take_losses() {
+  std::vector<PortLoss> losses;
+  for (auto& [index, port] : ports_) {
+    for (const Direction direction : {Direction::kSent, Direction::kReceived}) {
+      if (const auto period = get_queue(port, direction).take_loss_period()) {
+        losses.push_back({*period, port.config.device, direction == Direction::kSent});
+      }
+    }
+  }
+  return losses;
+}
+
 void PacketSwitch::flush_captures() {
   for (auto& [index, port] : ports_) {
     if (port.capture) {

@@ -38,6 +38,12 @@ struct PortCounters {
   std::uint64_t received_bytes = 0;
 };
 
+/// The random losses of one direction of a port.
+struct PortLoss : LossPeriod {
+  std::string device;
+  bool is_uplink = false;
+};
+
 /// Forwards each packet through its source's uplink, then to the port of the same segment with
 /// the longest matching route (multicast: every port), through that port's downlink.
 class PacketSwitch {
@@ -51,6 +57,8 @@ class PacketSwitch {
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<TimePoint> get_next_timeout() const;
   [[nodiscard]] std::map<std::string, PortCounters> get_counters() const;
+  /// Returns the losses since the previous call.
+  [[nodiscard]] std::vector<PortLoss> take_losses();
   void flush_captures();
 
  private:

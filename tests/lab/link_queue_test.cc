@@ -57,6 +57,19 @@ TEST(LinkQueueTest, LossMatchesItsRatioWithAndWithoutBursts) {
   }
 }
 
+TEST(LinkQueueTest, ReportsTheTimesOfRandomLossesOnce) {
+  auto queue = make_queue({.loss_ratio = 0.5});
+  std::vector<double> loss_times;
+  for (TimePoint now = kStart; now < kStart + 20ms; now += 1ms) {
+    if (!queue.schedule_packet(100, true, now)) loss_times.push_back(to_seconds(now));
+  }
+  const LossPeriod period = queue.take_loss_period().value_or(LossPeriod{});
+  EXPECT_EQ(period.start_time, loss_times.at(0));
+  EXPECT_EQ(period.end_time, loss_times.back());
+  EXPECT_FALSE(queue.schedule_packet(1501, true, kStart + 1s));
+  EXPECT_FALSE(queue.take_loss_period());
+}
+
 TEST(LinkQueueTest, UdpBlockPassesOtherProtocols) {
   auto queue = make_queue({.is_udp_blocked = true});
   EXPECT_FALSE(queue.schedule_packet(100, /*is_udp=*/true, kStart));

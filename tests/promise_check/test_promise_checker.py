@@ -19,6 +19,7 @@ from promise_check.history import (
     StreamRecord,
     TransferRecord,
 )
+from promise_check.merge import list_disk_samples
 
 FRAME_RATE = 50
 END_TIME = 100
@@ -52,6 +53,21 @@ def get_received(history):
 def drop_frames(history, start_time, end_time):
     received = get_received(history)
     received[:] = [frame for frame in received if not start_time <= frame.time < end_time]
+
+
+def skip_frames(history, start_time, end_time, is_skipped):
+    """`is_skipped` takes a frame's index."""
+    received = get_received(history)
+    received[:] = [
+        frame
+        for frame in received
+        if not (start_time <= frame.time < end_time and is_skipped(int(frame.data)))
+    ]
+
+
+def lose_frame_at_random(history, time, link="alice/wlan0", is_uplink=True):
+    history.random_losses[link, is_uplink].append((time, time))
+    drop_frames(history, time + 0.02, time + 0.04)
 
 
 def fail_all_links(history, start_time, end_time):
@@ -163,6 +179,7 @@ PLANTED_BUGS = {
     "p2.deadline": lambda h: delay_last_frame(h, 0.082),
     "p2.never_stale": lambda h: delay_last_frame(h, 2),
     "p2.gap": lambda h: drop_frames(h, 20.3, 20.32),
+    "p2.needless_loss": lambda h: skip_frames(h, 40, 50, lambda index: index % 20 == 0),
     "p2.no_handshake": lambda h: h.handshake_samples.append(
         HandshakeSample("alice", "bob", 40, 40, 2)
     ),
@@ -205,6 +222,30 @@ GAPS_WITH_A_REMAINING_PATH = {
         fail_all_links(h, 50, 51),
     ),
     "with no fault": lambda h: drop_frames(h, 50, 50.4),
+    "every third frame is skipped": lambda h: skip_frames(h, 0, 100, lambda index: index % 3 == 0),
+    "four frames in five are skipped after a link fails": lambda h: (
+        h.add_fault(Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", 50, 60)),
+        skip_frames(h, 50, 52, lambda index: index % 5 != 0),
+    ),
+    "nine on-time frames after the longest gap": lambda h: drop_frames(h, 20.48, 20.5),
+    "frames are skipped after an outage": lambda h: (
+        fail_all_links(h, 45, 49),
+        skip_frames(h, 49, 51, lambda index: index % 2 == 0),
+    ),
+    "a random loss during a gap": lambda h: (
+        h.random_losses["alice/wlan0", True].append((49.9, 50.5)),
+        fail_wifi(h, 50),
+    ),
+}
+
+NEEDLESS_LOSSES = {
+    "one frame": lambda h: drop_frames(h, 50, 50.02),
+    "long after the failover": lambda h: drop_frames(h, 23, 23.02),
+    "random loss in the other direction": lambda h: lose_frame_at_random(h, 50, is_uplink=False),
+    "random loss after the deadline": lambda h: (
+        h.random_losses["alice/wlan0", True].append((50.1, 50.1)),
+        drop_frames(h, 50, 50.02),
+    ),
 }
 
 PERMITTED_BEHAVIORS = {
@@ -215,6 +256,16 @@ PERMITTED_BEHAVIORS = {
     "delay within the clock error": lambda h: (
         setattr(h, "clock_error_ms", 2.1),
         delay_last_frame(h, 0.082),
+    ),
+    "random losses in close succession": lambda h: [
+        lose_frame_at_random(h, time) for time in (50, 50.16, 50.32, 50.48)
+    ],
+    "random loss on the receiver's downlink": lambda h: lose_frame_at_random(
+        h, 50, "bob/lte0", is_uplink=False
+    ),
+    "ten on-time frames between two failovers": lambda h: (
+        h.add_fault(Fault(FaultKind.KILL, "server1", 20.45, 22)),
+        drop_frames(h, 20.5, 20.6),
     ),
     "unchanged": lambda h: None,
     "gap without a path": lambda h: fail_all_links(h, 50, 80),
@@ -241,6 +292,12 @@ def test_gap_limit_applies_whenever_a_path_remains(history, situation):
     assert get_violated_checks(history) == {"p2.gap"}
 
 
+@pytest.mark.parametrize("situation", NEEDLESS_LOSSES)
+def test_loss_that_the_network_did_not_cause_is_a_violation(history, situation):
+    NEEDLESS_LOSSES[situation](history)
+    assert get_violated_checks(history) == {"p2.needless_loss"}
+
+
 @pytest.mark.parametrize("behavior", PERMITTED_BEHAVIORS)
 def test_permitted_behavior_is_no_violation(history, behavior):
     PERMITTED_BEHAVIORS[behavior](history)
@@ -253,6 +310,26 @@ def test_pause_explains_late_media_only_from_that_relay(history, paused_server, 
     history.add_fault(Fault(FaultKind.PAUSE, paused_server, 20.2, 20.39))
     history.stray_packets.append(make_stray_packet(20.4))
     assert bool(get_violated_checks(history)) == is_violation
+
+
+def test_pause_that_begins_at_the_end_of_stray_media_explains_none_of_it(history):
+    history.servers_by_address = {"198.18.0.2": "server1"}
+    history.add_fault(Fault(FaultKind.PAUSE, "server1", 21.49, 24))
+    history.stray_packets.append(make_stray_packet(21.5))
+    assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
+
+
+def test_scan_that_began_before_the_send_can_complete_a_file(history):
+    scans = [
+        {"time": 9.96, "complete": ["map"], "partial": {}},
+        {"time": 16, "complete": [], "partial": {}},  # A scan lists each file once.
+    ]
+    transfer = history.transfers[0]
+    transfer.disk_samples = list_disk_samples(transfer, scans)
+    assert get_violated_checks(history) == set()
+
+    transfer.disk_samples = list_disk_samples(transfer, scans[1:])
+    assert get_violated_checks(history) == {"p3.on_disk"}
 
 
 @pytest.mark.parametrize(("stall_ms", "is_violation"), [(19, True), (21, False)])
