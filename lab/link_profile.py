@@ -18,10 +18,16 @@ class LinkProfile:
     queue_ms: float = 300
     mtu: int = 1500
     """Larger IP packets are dropped without ICMP."""
+    delivery_trace: str = ""
+    """The path of a trace in the format of Mahimahi. It replaces `rate_mbit_s`."""
+    delay_trace: str = ""
+    """The path of a trace that adds to `delay_ms`, with one value for each 10 ms."""
+    trace_start_time: float = 0
+    """The time 0 of both traces, on the true clock. They repeat."""
 
     def __post_init__(self) -> None:
         for name, value in asdict(self).items():
-            if not value >= 0:
+            if not isinstance(value, str) and not value >= 0:
                 raise ValueError(f"{name} must be at least 0, got {value}")
         if self.loss_ratio >= 1:
             raise ValueError(f"loss_ratio must be below 1, got {self.loss_ratio}")

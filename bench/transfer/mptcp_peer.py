@@ -1,4 +1,4 @@
-"""An upload over MPTCP with BBR, or over TCP with CUBIC, for link_sharing_bench."""
+"""An upload over MPTCP with BBR, or over TCP with BBR or CUBIC, for the benchmarks of files."""
 
 import argparse
 import json
@@ -13,8 +13,8 @@ PROGRESS_INTERVAL_S = 0.1
 """That of Roamlink's progress events, so that both stalls have the same resolution."""
 
 
-def create_socket(*, uses_cubic: bool) -> socket.socket:
-    stream = socket.socket(proto=socket.IPPROTO_TCP if uses_cubic else socket.IPPROTO_MPTCP)
+def create_socket(*, uses_tcp: bool, uses_cubic: bool) -> socket.socket:
+    stream = socket.socket(proto=socket.IPPROTO_TCP if uses_tcp else socket.IPPROTO_MPTCP)
     stream.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic" if uses_cubic else b"bbr")
     return stream
 
@@ -55,9 +55,10 @@ def send_upload(stream: socket.socket, address: str, path: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--send", nargs=2, metavar=("ADDRESS", "FILE"), help="default: receive")
-    parser.add_argument("--cubic", action="store_true")
+    parser.add_argument("--tcp", action="store_true", help="default: MPTCP")
+    parser.add_argument("--cubic", action="store_true", help="implies --tcp; default: BBR")
     arguments = parser.parse_args()
-    stream = create_socket(uses_cubic=arguments.cubic)
+    stream = create_socket(uses_tcp=arguments.tcp or arguments.cubic, uses_cubic=arguments.cubic)
     if arguments.send:
         send_upload(stream, *arguments.send)
     else:

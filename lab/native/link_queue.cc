@@ -9,12 +9,25 @@ Duration from_milliseconds(double milliseconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds));
 }
 
+template <typename Trace>
+std::optional<Trace> load_trace(const std::string& path) {
+  return path.empty() ? std::nullopt : std::optional(Trace(sim::read_trace_file(path)));
+}
+
 }  // namespace
 
 void LinkQueue::set_conditions(const LinkConditions& conditions) {
   if (conditions.loss_ratio != conditions_.loss_ratio ||
       conditions.loss_burst_ms != conditions_.loss_burst_ms) {
     loss_end_.reset();
+  }
+  if (conditions.delivery_trace != conditions_.delivery_trace ||
+      conditions.trace_start_time != conditions_.trace_start_time) {
+    delivery_trace_ = load_trace<sim::DeliveryTrace>(conditions.delivery_trace);
+    trace_queue_ = {};
+  }
+  if (conditions.delay_trace != conditions_.delay_trace) {
+    delay_trace_ = load_trace<sim::DelayTrace>(conditions.delay_trace);
   }
   conditions_ = conditions;
 }
@@ -23,24 +36,45 @@ std::optional<TimePoint> LinkQueue::schedule_packet(std::size_t size, bool is_ud
   if (conditions_.is_failed || size > conditions_.mtu || (is_udp && conditions_.is_udp_blocked)) {
     return std::nullopt;
   }
-  const double entry_time = to_seconds(now);
-  if (conditions_.rate_mbit_s > 0) {
-    if (transmission_end_ - now > from_milliseconds(conditions_.queue_ms)) {
-      return std::nullopt;
-    }
-    const double bits_per_ms = conditions_.rate_mbit_s * 1000;
-    transmission_end_ = std::max(transmission_end_, now) +
-                        from_milliseconds(static_cast<double>(size) * 8 / bits_per_ms);
-    now = transmission_end_;
-  }
-  // A lost packet has used its transmission time, as on a radio.
-  if (draw_loss(now)) {
-    losses_ = {losses_ ? losses_->start_time : entry_time, entry_time};
+  const std::optional<TimePoint> send_time = transmit_packet(size, now);
+  if (!send_time) {
     return std::nullopt;
   }
-  const double delay_ms = conditions_.delay_ms + draw_uniform(conditions_.jitter_ms);
-  last_departure_ = std::max(last_departure_, now + from_milliseconds(delay_ms));
+  // A lost packet has used its transmission time, as on a radio.
+  if (draw_loss(*send_time)) {
+    losses_ = {losses_ ? losses_->start_time : to_seconds(now), to_seconds(now)};
+    return std::nullopt;
+  }
+  Duration delay = from_milliseconds(conditions_.delay_ms + draw_uniform(conditions_.jitter_ms));
+  if (delay_trace_) {
+    delay += delay_trace_->get_delay(get_trace_time(*send_time));
+  }
+  last_departure_ = std::max(last_departure_, *send_time + delay);
   return last_departure_;
+}
+
+std::optional<TimePoint> LinkQueue::transmit_packet(std::size_t size, TimePoint now) {
+  const Duration queue_limit = from_milliseconds(conditions_.queue_ms);
+  if (delivery_trace_) {
+    const Duration time = get_trace_time(now);
+    const auto end = trace_queue_.enqueue_packet(*delivery_trace_, size, queue_limit, time);
+    return end ? std::optional(now + (*end - time)) : std::nullopt;
+  }
+  if (conditions_.rate_mbit_s == 0) {
+    return now;
+  }
+  if (transmission_end_ - now > queue_limit) {
+    return std::nullopt;
+  }
+  const double bits_per_ms = conditions_.rate_mbit_s * 1000;
+  transmission_end_ = std::max(transmission_end_, now) +
+                      from_milliseconds(static_cast<double>(size) * 8 / bits_per_ms);
+  return transmission_end_;
+}
+
+Duration LinkQueue::get_trace_time(TimePoint time) const {
+  const TimePoint start(from_milliseconds(conditions_.trace_start_time * 1000));
+  return std::max(time, start) - start;
 }
 
 bool LinkQueue::draw_loss(TimePoint now) {

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <string>
 #include <utility>
 
 #include "lab/native/system.h"
+#include "sim/trace/link_trace.h"
 
 namespace roamlink::lab {
 
@@ -21,6 +23,9 @@ struct LinkConditions {
   std::size_t mtu = 0;       ///< Larger IP packets are dropped without ICMP.
   bool is_failed = false;
   bool is_udp_blocked = false;
+  std::string delivery_trace;  ///< A path, or empty. It replaces `rate_mbit_s`.
+  std::string delay_trace;     ///< A path, or empty. It adds to `delay_ms`.
+  double trace_start_time = 0;
 };
 
 /// When the first and the last of some packets entered a link, in seconds of the true clock.
@@ -29,11 +34,12 @@ struct LossPeriod {
   double end_time = 0;
 };
 
-/// Decides the fate of the packets of one direction of a link. Performs no I/O.
+/// Decides the fate of the packets of one direction of a link.
 class LinkQueue {
  public:
   explicit LinkQueue(std::uint64_t seed) : random_(seed) {}
 
+  /// Reads the traces that have changed. Throws `std::invalid_argument` if one is invalid.
   void set_conditions(const LinkConditions& conditions);
   [[nodiscard]] bool is_failed() const { return conditions_.is_failed; }
   /// Returns when a packet that enters at `now` leaves, or `std::nullopt` if it is dropped.
@@ -43,11 +49,17 @@ class LinkQueue {
   [[nodiscard]] std::optional<LossPeriod> take_loss_period() { return std::exchange(losses_, {}); }
 
  private:
+  /// Returns when the packet has been sent, or `std::nullopt` if the queue is full.
+  std::optional<TimePoint> transmit_packet(std::size_t size, TimePoint now);
+  [[nodiscard]] Duration get_trace_time(TimePoint time) const;
   bool draw_loss(TimePoint now);
   double draw_uniform(double upper_bound);
 
   LinkConditions conditions_;
   std::mt19937_64 random_;
+  std::optional<sim::DeliveryTrace> delivery_trace_;
+  std::optional<sim::DelayTrace> delay_trace_;
+  sim::TraceQueue trace_queue_;
   TimePoint transmission_end_;
   TimePoint last_departure_;
   TimePoint loss_start_;

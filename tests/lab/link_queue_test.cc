@@ -1,6 +1,10 @@
 #include "lab/native/link_queue.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
 
 namespace roamlink::lab {
 namespace {
@@ -68,6 +72,22 @@ TEST(LinkQueueTest, ReportsTheTimesOfRandomLossesOnce) {
   EXPECT_EQ(period.end_time, loss_times.back());
   EXPECT_FALSE(queue.schedule_packet(1501, true, kStart + 1s));
   EXPECT_FALSE(queue.take_loss_period());
+}
+
+TEST(LinkQueueTest, ReplaysTracesFromTheirStartTime) {
+  const std::string prefix = fmt::format("{}link_queue_{}", testing::TempDir(), getpid());
+  std::ofstream(prefix + ".up") << "5\n25\n40\n";
+  std::ofstream(prefix + ".delay") << "1\n0\n3\n";
+  auto queue = make_queue({.delay_ms = 10,
+                           .queue_ms = 1000,
+                           .delivery_trace = prefix + ".up",
+                           .delay_trace = prefix + ".delay",
+                           .trace_start_time = to_seconds(kStart)});
+  std::filesystem::remove(prefix + ".up");
+  std::filesystem::remove(prefix + ".delay");
+  EXPECT_EQ(queue.schedule_packet(1000, true, kStart), kStart + 5ms + 11ms);
+  EXPECT_EQ(queue.schedule_packet(1000, true, kStart), kStart + 25ms + 13ms);
+  EXPECT_EQ(queue.schedule_packet(1000, true, kStart + 41ms), kStart + 45ms + 10ms);
 }
 
 TEST(LinkQueueTest, UdpBlockPassesOtherProtocols) {
