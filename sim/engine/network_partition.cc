@@ -17,6 +17,8 @@ void NetworkPartition::handle_event(SimulationEvent event) {
   if (event.kind == EventKind::kSend) {
     gateways_.inherit_origin(*event.datagram);
     network_.send_from_phone(std::move(event.datagram), event.time);
+  } else if (event.kind == EventKind::kTimer) {
+    network_.handle_timer(event.index, event.time);
   } else {
     network_.receive_from_core(std::move(event.datagram), event.index, event.time);
   }
@@ -32,6 +34,10 @@ void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time)
   const Index phone = datagram->target_phone;
   post_event(*get_context().by_phone[phone], EventKind::kDelivery, phone, time,
              std::move(datagram));
+}
+
+void NetworkPartition::schedule_timer(Index timer, RunTime time) {
+  schedule_event(EventKind::kTimer, timer, time);
 }
 
 void NetworkPartition::observe_delivery(Datagram& datagram, RunTime time) {

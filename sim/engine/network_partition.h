@@ -22,6 +22,7 @@ class NetworkPartition : public Partition, private NetworkListener {
 
  private:
   void handle_event(SimulationEvent event) override;
+  void schedule_timer(Index timer, RunTime time) override;
   void handle_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) override;
 
   RegionNetwork network_;

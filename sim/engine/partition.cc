@@ -70,7 +70,7 @@ void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, 
   post_event(is_server ? *context_.by_server[owner.index]
                        : *context_.by_region[world.gateways[owner.index].region],
              EventKind::kCoreArrival, owner.index,
-             is_server ? core_time + world.scenario.pool.core_delay : core_time,
+             is_server ? core_time + world.servers[owner.index].core_delay : core_time,
              std::move(datagram));
 }
 

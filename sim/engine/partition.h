@@ -19,7 +19,7 @@ struct SimulationEvent {
   /// depend on threads.
   std::uint64_t order = 0;
   EventKind kind{};
-  Index index = 0;  ///< A phone, or for kCoreArrival a gateway.
+  Index index = 0;  ///< A phone, a network's timer, or for kCoreArrival a gateway.
   DatagramPointer datagram;
 };
 

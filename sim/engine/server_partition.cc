@@ -232,7 +232,7 @@ void ServerPartition::send_datagram(ServerPort port, const SocketAddress& remote
     record_drop(*datagram, owner ? DropCause::kPartition : DropCause::kNoRoute, now_);
     return;
   }
-  send_through_core(std::move(datagram), *owner, send_time + pool_.core_delay);
+  send_through_core(std::move(datagram), *owner, send_time + server_.core_delay);
 }
 
 // A one-way partition drops only what its side sends.

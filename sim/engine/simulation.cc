@@ -20,7 +20,7 @@ constexpr std::size_t kMinWeightPerThread = 200;
 
 /// A network runs one lookahead behind its phones, and what it delivers must lie one more ahead.
 Duration compute_lookahead(const World& world) {
-  Duration lookahead = 2 * world.scenario.pool.core_delay;
+  Duration lookahead = 2 * std::ranges::min(world.servers, {}, &Server::core_delay).core_delay;
   for (const Lan& lan : world.lans) lookahead = std::min(lookahead, lan.delay / 2);
   for (const Phone& phone : world.phones) {
     for (const Link& link : phone.links) {

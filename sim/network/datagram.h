@@ -17,6 +17,7 @@ enum class DropCause : std::uint8_t {
   kLinkDown,
   kLoss,
   kQueueFull,
+  kPoliced,
   kMtuExceeded,
   kNoRoute,
   kNatFilter,
@@ -26,8 +27,8 @@ enum class DropCause : std::uint8_t {
   kPartition,
   kNotForwarded,  ///< The relay dropped it, or holds it for a proof.
 };
-inline constexpr std::array<std::string_view, 11> kDropCauseNames = {
-    "link_down", "loss",        "queue_full",        "mtu_exceeded", "no_route",     "nat_filter",
+inline constexpr std::array<std::string_view, 12> kDropCauseNames = {
+    "link_down", "loss",        "queue_full",        "policed", "mtu_exceeded", "no_route",     "nat_filter",
     "phone_off", "server_down", "server_overloaded", "partition",    "not_forwarded"};
 
 /// Where a packet started that a crew gateway has forwarded.

@@ -7,9 +7,15 @@ Duration get_serialization_time(const Datagram& datagram, double bits_per_second
   return scale_duration(1s, 8.0 * static_cast<double>(datagram.get_ip_size()) / bits_per_second);
 }
 
-bool is_passing(const LinkEpoch& epoch, Direction direction) {
-  return epoch.is_reported_up &&
-         (direction == Direction::kUplink ? epoch.passes_uplink : epoch.passes_downlink);
+/// A token bucket that is full at `refill_time`. Returns whether it had enough for `datagram`.
+bool take_tokens(const LinkProfile& profile, const Datagram& datagram, RunTime& refill_time,
+                 RunTime now) {
+  if (profile.policer_mbit_s == 0) return true;
+  const double bits_per_second = profile.policer_mbit_s * 1e6;
+  const RunTime time = std::max(refill_time, now) + get_serialization_time(datagram, bits_per_second);
+  if (time - now > scale_duration(1s, 8e3 * profile.policer_burst_kb / bits_per_second)) return false;
+  refill_time = time;
+  return true;
 }
 
 }  // namespace
@@ -22,19 +28,26 @@ void add_traffic(TrafficSeries& series, const Datagram& datagram, RunTime now) {
 
 tl::expected<RunTime, DropCause> LinkModel::transmit(const Crossing& crossing,
                                                      const Datagram& datagram, RunTime now) {
-  if (!is_passing(crossing.epoch, crossing.direction)) return tl::unexpected(DropCause::kLinkDown);
+  if (!crossing.epoch.is_passing(crossing.direction)) return tl::unexpected(DropCause::kLinkDown);
   const LinkProfile& profile = world_.get_profile(crossing.epoch);
   if (datagram.get_ip_size() > profile.path_mtu) return tl::unexpected(DropCause::kMtuExceeded);
 
-  const std::uint64_t link_key = crossing.phone * kMaxLinkCount + to_underlying(crossing.link);
+  const std::uint64_t link_key = get_link_key(crossing.phone, crossing.link);
   LinkState& state = links_[link_key];
-  const std::optional<RunTime> queue_exit_time = enqueue(crossing, state, datagram, now);
+  RunTime& refill_time = state.policer_refill_times[to_underlying(crossing.direction)];
+  if (!crossing.is_local && !take_tokens(profile, datagram, refill_time, now)) {
+    return tl::unexpected(DropCause::kPoliced);
+  }
+  const LinkConditions conditions(world_, crossing.phone, crossing.link, crossing.direction,
+                                  profile);
+  const std::optional<RunTime> queue_exit_time =
+      enqueue(crossing, conditions, state, datagram, now);
   if (!queue_exit_time) return tl::unexpected(DropCause::kQueueFull);
   const RunTime departure_time =
-      skip_stall(profile, link_key, std::max(*queue_exit_time, wake_radio(profile, state, now)));
+      conditions.find_release_time(std::max(*queue_exit_time, wake_radio(profile, state, now)));
 
   const Link& link = world_.phones[crossing.phone].links[to_underlying(crossing.link)];
-  if (!is_passing(link.get_epoch(departure_time), crossing.direction)) {
+  if (!link.get_epoch(departure_time).is_passing(crossing.direction)) {
     return tl::unexpected(DropCause::kLinkDown);
   }
   if (is_lost(profile, 2 * link_key + to_underlying(crossing.direction), departure_time)) {
@@ -42,8 +55,9 @@ tl::expected<RunTime, DropCause> LinkModel::transmit(const Crossing& crossing,
   }
   RunTime& last_arrival_time =
       state.last_arrival_times[to_underlying(crossing.direction)][crossing.is_local ? 1 : 0];
-  last_arrival_time = std::max(last_arrival_time, departure_time + crossing.base_delay +
-                                                      sampler_.draw(TimeRange{{}, profile.jitter}));
+  const Duration delay = crossing.base_delay + conditions.get_traced_delay(departure_time) +
+                         sampler_.draw(TimeRange{{}, profile.jitter});
+  last_arrival_time = std::max(last_arrival_time, departure_time + delay);
   const bool is_reordered = sampler_.draw_bool(profile.reorder_share);
   return last_arrival_time + (is_reordered ? profile.reorder_delay : Duration::zero());
 }
@@ -58,26 +72,55 @@ RunTime LinkModel::wake_radio(const LinkProfile& profile, LinkState& state, RunT
 }
 
 // The phone's own queue and the shared one are served at the same time, and the slower one decides.
-std::optional<RunTime> LinkModel::enqueue(const Crossing& crossing, LinkState& state,
+std::optional<RunTime> LinkModel::enqueue(const Crossing& crossing,
+                                          const LinkConditions& conditions, LinkState& state,
                                           const Datagram& datagram, RunTime now) {
-  const LinkProfile& profile = world_.get_profile(crossing.epoch);
+  const Duration queue_limit = world_.get_profile(crossing.epoch).queue_limit;
   const auto direction = to_underlying(crossing.direction);
-  RunTime& own_drain_time = state.queue_drain_times[direction];
-  if (own_drain_time - now > profile.queue_limit) return std::nullopt;
-
-  RunTime exit_time = now;
-  const Index shared_link = crossing.is_local ? kNoIndex : crossing.epoch.shared_link;
-  if (shared_link != kNoIndex) {
-    add_traffic(shared_traffic_[shared_link][direction], datagram, now);
-    RunTime& drain_time = shared_drain_times_[shared_link][direction];
-    if (drain_time - now > profile.queue_limit) return std::nullopt;
-    drain_time = std::max(drain_time, now) +
-                 get_serialization_time(datagram, world_.shared_links[shared_link].bits_per_second);
-    exit_time = drain_time;
+  if (std::exchange(state.trace_profile, crossing.epoch.profile) != crossing.epoch.profile) {
+    state.trace_queues = {};
   }
-  own_drain_time =
-      std::max(own_drain_time, now) + get_serialization_time(datagram, profile.rate_mbit_s * 1e6);
-  return std::max(exit_time, own_drain_time);
+  RunTime drain_time = state.queue_drain_times[direction];
+  TraceQueue trace_queue = state.trace_queues[direction];
+  if (const DeliveryTrace* trace = conditions.get_trace()) {
+    const Duration offset = conditions.get_trace_offset();
+    const auto time =
+        trace_queue.enqueue_packet(*trace, datagram.get_ip_size(), queue_limit, now + offset);
+    if (!time) return std::nullopt;
+    drain_time = *time - offset;
+  } else {
+    if (drain_time - now > queue_limit) return std::nullopt;
+    drain_time = std::max(drain_time, now) +
+                 get_serialization_time(datagram, conditions.get_line_bits_per_second());
+  }
+  const std::optional<RunTime> shared_exit_time = enqueue_shared(crossing, datagram, now);
+  if (!shared_exit_time) return std::nullopt;
+  state.queue_drain_times[direction] = drain_time;
+  state.trace_queues[direction] = trace_queue;
+  return std::max(*shared_exit_time, drain_time);
+}
+
+std::optional<RunTime> LinkModel::enqueue_shared(const Crossing& crossing, const Datagram& datagram,
+                                                 RunTime now) {
+  const Index shared_link = crossing.epoch.shared_link;
+  if (crossing.is_local || shared_link == kNoIndex) return now;
+  add_shared_traffic(shared_link, crossing.direction, datagram, now);
+  RunTime& drain_time = shared_drain_times_[shared_link][to_underlying(crossing.direction)];
+  if (drain_time - now > world_.get_profile(crossing.epoch).queue_limit) return std::nullopt;
+  drain_time = world_.shared_links[shared_link].find_transmission_end(
+      crossing.direction, std::max(drain_time, now),
+      8.0 * static_cast<double>(datagram.get_ip_size()));
+  return drain_time;
+}
+
+RunTime LinkModel::get_drain_time(Index shared_link, Direction direction) const {
+  const auto times = shared_drain_times_.find(shared_link);
+  return times == shared_drain_times_.end() ? RunTime{} : times->second[to_underlying(direction)];
+}
+
+void LinkModel::add_shared_traffic(Index shared_link, Direction direction, const Datagram& datagram,
+                                   RunTime now) {
+  add_traffic(shared_traffic_[shared_link][to_underlying(direction)], datagram, now);
 }
 
 // Time is cut into slots of twice the longest burst. A burst starts in the first half of its slot
@@ -92,19 +135,6 @@ bool LinkModel::is_lost(const LinkProfile& profile, std::uint64_t link_key, RunT
   const Duration start = burst_sampler.draw(TimeRange{{}, profile.max_loss_burst});
   const Duration length = burst_sampler.draw(TimeRange{{}, profile.max_loss_burst});
   return Interval{start, start + length}.contains(time % slot_length);
-}
-
-// Each interval has one stall, in both directions.
-RunTime LinkModel::skip_stall(const LinkProfile& profile, std::uint64_t link_key,
-                              RunTime time) const {
-  if (profile.max_stall == Duration::zero()) return time;
-  const auto slot = time / profile.stall_interval;
-  Sampler stall_sampler(derive_seed(world_.seed, SeedPurpose::kStalls, link_key) +
-                        static_cast<std::uint64_t>(slot));
-  const Duration length = stall_sampler.draw(TimeRange{{}, profile.max_stall});
-  const RunTime start = slot * profile.stall_interval +
-                        stall_sampler.draw(TimeRange{{}, profile.stall_interval - length});
-  return Interval{start, start + length}.contains(time) ? start + length : time;
 }
 
 }  // namespace roamlink::sim

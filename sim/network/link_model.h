@@ -5,6 +5,7 @@
 #include <tl/expected.hpp>
 
 #include "sim/network/datagram.h"
+#include "sim/world/link_conditions.h"
 #include "sim/world/sampler.h"
 
 namespace roamlink::sim {
@@ -28,10 +29,10 @@ struct Crossing {
   bool is_local = false;  ///< On a LAN, so not over the shared link.
 };
 
-/// The queues, loss, jitter and radio state of the links of one region.
+/// The policers, FIFO queues, loss, jitter and radio state of the links of one region.
 ///
-/// Loss bursts and stalls are functions of the seed and the time, so they are the same for every
-/// version of the product.
+/// Loss bursts, like LinkConditions, are functions of the seed and the time, so they are the same
+/// for every version of the product.
 class LinkModel {
  public:
   /// The bytes offered to each shared link, by Direction.
@@ -42,11 +43,19 @@ class LinkModel {
   /// Returns when `datagram` reaches the far end of the link.
   [[nodiscard]] tl::expected<RunTime, DropCause> transmit(const Crossing& crossing,
                                                           const Datagram& datagram, RunTime now);
+  /// Returns when `shared_link` has sent everything that it was given.
+  [[nodiscard]] RunTime get_drain_time(Index shared_link, Direction direction) const;
+  /// Counts a datagram as offered to `shared_link`. `transmit` does so itself.
+  void add_shared_traffic(Index shared_link, Direction direction, const Datagram& datagram,
+                          RunTime now);
   [[nodiscard]] const SharedTraffic& get_shared_traffic() const { return shared_traffic_; }
 
  private:
   struct LinkState {
     std::array<RunTime, 2> queue_drain_times{};
+    std::array<RunTime, 2> policer_refill_times{};  ///< When each token bucket is full again.
+    std::array<TraceQueue, 2> trace_queues;
+    Index trace_profile = kNoIndex;  ///< Whose traces serve `trace_queues`.
     /// By Direction, for the core and for the LAN. Jitter does not reorder.
     std::array<std::array<RunTime, 2>, 2> last_arrival_times{};
     RunTime last_activity_time{};
@@ -54,11 +63,12 @@ class LinkModel {
   };
 
   [[nodiscard]] RunTime wake_radio(const LinkProfile& profile, LinkState& state, RunTime now);
-  [[nodiscard]] std::optional<RunTime> enqueue(const Crossing& crossing, LinkState& state,
+  [[nodiscard]] std::optional<RunTime> enqueue(const Crossing& crossing,
+                                               const LinkConditions& conditions, LinkState& state,
                                                const Datagram& datagram, RunTime now);
+  [[nodiscard]] std::optional<RunTime> enqueue_shared(const Crossing& crossing,
+                                                      const Datagram& datagram, RunTime now);
   [[nodiscard]] bool is_lost(const LinkProfile& profile, std::uint64_t link_key, RunTime time);
-  [[nodiscard]] RunTime skip_stall(const LinkProfile& profile, std::uint64_t link_key,
-                                   RunTime time) const;
 
   const World& world_;
   Sampler& sampler_;

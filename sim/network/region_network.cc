@@ -9,6 +9,10 @@ const LinkEpoch& get_epoch(const World& world, Index phone, LinkId link, RunTime
   return world.phones[phone].links[to_underlying(link)].get_epoch(time);
 }
 
+Index get_timer(Index shared_link, Direction direction) {
+  return 2 * shared_link + to_underlying(direction);
+}
+
 }  // namespace
 
 RegionNetwork::RegionNetwork(const World& world, Index region, NetworkListener& listener)
@@ -27,7 +31,71 @@ void RegionNetwork::send_from_phone(DatagramPointer datagram, RunTime now) {
   }
   if (epoch.lan != kNoIndex && send_on_lan(datagram, epoch, now)) return;
   if (datagram->destination.get_scope() == AddressScope::kMulticast) return;
-  send_to_core(std::move(datagram), epoch, now);
+  enter_link(std::move(datagram), epoch, Direction::kUplink, now);
+}
+
+void RegionNetwork::enter_link(DatagramPointer datagram, const LinkEpoch& epoch,
+                               Direction direction, RunTime now) {
+  const SharedLink* link =
+      epoch.shared_link == kNoIndex ? nullptr : &world_.shared_links[epoch.shared_link];
+  if (link == nullptr || !epoch.is_passing(direction) ||
+      world_.scenario.link_profiles[link->profile].shared_queue == QueueDiscipline::kFifo) {
+    cross_link(std::move(datagram), epoch, direction, now);
+    return;
+  }
+  FairQueue& queue = fair_links_[get_timer(epoch.shared_link, direction)].queue;
+  const Index phone =
+      direction == Direction::kUplink ? datagram->origin.phone : datagram->target_phone;
+  if (8.0 * static_cast<double>(queue.get_queued_bytes(phone)) >
+      link->get_bits_per_second(direction, now) * to_seconds(world_.get_profile(epoch).queue_limit)) {
+    drop_from_fair_link(*datagram, epoch.shared_link, direction, now);
+    return;
+  }
+  queue.push_entry(phone, {std::move(datagram), &epoch, now});
+  serve_fair_link(epoch.shared_link, direction, now);
+}
+
+void RegionNetwork::handle_timer(Index timer, RunTime now) {
+  serve_fair_link(timer / 2, static_cast<Direction>(timer % 2), now);
+}
+
+void RegionNetwork::serve_fair_link(Index shared_link, Direction direction, RunTime now) {
+  const Index timer = get_timer(shared_link, direction);
+  FairLink& link = fair_links_.at(timer);
+  while (!link.queue.is_empty()) {
+    const RunTime idle_time = link_model_.get_drain_time(shared_link, direction);
+    if (idle_time > now) {
+      if (std::exchange(link.timer_time, idle_time) != idle_time)
+        listener_.schedule_timer(timer, idle_time);
+      return;
+    }
+    // In real time, a timer that is late must not cost the link capacity.
+    const FairQueue::Entry& next = link.queue.get_next_entry();
+    const RunTime time = std::max(idle_time, next.entry_time);
+    const bool is_served = time - next.entry_time <= world_.get_profile(*next.epoch).queue_limit;
+    FairQueue::Entry entry = link.queue.pop_entry(is_served);
+    if (is_served) {
+      cross_link(std::move(entry.datagram), *entry.epoch, direction, time);
+    } else {
+      drop_from_fair_link(*entry.datagram, shared_link, direction, time);
+    }
+  }
+}
+
+void RegionNetwork::drop_from_fair_link(const Datagram& datagram, Index shared_link,
+                                        Direction direction, RunTime now) {
+  link_model_.add_shared_traffic(shared_link, direction, datagram, now);
+  const DropSide side = direction == Direction::kUplink ? DropSide::kSource : DropSide::kDestination;
+  listener_.handle_drop(datagram, DropCause::kQueueFull, side, now);
+}
+
+void RegionNetwork::cross_link(DatagramPointer datagram, const LinkEpoch& epoch,
+                               Direction direction, RunTime now) {
+  if (direction == Direction::kUplink) {
+    send_to_core(std::move(datagram), epoch, now);
+  } else {
+    send_from_core(std::move(datagram), epoch, now);
+  }
 }
 
 bool RegionNetwork::send_on_lan(DatagramPointer& datagram, const LinkEpoch& epoch, RunTime now) {
@@ -105,6 +173,11 @@ void RegionNetwork::send_to_core(DatagramPointer datagram, const LinkEpoch& epoc
     return;
   }
   datagram->source = nat_table_.translate_outbound(address, datagram->destination, now, sampler_);
+  if (owner->kind == OwnerKind::kServer &&
+      world_.is_cut_off({origin.phone}, {owner->index, true}, *core_time)) {
+    listener_.handle_drop(*datagram, DropCause::kPartition, DropSide::kSource, now);
+    return;
+  }
   if (sampler_.draw_bool(world_.get_profile(epoch).duplicate_share)) {
     listener_.schedule_core_arrival(std::make_unique<Datagram>(*datagram), *owner,
                                     *core_time + kDuplicateDelay);
@@ -121,8 +194,19 @@ void RegionNetwork::receive_from_core(DatagramPointer datagram, Index gateway, R
                           DropSide::kDestination, now);
     return;
   }
+  const DatagramOrigin& origin = datagram->origin;
+  const bool is_from_server = origin.server != kNoIndex;
+  if (world_.is_cut_off({is_from_server ? origin.server : origin.phone, is_from_server},
+                        {datagram->target_phone}, now)) {
+    listener_.handle_drop(*datagram, DropCause::kPartition, DropSide::kSource, now);
+    return;
+  }
+  enter_link(std::move(datagram), *epoch, Direction::kDownlink, now);
+}
+
+void RegionNetwork::send_from_core(DatagramPointer datagram, const LinkEpoch& epoch, RunTime now) {
   const auto arrival_time = link_model_.transmit({datagram->target_phone, datagram->target_end.link,
-                                                  Direction::kDownlink, *epoch, epoch->core_delay},
+                                                  Direction::kDownlink, epoch, epoch.core_delay},
                                                  *datagram, now);
   if (!arrival_time) {
     listener_.handle_drop(*datagram, arrival_time.error(), DropSide::kDestination, now);

@@ -10,6 +10,7 @@ enum class FaultType : std::uint8_t {
   kLinkFailure,
   kNatRebind,
   kLinkChange,
+  kSharedRateChange,
   kSuspend,
   kPowerOff,
   kReaderStall,
@@ -19,8 +20,8 @@ enum class FaultType : std::uint8_t {
   kSlowDisk,
   kPartition,
 };
-constexpr std::array<std::string_view, 11> kFaultTypeNames = {
-    "link_failure", "nat_rebind",   "link_change",  "suspend",   "power_off", "reader_stall",
+constexpr std::array<std::string_view, 12> kFaultTypeNames = {
+    "link_failure", "nat_rebind",   "link_change", "shared_rate_change", "suspend",   "power_off", "reader_stall",
     "clock_step",   "server_crash", "server_pause", "slow_disk", "partition"};
 constexpr std::array<std::string_view, 3> kGroupingNames = {"phone", "crew", "region"};
 constexpr std::array<std::string_view, 3> kDirectionNames = {"both", "uplink", "downlink"};
@@ -39,6 +40,8 @@ class FaultReader {
         return read_nat_rebind();
       case FaultType::kLinkChange:
         return read_link_change();
+      case FaultType::kSharedRateChange:
+        return read_shared_rate_change();
       case FaultType::kSuspend:
         return PhoneFault{read_phones(), PhoneFaultKind::kSuspend};
       case FaultType::kPowerOff:
@@ -108,6 +111,14 @@ class FaultReader {
     return change;
   }
 
+  SharedRateChange read_shared_rate_change() {
+    SharedRateChange change{.links = read_links()};
+    reader_.read_choice("direction", change.direction, kDirectionNames);
+    reader_.require_key("factor");
+    reader_.read("factor", change.factor, kRateFactorBounds);
+    return change;
+  }
+
   ServerFault read_server_fault(ServerFaultKind kind) {
     ServerFault fault{.kind = kind};
     const auto server_count = static_cast<double>(scenario_.pool.server_count);
@@ -121,6 +132,12 @@ class FaultReader {
     if (kind == ServerFaultKind::kPartition) {
       reader_.read("is_one_way", fault.is_one_way);
       reader_.read("blocks_phones", fault.blocks_phones);
+      reader_.read_table("phones", [&](TableReader& reader) {
+        fault.phones = FaultReader(reader, scenario_, scale_).read_phones();
+      });
+      if (fault.blocks_phones && fault.phones) {
+        reader_.throw_error("phones", "cannot be combined with blocks_phones");
+      }
     }
     return fault;
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -13,6 +14,7 @@
 #include "roamlink/gateway_settings.h"
 #include "roamlink/link.h"
 #include "roamlink/tuning.h"
+#include "sim/trace/link_trace.h"
 
 // A parsed scenario file. docs/scenarios.md describes each field under the name of its key.
 
@@ -42,6 +44,13 @@ enum class NatType : std::uint8_t {
 inline constexpr std::array<std::string_view, 5> kNatTypeNames = {
     "none", "full_cone", "address_restricted", "port_restricted", "symmetric"};
 
+/// How a shared link serves its phones: from one queue, or in equal shares from one queue each.
+enum class QueueDiscipline : std::uint8_t { kFifo, kFair };
+
+/// The limits of a shared link's rate, relative to its nominal rate.
+inline constexpr double kMinRateFactor = 0.001;
+inline constexpr double kMaxRateFactor = 1000;
+
 struct LinkProfile {
   std::string name;
   LinkKind kind = LinkKind::kWired;
@@ -56,6 +65,9 @@ struct LinkProfile {
   TimeRange delay{5ms, 5ms};
   Duration uplink_extra_delay{};
   Duration jitter{};
+  Duration tail_jitter{};
+  double tail_jitter_shape = 2;
+  Duration max_tail_jitter = 500ms;
   double loss = 0;
   Duration max_loss_burst{};
   double reorder_share = 0;
@@ -67,9 +79,18 @@ struct LinkProfile {
   Duration idle_timeout = 2s;
 
   double rate_mbit_s = 1000;
+  std::optional<double> uplink_rate_mbit_s;
+  double policer_mbit_s = 0;
+  double policer_burst_kb = 50;
+  std::shared_ptr<const DeliveryTrace> uplink_trace;
+  std::shared_ptr<const DeliveryTrace> downlink_trace;
+  std::shared_ptr<const DelayTrace> delay_trace;
+  TimeRange trace_offset;
   double shared_rate_mbit_s = 0;
   double shared_kbit_s_per_phone = 0;
   double shared_voice_load = 0;
+  double shared_uplink_ratio = 1;
+  QueueDiscipline shared_queue = QueueDiscipline::kFifo;
   Duration queue_limit = 300ms;
   std::size_t path_mtu = 1500;
 
@@ -162,6 +183,13 @@ struct LinkChange {
   std::size_t profile = 0;
 };
 
+/// Multiplies the rate of shared links.
+struct SharedRateChange {
+  std::vector<std::size_t> links;
+  FailureDirection direction = FailureDirection::kBoth;
+  Range<double> factor;
+};
+
 enum class PhoneFaultKind : std::uint8_t { kSuspend, kPowerOff, kReaderStall, kClockStep };
 
 struct PhoneFault {
@@ -178,6 +206,7 @@ struct ServerFault {
   Duration fsync_time{};
   bool is_one_way = false;
   bool blocks_phones = false;
+  std::optional<PhoneSelector> phones;  ///< Those on the side of `servers` in a partition.
 };
 
 struct Fault {
@@ -186,7 +215,7 @@ struct Fault {
   std::optional<TimeRange> duration;  ///< Absent for a permanent fault.
   std::size_t repeat_count = 1;
   Duration period{};
-  std::variant<LinkFailure, NatRebind, LinkChange, PhoneFault, ServerFault> effect;
+  std::variant<LinkFailure, NatRebind, LinkChange, SharedRateChange, PhoneFault, ServerFault> effect;
 };
 
 /// docs/scenarios.md says how each CPU cost was measured.
@@ -195,6 +224,7 @@ struct PoolSettings {
   std::size_t zone_count = 3;
   std::size_t core_count = 4;
   Duration core_delay = 1ms;
+  std::vector<Duration> server_delays;  ///< If not empty, replaces `core_delay`. It repeats.
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;

@@ -16,7 +16,6 @@ constexpr Bounds kTimeBounds{0, kMaxDurationSeconds};
 constexpr Bounds kDelayBounds{0, 10'000};
 /// The engine's lookahead is half of the shortest delay, so that cannot be 0.
 constexpr Bounds kPathDelayBounds{0.1, 10'000};
-constexpr Bounds kRateBounds{0.001, 1e6};
 
 constexpr std::array<std::string_view, 4> kLinkKindNames = {"wifi", "cellular", "mesh", "wired"};
 constexpr std::array<std::string_view, 5> kPairingNames = {"crew", "uniform", "zipf", "in_order",
@@ -35,11 +34,6 @@ void read_impairments(TableReader& reader, LinkProfile& profile) {
   reader.read("max_stall_ms", profile.max_stall, kDelayBounds);
   reader.read("wake_delay_ms", profile.wake_delay, kDelayBounds);
   reader.read("idle_timeout_s", profile.idle_timeout, kTimeBounds);
-  reader.read("rate_mbit_s", profile.rate_mbit_s, kRateBounds);
-  reader.read("shared_rate_mbit_s", profile.shared_rate_mbit_s, {0, kRateBounds.high});
-  reader.read("shared_kbit_s_per_phone", profile.shared_kbit_s_per_phone);
-  reader.read("shared_voice_load", profile.shared_voice_load, {0, 10});
-  reader.read("queue_ms", profile.queue_limit, {1, 60'000});
   reader.read("path_mtu", profile.path_mtu, {576, 1500});
   if (profile.max_loss_burst > Duration::zero() && profile.loss > 0.25) {
     reader.throw_error("loss", "must be at most 0.25 if max_loss_burst_ms is set");
@@ -83,6 +77,7 @@ void read_link_profile(TableReader& reader, LinkProfile& profile) {
   reader.read("uses_nat64", profile.uses_nat64);
   reader.read("has_port_mapping", profile.has_port_mapping);
   read_impairments(reader, profile);
+  read_link_service(reader, profile);
   read_addressing(reader, profile);
 }
 
@@ -182,6 +177,7 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("zone_count", pool.zone_count, {1, kMaxServerCount});
   reader.read("core_count", pool.core_count, {2, 256});
   reader.read("core_delay_ms", pool.core_delay, kPathDelayBounds);
+  reader.read("server_delays_ms", pool.server_delays, kPathDelayBounds);
   reader.read("fsync_ms", pool.fsync_time, kDelayBounds);
   reader.read("has_ipv6", pool.has_ipv6);
   reader.read("is_shedding_enabled", pool.is_shedding_enabled);

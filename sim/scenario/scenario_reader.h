@@ -9,9 +9,13 @@
 
 namespace roamlink::sim {
 
+inline constexpr Bounds kRateFactorBounds{kMinRateFactor, kMaxRateFactor};
+
 [[nodiscard]] Scenario read_scenario(const toml::table& document, double scale);
 /// Precondition: `scenario` has its pool, link profiles and populations.
 [[nodiscard]] Fault read_fault(TableReader& reader, const Scenario& scenario, double scale);
+/// Reads the rates, queues and traces.
+void read_link_service(TableReader& reader, LinkProfile& profile);
 void read_tuning(TableReader& reader, Tuning& tuning);
 
 /// Scales `count`, but never from a positive value to 0.

@@ -113,6 +113,13 @@ void TableReader::convert(const Input& input, std::string& output) const {
   output = input.node.as_string()->get();
 }
 
+void TableReader::convert(const Input& input, std::filesystem::path& output) const {
+  std::string text;
+  convert(input, text);
+  const toml::source_path_ptr& source = input.node.source().path;
+  output = std::filesystem::path(source ? *source : "").parent_path() / text;
+}
+
 void TableReader::convert(const Input& input, Duration& output) const {
   double value = 0;
   convert(input, value);

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <concepts>
+#include <filesystem>
 #include <functional>
 #include <set>
 #include <span>
@@ -36,6 +37,7 @@ class TableReader {
       : table_(&table), path_(std::move(path)) {}
 
   [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key); }
+  [[nodiscard]] bool has_array(std::string_view key) const { return (*table_)[key].is_array(); }
   void require_key(std::string_view key) const;
   [[noreturn]] void throw_error(std::string_view key, std::string_view problem) const;
   void reject_unknown_keys() const;
@@ -82,6 +84,8 @@ class TableReader {
   void convert(const Input& input, bool& output) const;
   void convert(const Input& input, double& output) const;
   void convert(const Input& input, std::string& output) const;
+  /// A relative path starts at the directory of the file that has the key.
+  void convert(const Input& input, std::filesystem::path& output) const;
   void convert(const Input& input, Duration& output) const;
 
   template <std::integral Integer>

@@ -1,1 +1,1 @@
-roamlink_add_module(sim_world roamlink_sim_scenario roamlink_crypto)
+roamlink_add_module(sim_world roamlink_sim_scenario roamlink_crypto absl::inlined_vector)

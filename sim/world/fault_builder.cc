@@ -75,6 +75,19 @@ class FaultBuilder {
     }
   }
 
+  void apply(const Fault& fault, const SharedRateChange& change) {
+    for (SharedLink& link : world_.shared_links) {
+      if (!change.links.empty() && std::ranges::count(change.links, link.profile) == 0) continue;
+      for (const Interval& interval : draw_intervals(fault)) {
+        const double factor = sampler_.draw(change.factor);
+        if (change.direction != FailureDirection::kDownlink)
+          link.scale_rate(Direction::kUplink, interval, factor);
+        if (change.direction != FailureDirection::kUplink)
+          link.scale_rate(Direction::kDownlink, interval, factor);
+      }
+    }
+  }
+
   void apply(const Fault& fault, const PhoneFault& phone_fault) {
     for (const Victim& victim : select_victims(fault, phone_fault.phones)) {
       Phone& phone = world_.phones[victim.phone];
@@ -94,10 +107,17 @@ class FaultBuilder {
       sampler_.shuffle(indexes);
       indexes.resize(server_fault.servers.count);
     }
+    std::vector<CoreNode> side;
+    if (server_fault.phones) {
+      for (const Index phone : select_phones(*server_fault.phones)) side.push_back({phone});
+      for (const std::size_t index : indexes) side.push_back({static_cast<Index>(index), true});
+      std::ranges::sort(side);
+    }
     for (const Interval& interval : draw_intervals(fault)) {
       for (const std::size_t index : indexes) {
         world_.servers[index].outages.push_back({server_fault, interval});
       }
+      if (!side.empty()) world_.core_partitions.push_back({interval, side, server_fault.is_one_way});
     }
   }
 
@@ -288,7 +308,10 @@ class FaultBuilder {
 
 void apply_faults(World& world, NetworkFactory& factory) {
   std::vector<Fault> faults = world.scenario.faults;
-  std::ranges::stable_sort(faults, {}, [](const Fault& fault) { return fault.start.low; });
+  // Rate changes come last, since a reattachment can add a shared link.
+  std::ranges::stable_sort(faults, {}, [](const Fault& fault) {
+    return std::pair(std::holds_alternative<SharedRateChange>(fault.effect), fault.start.low);
+  });
   FaultBuilder builder(world, factory);
   for (const Fault& fault : faults) {
     std::visit([&](const auto& effect) { builder.apply(fault, effect); }, fault.effect);

@@ -57,10 +57,10 @@ std::optional<GatewayDelays> find_gateway_delays(const World& world, Index sende
   }
   const std::vector<Duration> up = list_core_delays(world, sender, Direction::kUplink, time);
   const std::vector<Duration> down = list_core_delays(world, receiver, Direction::kDownlink, time);
-  if (up.empty() || down.empty()) return std::nullopt;
-  const Duration detour = 2 * world.scenario.pool.core_delay;
-  return GatewayDelays{std::ranges::min(up) + detour + std::ranges::min(down),
-                       std::ranges::max(up) + detour + std::ranges::max(down)};
+  const std::optional<Duration> detour = find_relay_detour(world, sender, receiver, time);
+  if (up.empty() || down.empty() || !detour) return std::nullopt;
+  return GatewayDelays{std::ranges::min(up) + *detour + std::ranges::min(down),
+                       std::ranges::max(up) + *detour + std::ranges::max(down)};
 }
 
 }  // namespace roamlink::sim

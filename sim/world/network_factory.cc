@@ -88,7 +88,10 @@ Index NetworkFactory::find_shared_link(Index region, Index profile_index) {
     return kNoIndex;
   const auto [entry, is_new] =
       shared_links_.try_emplace({region, profile_index}, world_.shared_links.size());
-  if (is_new) world_.shared_links.push_back({region, profile_index});
+  if (is_new) {
+    world_.shared_links.push_back({region, profile_index});
+    world_.shared_links.back().scale_rate(Direction::kUplink, {}, profile.shared_uplink_ratio);
+  }
   return entry->second;
 }
 

@@ -1,5 +1,7 @@
 #include "sim/world/reachability.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <utility>
 
 #include "crypto/pool_map.h"
@@ -7,16 +9,16 @@
 namespace roamlink::sim {
 namespace {
 
-/// Returns whether every phone has a home server that works.
-bool is_relay_available(const World& world, RunTime time) {
-  const auto failed_count = std::ranges::count_if(world.servers, [&](const Server& server) {
-    return std::ranges::any_of(server.outages, [&](const ServerOutage& outage) {
-      const ServerFault& fault = outage.fault;
-      return outage.interval.contains(time) && fault.kind != ServerFaultKind::kSlowDisk &&
-             (fault.kind != ServerFaultKind::kPartition || fault.blocks_phones);
-    });
+bool is_separated(const World& world, CoreNode first, CoreNode second, RunTime time) {
+  return world.is_cut_off(first, second, time) || world.is_cut_off(second, first, time);
+}
+
+bool can_relay(const Server& server, RunTime time) {
+  return std::ranges::none_of(server.outages, [&](const ServerOutage& outage) {
+    const ServerFault& fault = outage.fault;
+    return outage.interval.contains(time) && fault.kind != ServerFaultKind::kSlowDisk &&
+           (fault.kind != ServerFaultKind::kPartition || fault.blocks_phones);
   });
-  return std::cmp_less(failed_count, std::min(kHomeServerCount, world.servers.size()));
 }
 
 /// A symmetric NAT can only reach a gateway that accepts datagrams from an unknown port.
@@ -34,7 +36,7 @@ struct LinkPair {
   const LinkEpoch& receiver;
 };
 
-void append_core_paths(const World& world, const LinkPair& pair, bool has_relay, PathList& paths) {
+void append_core_paths(const World& world, const LinkPair& pair, std::optional<Duration> relay_detour, PathList& paths) {
   const PoolSettings& pool = world.scenario.pool;
   const bool needs_relay = world.get_profile(pair.sender).is_relay_only ||
                            world.get_profile(pair.receiver).is_relay_only;
@@ -47,8 +49,8 @@ void append_core_paths(const World& world, const LinkPair& pair, bool has_relay,
                              can_traverse_nats(world, sender_gateway, receiver_gateway);
       const bool uses_ipv6 =
           sender_family == AddressFamily::kIpv6 || receiver_family == AddressFamily::kIpv6;
-      if (!is_direct && (!has_relay || (uses_ipv6 && !pool.has_ipv6))) continue;
-      const Duration detour = is_direct ? Duration::zero() : 2 * pool.core_delay;
+      if (!is_direct && (!relay_detour || (uses_ipv6 && !pool.has_ipv6))) continue;
+      const Duration detour = is_direct ? Duration::zero() : relay_detour.value_or(0s);
       paths.push_back(
           {.kind = is_direct ? PathKind::kDirect : PathKind::kRelayed,
            .sender = {pair.sender_link, sender_gateway},
@@ -62,11 +64,30 @@ void append_core_paths(const World& world, const LinkPair& pair, bool has_relay,
 
 }  // namespace
 
+std::optional<Duration> find_relay_detour(const World& world, Index sender, Index receiver,
+                                          RunTime time) {
+  absl::InlinedVector<Duration, 32> delays;
+  for (Index server = 0; server < world.servers.size(); ++server) {
+    if (can_relay(world.servers[server], time) &&
+        !is_separated(world, {sender}, {server, true}, time) &&
+        !is_separated(world, {receiver}, {server, true}, time)) {
+      delays.push_back(world.servers[server].core_delay);
+    }
+  }
+  // The home servers can be any, so the nearest ones may be exactly the others.
+  const std::size_t other_count =
+      world.servers.size() - std::min(kHomeServerCount, world.servers.size());
+  if (delays.size() <= other_count) return std::nullopt;
+  std::ranges::sort(delays);
+  return 2 * delays[other_count];
+}
+
 PathList list_paths(const World& world, Index sender, Index receiver, RunTime time) {
   PathList paths;
   const std::vector<Link>& sender_links = world.phones[sender].links;
   const std::vector<Link>& receiver_links = world.phones[receiver].links;
-  const bool has_relay = is_relay_available(world, time);
+  const std::optional<Duration> relay_detour = find_relay_detour(world, sender, receiver, time);
+  const bool shares_core = !is_separated(world, {sender}, {receiver}, time);
   for (std::size_t sender_link = 0; sender_link < sender_links.size(); ++sender_link) {
     for (std::size_t receiver_link = 0; receiver_link < receiver_links.size(); ++receiver_link) {
       const LinkPair pair{static_cast<LinkId>(sender_link), static_cast<LinkId>(receiver_link),
@@ -79,7 +100,7 @@ PathList list_paths(const World& world, Index sender, Index receiver, RunTime ti
         paths.push_back(
             {PathKind::kLocal, {pair.sender_link, lan}, {pair.receiver_link, lan}, delay, delay});
       }
-      append_core_paths(world, pair, has_relay, paths);
+      if (shares_core) append_core_paths(world, pair, relay_detour, paths);
     }
   }
   return paths;
@@ -94,6 +115,9 @@ std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Inde
     for (const ServerOutage& outage : server.outages) {
       times.insert(times.end(), {outage.interval.start, outage.interval.end});
     }
+  }
+  for (const CorePartition& partition : world.core_partitions) {
+    times.insert(times.end(), {partition.interval.start, partition.interval.end});
   }
   std::ranges::sort(times);
   times.erase(std::unique(times.begin(), times.end()), times.end());
@@ -110,7 +134,9 @@ std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Inde
     if (!world.phones[sender].is_running(time) || !world.phones[receiver].is_running(time)) {
       continue;
     }
-    period.has_relay = is_relay_available(world, time);
+    const std::optional<Duration> relay_detour = find_relay_detour(world, sender, receiver, time);
+    period.has_relay = relay_detour.has_value();
+    period.relay_detour = relay_detour.value_or(0s);
     for (const TruePath& path : list_paths(world, sender, receiver, time)) {
       // Without a server, the phones cannot learn a new address or punch a new hole.
       if (!period.has_relay && path.kind != PathKind::kLocal && !has_path(previous_paths, path))

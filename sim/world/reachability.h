@@ -51,8 +51,14 @@ struct PathPeriod {
   PathList paths;  ///< Only the feasible ones.
   /// Whether any path exists, at any delay. False while either phone is suspended or off.
   bool is_reachable = false;
-  bool has_relay = false;  ///< Whether every phone has a home server that works.
+  bool has_relay = false;  ///< Whether both phones reach a home server that works.
+  Duration relay_detour{};  ///< 0 without a relay.
 };
+
+/// Returns what the nearest working home server adds to a path, for the worst choice of home
+/// servers. Returns nothing if that choice leaves none that both phones reach.
+[[nodiscard]] std::optional<Duration> find_relay_detour(const World& world, Index sender,
+                                                        Index receiver, RunTime time);
 
 /// Returns every path from `sender` to `receiver` at `time`, at any delay. Of the direct and the
 /// relayed path between the same ends, only the direct one is listed.

@@ -25,6 +25,8 @@ enum class SeedPurpose : std::uint8_t {
   kPhone,
   kServer,
   kFuzz,
+  kTailJitter,
+  kTraceOffsets,
 };
 
 [[nodiscard]] constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedPurpose purpose,

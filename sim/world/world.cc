@@ -100,6 +100,15 @@ std::optional<LinkConfig> World::get_link_config(const Link& link, RunTime time)
   return config;
 }
 
+bool World::is_cut_off(CoreNode source, CoreNode target, RunTime time) const {
+  return std::ranges::any_of(core_partitions, [&](const CorePartition& partition) {
+    if (!partition.interval.contains(time)) return false;
+    const bool has_source = std::ranges::binary_search(partition.side, source);
+    return has_source != std::ranges::binary_search(partition.side, target) &&
+           (has_source || !partition.is_one_way);
+  });
+}
+
 std::optional<Index> World::find_phone(std::string_view name) const {
   const auto phone = std::ranges::find(phones, name, &Phone::name);
   if (phone == phones.end()) return std::nullopt;

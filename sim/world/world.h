@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ inline constexpr std::array kAddressFamilies = {AddressFamily::kIpv4, AddressFam
 inline constexpr Duration kFrameInterval = 20ms;
 
 enum class Direction : std::uint8_t { kUplink, kDownlink };
+inline constexpr std::array kDirections = {Direction::kUplink, Direction::kDownlink};
 
 /// The half-open interval [start, end).
 struct Interval {
@@ -73,6 +75,9 @@ struct LinkEpoch {
   [[nodiscard]] Index get_gateway(AddressFamily family) const {
     const std::optional<LinkAddress>& address = get_address(family);
     return address ? address->gateway : kNoIndex;
+  }
+  [[nodiscard]] bool is_passing(Direction direction) const {
+    return is_reported_up && (direction == Direction::kUplink ? passes_uplink : passes_downlink);
   }
   [[nodiscard]] bool is_working() const {
     return passes_uplink && passes_downlink && is_reported_up;
@@ -139,9 +144,35 @@ struct Lan {
 
 /// A tower, or the backhaul of a site's access points.
 struct SharedLink {
+  /// Each factor applies from its time until the next. The first starts at 0.
+  using RateFactors = std::map<RunTime, double>;
+
   Index region = 0;
   Index profile = 0;
-  double bits_per_second = 0;  ///< In each direction.
+  double bits_per_second = 0;  ///< The nominal rate, which `rate_factors` multiply.
+  /// By Direction.
+  std::array<RateFactors, 2> rate_factors{RateFactors{{0s, 1}}, RateFactors{{0s, 1}}};
+
+  void scale_rate(Direction direction, const Interval& interval, double factor);
+  [[nodiscard]] double get_bits_per_second(Direction direction, RunTime time) const;
+  [[nodiscard]] double get_capacity_bits(Direction direction, const Interval& interval) const;
+  [[nodiscard]] RunTime find_transmission_end(Direction direction, RunTime start,
+                                              double bits) const;
+};
+
+/// A phone or a server.
+struct CoreNode {
+  Index index = 0;
+  bool is_server = false;
+
+  friend auto operator<=>(const CoreNode&, const CoreNode&) = default;
+};
+
+/// A partition of the core that has phones on both sides.
+struct CorePartition {
+  Interval interval;
+  std::vector<CoreNode> side;  ///< In ascending order.
+  bool is_one_way = false;     ///< Only what `side` sends is lost.
 };
 
 struct ServerOutage {
@@ -152,6 +183,7 @@ struct ServerOutage {
 struct Server {
   std::string name;
   LocalClock clock;
+  Duration core_delay{};
   std::vector<ServerOutage> outages;
 
   [[nodiscard]] const ServerOutage* find_outage(ServerFaultKind kind, RunTime time) const;
@@ -187,6 +219,7 @@ struct World {
   std::vector<Lan> lans;
   std::vector<SharedLink> shared_links;
   std::vector<Server> servers;
+  std::vector<CorePartition> core_partitions;
   std::vector<Call> calls;
   std::vector<Transfer> transfers;
   std::vector<Session> lookups;
@@ -199,6 +232,8 @@ struct World {
   }
   /// Returns what the operating system reports for a link, or nothing while it is reported down.
   [[nodiscard]] std::optional<LinkConfig> get_link_config(const Link& link, RunTime time) const;
+  /// Returns whether a CorePartition drops what `source` sends to `target`.
+  [[nodiscard]] bool is_cut_off(CoreNode source, CoreNode target, RunTime time) const;
   [[nodiscard]] std::optional<Index> find_phone(std::string_view name) const;
 
   // Stream 2 * N goes from the caller of call N to its callee, and stream 2 * N + 1 goes back.

@@ -143,7 +143,10 @@ Result<World> build_world(const Scenario& scenario, std::uint64_t seed) {
     add_population(world, population, factory, sampler);
   }
   for (std::size_t index = 0; index < scenario.pool.server_count; ++index) {
-    world.servers.push_back({fmt::format("server{}", index), draw_clock(scenario, sampler)});
+    const std::vector<Duration>& delays = scenario.pool.server_delays;
+    world.servers.push_back(
+        {fmt::format("server{}", index), draw_clock(scenario, sampler),
+         delays.empty() ? scenario.pool.core_delay : delays[index % delays.size()]});
   }
   apply_faults(world, factory);
   list_network_members(world);

@@ -47,6 +47,7 @@ class TestNetwork final : private NetworkListener {
   void schedule_delivery(DatagramPointer datagram, RunTime time) override {
     outcome_ = {std::move(datagram), time};
   }
+  void schedule_timer(Index /*timer*/, RunTime /*time*/) override {}
   void handle_drop(const Datagram& /*datagram*/, DropCause cause, DropSide /*side*/,
                    RunTime now) override {
     outcome_ = {nullptr, now, cause};
