@@ -28,6 +28,8 @@ PEER_DELAY_MS = 5
 """Of the other phone's best link."""
 USABLE_DEADLINE_MS = 94
 """The deadline less the margin that a receiver keeps for the error of its clock offset."""
+WARMUP_S = 5
+"""The part of each trace that precedes the measurement."""
 MAX_DURATION_S = 3600
 
 

@@ -14,6 +14,7 @@ from bench.lab.measurement import DEFAULT_JOB_COUNT, SRTP_BYTES_PER_S, count_sen
 from bench.lab.systems import SYSTEMS, build_peers, find_missing_requirement
 from bench.link_traces import (
     QUEUE_MS,
+    WARMUP_S,
     CallBound,
     TracedLink,
     compute_call_bound,
@@ -26,8 +27,6 @@ from lab import LTE, WIFI, Direction, Fleet, Lab, Link, LinkProfile, Process
 
 TCP_PEER = Path(__file__).parents[1] / "transfer" / "mptcp_peer.py"
 CALL_SYSTEMS = ("roamlink", "webrtc-default", "webrtc-tuned")
-WARMUP_S = 5
-"""Of each trace. It includes the emulator's time to load the files."""
 
 
 @dataclass(frozen=True)

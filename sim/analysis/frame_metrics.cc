@@ -120,14 +120,17 @@ void measure_full_links(const AnalysisContext& context, const FrameTotals& total
   const Interval window = context.get_fault_window();
   for (const LinkQueue& queue : context.demand.list_used_queues()) {
     Duration full_time{};
+    double capacity_bits = 0;
     for (std::size_t bucket = get_bucket(window.start); bucket < get_bucket(window.end); ++bucket) {
-      if (context.demand.is_full(queue, bucket)) full_time += kBucketLength;
+      if (!context.demand.is_full(queue, bucket)) continue;
+      full_time += kBucketLength;
+      capacity_bits += context.demand.get_capacity_bits(queue, bucket);
     }
-    if (full_time < kMinFullTime) continue;
+    if (full_time < kMinFullTime || capacity_bits == 0) continue;
     const auto entry = totals.full_queue_bytes.find(queue);
     const double bytes = entry == totals.full_queue_bytes.end() ? 0 : entry->second;
     context.summary.distributions["full_link_voice_share"].add(
-        {8 * bytes / (queue.bits_per_second * to_seconds(full_time))});
+        {8 * bytes / capacity_bits});
   }
 }
 

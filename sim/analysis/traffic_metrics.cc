@@ -140,19 +140,21 @@ void measure_shared_links(const AnalysisContext& context) {
   using enum TrafficClass;
   const std::size_t first_bucket = get_bucket(context.get_steady_window().start);
   for (Index index = 0; index < context.world.shared_links.size(); ++index) {
-    const SharedLink& link = context.world.shared_links[index];
     const std::array<TrafficSeries, 2>& traffic = context.record.shared_traffic[index];
     if (traffic[0].empty() && traffic[1].empty()) continue;
     const auto add_sample = [&](const std::string& name,
                                 std::initializer_list<TrafficClass> classes) {
-      double worst_bits = 0;
-      for (const TrafficSeries& series : traffic) {
-        worst_bits = std::max(worst_bits,
-                              find_worst_second(series, first_bucket, [&](const ClassBytes& bytes) {
-                                return get_bits(bytes, classes);
-                              }));
+      double worst_share = 0;
+      for (const Direction direction : kDirections) {
+        const TrafficSeries& series = traffic[to_underlying(direction)];
+        std::vector<double> shares(series.size());
+        for (std::size_t bucket = first_bucket; bucket < series.size(); ++bucket) {
+          shares[bucket] = get_bits(series[bucket], classes) / kBucketsPerSecond /
+                           context.demand.get_capacity_bits({kNoIndex, index, direction}, bucket);
+        }
+        worst_share = std::max(worst_share, find_worst_second(shares, first_bucket, std::identity()));
       }
-      context.summary.distributions[name].add({worst_bits / link.bits_per_second});
+      context.summary.distributions[name].add({worst_share});
     };
     add_sample("check_link_share", {kCheck, kRegistration});
     add_sample("shared_link_load", {kVoice, kFeedback, kCheck, kHandshake, kRegistration});

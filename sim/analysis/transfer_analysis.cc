@@ -25,13 +25,13 @@ class CapacityMeter {
     std::map<Index, double> own_bits_by_shared_link;
     for (const Index phone : phones) {
       double unshared_bits = 0;
-      for (const Link& link : world.phones[phone].links) {
-        const LinkEpoch& epoch = link.get_epoch(time);
+      for (Index link = 0; link < world.phones[phone].links.size(); ++link) {
+        const LinkEpoch& epoch = world.phones[phone].links[link].get_epoch(time);
         const LinkProfile& profile = world.get_profile(epoch);
         if (!epoch.is_working() || !profile.has_uplink) continue;
         (epoch.shared_link == kNoIndex ? unshared_bits
                                        : own_bits_by_shared_link[epoch.shared_link]) +=
-            profile.rate_mbit_s * 1e6 * to_seconds(kBucketLength);
+            context_.demand.get_capacity_bits({phone, link, direction}, bucket);
       }
       bits += std::max(0.0, unshared_bits - get_sent_bits(phone, bucket));
     }
@@ -54,8 +54,7 @@ class CapacityMeter {
 
   [[nodiscard]] double get_shared_spare_bits(Index index, Direction direction,
                                              std::size_t bucket) const {
-    const SharedLink& link = context_.world.shared_links[index];
-    double bits = link.bits_per_second * to_seconds(kBucketLength);
+    double bits = context_.demand.get_capacity_bits({kNoIndex, index, direction}, bucket);
     const TrafficSeries& series = context_.record.shared_traffic[index][to_underlying(direction)];
     if (bucket < series.size()) {
       const ClassBytes& bytes = series[bucket];

@@ -1,5 +1,7 @@
 #include "sim/analysis/voice_demand.h"
 
+#include "sim/world/link_conditions.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -33,14 +35,12 @@ QueueList VoiceDemand::list_queues(const StreamHistory& history, const TruePath&
   const auto add_end = [&](Index index, LinkId link, Direction direction) {
     const Phone& phone = world_.phones[index];
     const LinkEpoch& epoch = phone.links[to_underlying(link)].get_epoch(time);
-    const LinkQueue own_queue{index, to_underlying(link), direction,
-                              world_.get_profile(epoch).rate_mbit_s * 1e6};
-    if (exceeds_capacity(own_queue, phone.calls.size() * kFramesPerBucket)) {
+    const LinkQueue own_queue{index, to_underlying(link), direction};
+    if (exceeds_capacity(own_queue, get_bucket(time), phone.calls.size() * kFramesPerBucket)) {
       queues.push_back(own_queue);
     }
     if (path.kind == PathKind::kLocal || epoch.shared_link == kNoIndex) return;
-    queues.push_back({kNoIndex, epoch.shared_link, direction,
-                      world_.shared_links[epoch.shared_link].bits_per_second});
+    queues.push_back({kNoIndex, epoch.shared_link, direction});
   };
   add_end(history.get_sender(), path.sender.link, Direction::kUplink);
   add_end(history.get_receiver(), path.receiver.link, Direction::kDownlink);
@@ -52,7 +52,7 @@ bool VoiceDemand::is_full(const LinkQueue& queue, std::size_t bucket,
   const auto entry = frame_counts_.find(queue);
   const bool is_used = entry != frame_counts_.end() && bucket < entry->second.size();
   return exceeds_capacity(
-      queue, (is_used ? entry->second[bucket] : 0) + added_stream_count * kFramesPerBucket);
+      queue, bucket, (is_used ? entry->second[bucket] : 0) + added_stream_count * kFramesPerBucket);
 }
 
 bool VoiceDemand::has_capacity(const StreamHistory& history, const TruePath& path,
@@ -71,15 +71,25 @@ bool VoiceDemand::has_capacity(const StreamHistory& history, const TruePath& pat
   return true;
 }
 
+double VoiceDemand::get_capacity_bits(const LinkQueue& queue, std::size_t bucket) const {
+  const RunTime start = static_cast<int>(bucket) * kBucketLength;
+  const Interval interval{start, start + kBucketLength};
+  if (queue.phone == kNoIndex) {
+    return world_.shared_links[queue.link].get_capacity_bits(queue.direction, interval);
+  }
+  return LinkConditions(world_, queue.phone, static_cast<LinkId>(queue.link), queue.direction, start)
+      .get_capacity_bits(interval);
+}
+
 std::vector<LinkQueue> VoiceDemand::list_used_queues() const {
   std::vector<LinkQueue> queues;
   for (const auto& [queue, counts] : frame_counts_) queues.push_back(queue);
   return queues;
 }
 
-bool VoiceDemand::exceeds_capacity(const LinkQueue& queue, std::size_t frame_count) const {
+bool VoiceDemand::exceeds_capacity(const LinkQueue& queue, std::size_t bucket, std::size_t frame_count) const {
   return static_cast<double>(frame_count) * frame_bits_ >
-         kMaxLoad * queue.bits_per_second * to_seconds(kBucketLength);
+         kMaxLoad * get_capacity_bits(queue, bucket);
 }
 
 }  // namespace roamlink::sim

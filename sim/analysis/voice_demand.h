@@ -11,7 +11,6 @@ struct LinkQueue {
   Index phone = kNoIndex;  ///< kNoIndex for a shared link.
   Index link = 0;          ///< The index of the shared link, or the phone's LinkId.
   Direction direction{};
-  double bits_per_second = 0;
 
   friend auto operator<=>(const LinkQueue&, const LinkQueue&) = default;
 };
@@ -33,10 +32,11 @@ class VoiceDemand {
   /// Returns whether no link of `path` is full while the stream talks over it in `interval`.
   [[nodiscard]] bool has_capacity(const StreamHistory& history, const TruePath& path,
                                   const Interval& interval) const;
+  [[nodiscard]] double get_capacity_bits(const LinkQueue& queue, std::size_t bucket) const;
   [[nodiscard]] std::vector<LinkQueue> list_used_queues() const;
 
  private:
-  [[nodiscard]] bool exceeds_capacity(const LinkQueue& queue, std::size_t frame_count) const;
+  [[nodiscard]] bool exceeds_capacity(const LinkQueue& queue, std::size_t bucket, std::size_t frame_count) const;
 
   const World& world_;
   double frame_bits_;

@@ -1,62 +1,7 @@
-#include "sim/network/region_network.h"
-#include "sim/test_scenario.h"
+#include "sim/test_network.h"
 
 namespace roamlink::sim {
 namespace {
-
-SocketAddress get_server_address(Index server, std::uint16_t port = kServerBasePort) {
-  return make_public_address({OwnerKind::kServer, server}, AddressFamily::kIpv4, port);
-}
-
-/// Sends single datagrams through the network of `kPairScenario`, on the phones' Wi-Fi.
-class TestNetwork final : private NetworkListener {
- public:
-  struct Outcome {
-    DatagramPointer datagram;  ///< Null if it was dropped.
-    RunTime time{};
-    std::optional<DropCause> drop_cause;
-  };
-
-  explicit TestNetwork(const Overrides& overrides) : world_(build_pair_world(overrides)) {}
-
-  Outcome send(Index phone, const SocketAddress& destination, RunTime now, std::size_t size = 97) {
-    network_.send_from_phone(make_phone_datagram(world_, phone, {LinkId{0}, destination},
-                                                 TrafficClass::kCheck, Bytes(size), now),
-                             now);
-    return std::exchange(outcome_, {});
-  }
-
-  Outcome receive(const SocketAddress& source, const SocketAddress& destination, RunTime now) {
-    auto datagram = std::make_unique<Datagram>();
-    datagram->source = source;
-    datagram->destination = destination;
-    network_.receive_from_core(std::move(datagram), find_address_owner(world_, destination)->index,
-                               now);
-    return std::exchange(outcome_, {});
-  }
-
-  [[nodiscard]] SocketAddress get_local_address(Index phone) const {
-    return world_.phones[phone].links[0].epochs[0].addresses[0]->local;
-  }
-
- private:
-  void schedule_core_arrival(DatagramPointer datagram, AddressOwner /*owner*/,
-                             RunTime time) override {
-    outcome_ = {std::move(datagram), time};
-  }
-  void schedule_delivery(DatagramPointer datagram, RunTime time) override {
-    outcome_ = {std::move(datagram), time};
-  }
-  void schedule_timer(Index /*timer*/, RunTime /*time*/) override {}
-  void handle_drop(const Datagram& /*datagram*/, DropCause cause, DropSide /*side*/,
-                   RunTime now) override {
-    outcome_ = {nullptr, now, cause};
-  }
-
-  World world_;
-  RegionNetwork network_{world_, 0, *this};
-  Outcome outcome_;
-};
 
 TEST(NetworkTest, NatTypesMapAndFilterAsRfc4787Says) {
   struct Case {
