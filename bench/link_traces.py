@@ -81,7 +81,9 @@ class CallBound:
 
 
 def compute_call_bound(
-    links: Sequence[TracedLink], uplink_times_ms: Iterable[float], downlink_times_ms: Iterable[float]
+    links: Sequence[TracedLink],
+    uplink_times_ms: Iterable[float],
+    downlink_times_ms: Iterable[float],
 ) -> CallBound:
     """The times are those at which the traced phone, and its peer, submit frames."""
     streams = [

@@ -33,6 +33,24 @@ condition, and it hid a real defect. Without it, in three runs of 900 to 1,150 s
 | Before | 9,990 | 34 | The standby's NAT had changed in the previous 3 s, and the phone learned of it only from its next proof |
 | With spare links polled as soon as frames are overdue | 8,257 | 9 | Two of three servers were down |
 
+## Impaired spans and needless loss
+
+The longest gap passed a history with four frames in five missing. Two rules replaced it. Seeds 920
+and 921, 240 s each, commit 894d7ba, on a machine that ran builds meanwhile:
+
+| Build | `p2.gap` (span over 300 ms) | `p2.needless_loss` | `stalled` |
+|---|---|---|---|
+| As released | 101 | 199 | 2 and 28 |
+| `thins_frames = false` | 1 | 2 | 0 |
+
+So frame skipping causes nearly all of them, and the rules are quiet without it. The lab's links also
+lose up to 1% at random, and two such losses nine frames apart would make a span that no sender can
+avoid. A tolerated loss ratio would hide skipping of the same ratio, so the emulator reports when it
+dropped packets instead.
+
+A relay's pause was credited whole, so a pause that began with the last stray packet excused a flow
+of 1.5 s. Only the overlap counts now.
+
 ## Wrong guesses
 
 - A stall was first the sum of the run-queue waits of a program's threads. On a loaded machine that

@@ -200,6 +200,7 @@ def main() -> int:
             for system in systems:
                 future = executor.submit(measure_call, case, system, arguments.duration)
                 calls[get_case_name(case), system] = future
+    errors: list[tuple[object, BaseException | None]]
     errors = [(key, future.exception()) for key, future in calls.items()]
     errors += [(name, future.exception()) for name, futures in files.items() for future in futures]
     failures = {key: error for key, error in errors if error}

@@ -13,7 +13,8 @@
 namespace roamlink::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkConditions, delay_ms, jitter_ms, loss_ratio, loss_burst_ms,
-                                   rate_mbit_s, queue_ms, mtu, is_failed, is_udp_blocked, delivery_trace, delay_trace, trace_start_time)
+                                   rate_mbit_s, queue_ms, mtu, is_failed, is_udp_blocked,
+                                   delivery_trace, delay_trace, trace_start_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Route, address, prefix_length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortConfig, device, segment, routes, is_isolated, has_multicast,
                                    uplink, downlink, capture_path)

@@ -129,8 +129,7 @@ void measure_full_links(const AnalysisContext& context, const FrameTotals& total
     if (full_time < kMinFullTime || capacity_bits == 0) continue;
     const auto entry = totals.full_queue_bytes.find(queue);
     const double bytes = entry == totals.full_queue_bytes.end() ? 0 : entry->second;
-    context.summary.distributions["full_link_voice_share"].add(
-        {8 * bytes / capacity_bits});
+    context.summary.distributions["full_link_voice_share"].add({8 * bytes / capacity_bits});
   }
 }
 

@@ -152,7 +152,8 @@ void measure_shared_links(const AnalysisContext& context) {
           shares[bucket] = get_bits(series[bucket], classes) / kBucketsPerSecond /
                            context.demand.get_capacity_bits({kNoIndex, index, direction}, bucket);
         }
-        worst_share = std::max(worst_share, find_worst_second(shares, first_bucket, std::identity()));
+        worst_share =
+            std::max(worst_share, find_worst_second(shares, first_bucket, std::identity()));
       }
       context.summary.distributions[name].add({worst_share});
     };

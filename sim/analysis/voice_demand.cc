@@ -77,7 +77,8 @@ double VoiceDemand::get_capacity_bits(const LinkQueue& queue, std::size_t bucket
   if (queue.phone == kNoIndex) {
     return world_.shared_links[queue.link].get_capacity_bits(queue.direction, interval);
   }
-  return LinkConditions(world_, queue.phone, static_cast<LinkId>(queue.link), queue.direction, start)
+  return LinkConditions(world_, queue.phone, static_cast<LinkId>(queue.link), queue.direction,
+                        start)
       .get_capacity_bits(interval);
 }
 
@@ -87,7 +88,8 @@ std::vector<LinkQueue> VoiceDemand::list_used_queues() const {
   return queues;
 }
 
-bool VoiceDemand::exceeds_capacity(const LinkQueue& queue, std::size_t bucket, std::size_t frame_count) const {
+bool VoiceDemand::exceeds_capacity(const LinkQueue& queue, std::size_t bucket,
+                                   std::size_t frame_count) const {
   return static_cast<double>(frame_count) * frame_bits_ >
          kMaxLoad * get_capacity_bits(queue, bucket);
 }

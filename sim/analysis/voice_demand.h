@@ -36,7 +36,8 @@ class VoiceDemand {
   [[nodiscard]] std::vector<LinkQueue> list_used_queues() const;
 
  private:
-  [[nodiscard]] bool exceeds_capacity(const LinkQueue& queue, std::size_t bucket, std::size_t frame_count) const;
+  [[nodiscard]] bool exceeds_capacity(const LinkQueue& queue, std::size_t bucket,
+                                      std::size_t frame_count) const;
 
   const World& world_;
   double frame_bits_;

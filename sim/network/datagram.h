@@ -28,8 +28,8 @@ enum class DropCause : std::uint8_t {
   kNotForwarded,  ///< The relay dropped it, or holds it for a proof.
 };
 inline constexpr std::array<std::string_view, 12> kDropCauseNames = {
-    "link_down", "loss",        "queue_full",        "policed", "mtu_exceeded", "no_route",     "nat_filter",
-    "phone_off", "server_down", "server_overloaded", "partition",    "not_forwarded"};
+    "link_down",  "loss",      "queue_full",  "policed",           "mtu_exceeded", "no_route",
+    "nat_filter", "phone_off", "server_down", "server_overloaded", "partition",    "not_forwarded"};
 
 /// Where a packet started that a crew gateway has forwarded.
 struct FirstHop {

@@ -12,8 +12,10 @@ bool take_tokens(const LinkProfile& profile, const Datagram& datagram, RunTime& 
                  RunTime now) {
   if (profile.policer_mbit_s == 0) return true;
   const double bits_per_second = profile.policer_mbit_s * 1e6;
-  const RunTime time = std::max(refill_time, now) + get_serialization_time(datagram, bits_per_second);
-  if (time - now > scale_duration(1s, 8e3 * profile.policer_burst_kb / bits_per_second)) return false;
+  const RunTime time =
+      std::max(refill_time, now) + get_serialization_time(datagram, bits_per_second);
+  if (time - now > scale_duration(1s, 8e3 * profile.policer_burst_kb / bits_per_second))
+    return false;
   refill_time = time;
   return true;
 }

@@ -47,7 +47,8 @@ void RegionNetwork::enter_link(DatagramPointer datagram, const LinkEpoch& epoch,
   const Index phone =
       direction == Direction::kUplink ? datagram->origin.phone : datagram->target_phone;
   if (8.0 * static_cast<double>(queue.get_queued_bytes(phone)) >
-      link->get_bits_per_second(direction, now) * to_seconds(world_.get_profile(epoch).queue_limit)) {
+      link->get_bits_per_second(direction, now) *
+          to_seconds(world_.get_profile(epoch).queue_limit)) {
     drop_from_fair_link(*datagram, epoch.shared_link, direction, now);
     return;
   }
@@ -85,7 +86,8 @@ void RegionNetwork::serve_fair_link(Index shared_link, Direction direction, RunT
 void RegionNetwork::drop_from_fair_link(const Datagram& datagram, Index shared_link,
                                         Direction direction, RunTime now) {
   link_model_.add_shared_traffic(shared_link, direction, datagram, now);
-  const DropSide side = direction == Direction::kUplink ? DropSide::kSource : DropSide::kDestination;
+  const DropSide side =
+      direction == Direction::kUplink ? DropSide::kSource : DropSide::kDestination;
   listener_.handle_drop(datagram, DropCause::kQueueFull, side, now);
 }
 

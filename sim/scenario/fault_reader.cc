@@ -21,8 +21,8 @@ enum class FaultType : std::uint8_t {
   kPartition,
 };
 constexpr std::array<std::string_view, 12> kFaultTypeNames = {
-    "link_failure", "nat_rebind",   "link_change", "shared_rate_change", "suspend",   "power_off", "reader_stall",
-    "clock_step",   "server_crash", "server_pause", "slow_disk", "partition"};
+    "link_failure", "nat_rebind", "link_change",  "shared_rate_change", "suspend",   "power_off",
+    "reader_stall", "clock_step", "server_crash", "server_pause",       "slow_disk", "partition"};
 constexpr std::array<std::string_view, 3> kGroupingNames = {"phone", "crew", "region"};
 constexpr std::array<std::string_view, 3> kDirectionNames = {"both", "uplink", "downlink"};
 constexpr std::array<std::string_view, 3> kDiskStateNames = {"kept", "old", "empty"};

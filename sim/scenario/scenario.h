@@ -215,7 +215,8 @@ struct Fault {
   std::optional<TimeRange> duration;  ///< Absent for a permanent fault.
   std::size_t repeat_count = 1;
   Duration period{};
-  std::variant<LinkFailure, NatRebind, LinkChange, SharedRateChange, PhoneFault, ServerFault> effect;
+  std::variant<LinkFailure, NatRebind, LinkChange, SharedRateChange, PhoneFault, ServerFault>
+      effect;
 };
 
 /// docs/scenarios.md says how each CPU cost was measured.

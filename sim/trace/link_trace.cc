@@ -53,7 +53,8 @@ DeliveryTrace::DeliveryTrace(TraceValues times_ms) : times_ms_(std::move(times_m
 std::uint64_t DeliveryTrace::count_bytes_before(TraceTime time) const {
   if (time <= TraceTime::zero()) return 0;
   // The last opportunities of a period coincide with the first of the next.
-  const auto last_ms = static_cast<std::uint64_t>(std::chrono::ceil<milliseconds>(time).count() - 1);
+  const auto last_ms =
+      static_cast<std::uint64_t>(std::chrono::ceil<milliseconds>(time).count() - 1);
   const auto next = std::ranges::upper_bound(times_ms_, last_ms % times_ms_.back());
   return kOpportunitySize * (last_ms / times_ms_.back() * times_ms_.size() +
                              static_cast<std::uint64_t>(next - times_ms_.begin()));

@@ -117,7 +117,8 @@ class FaultBuilder {
       for (const std::size_t index : indexes) {
         world_.servers[index].outages.push_back({server_fault, interval});
       }
-      if (!side.empty()) world_.core_partitions.push_back({interval, side, server_fault.is_one_way});
+      if (!side.empty())
+        world_.core_partitions.push_back({interval, side, server_fault.is_one_way});
     }
   }
 

@@ -36,7 +36,8 @@ struct LinkPair {
   const LinkEpoch& receiver;
 };
 
-void append_core_paths(const World& world, const LinkPair& pair, std::optional<Duration> relay_detour, PathList& paths) {
+void append_core_paths(const World& world, const LinkPair& pair,
+                       std::optional<Duration> relay_detour, PathList& paths) {
   const PoolSettings& pool = world.scenario.pool;
   const bool needs_relay = world.get_profile(pair.sender).is_relay_only ||
                            world.get_profile(pair.receiver).is_relay_only;

@@ -51,7 +51,7 @@ struct PathPeriod {
   PathList paths;  ///< Only the feasible ones.
   /// Whether any path exists, at any delay. False while either phone is suspended or off.
   bool is_reachable = false;
-  bool has_relay = false;  ///< Whether both phones reach a home server that works.
+  bool has_relay = false;   ///< Whether both phones reach a home server that works.
   Duration relay_detour{};  ///< 0 without a relay.
 };
 

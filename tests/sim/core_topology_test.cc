@@ -13,7 +13,8 @@ const std::string kOnlyWifi = "populations.phone.links=['wifi']";
 
 std::string make_partition(const std::string& phone_indexes, const std::string& fields = "") {
   return "faults.split={type='partition', start_s=10, duration_s=4, indexes=[0], "
-         "phones={population='phone', indexes=" + phone_indexes + "}" + fields + "}";
+         "phones={population='phone', indexes=" +
+         phone_indexes + "}" + fields + "}";
 }
 
 TEST(CoreTopologyTest, RelayedPathHasTheDelayOfTheNearestHomeServerThatWorks) {

@@ -145,10 +145,11 @@ TEST(LinkServiceTest, FairQueuesShareBytesEquallyAndIsolateALightSender) {
   }
 }
 
-TEST(LinkServiceTest, OneFifoDelaysALightSenderAsMuchAsTheOthers) {
+TEST(LinkServiceTest, OneFifoLetsAFloodDelayAndDisplaceALightSender) {
   TestNetwork network({"populations.phone.count=3", "links.wifi.shared_rate_mbit_s=2"});
   flood_shared_link(network, Direction::kUplink);
-  EXPECT_GT(find_longest_wait(network, 2), 280ms);
+  EXPECT_GT(find_longest_wait(network, 2), 200ms);
+  EXPECT_LT(count_bits(network, 2, {2s, 6s}), 4 * 50 * 1000 / 2);
 }
 
 TEST(LinkServiceTest, TraceDeliversAtItsOpportunitiesAndRepeats) {
@@ -210,11 +211,13 @@ TEST(LinkServiceTest, TraceFileIsRelativeToItsScenarioAndValidated) {
   const test::TemporaryDirectory directory;
   const auto parse = [&](const std::string& content) {
     std::ofstream(directory.get_path() / "trace") << content;
-    return parse_scenario(std::string(kPairScenario) + "links.x = {like='lte', uplink_trace='trace'}",
-                          directory.get_path() / "a.toml");
+    return parse_scenario(
+        std::string(kPairScenario) + "links.x = {like='lte', uplink_trace='trace'}",
+        directory.get_path() / "a.toml");
   };
-  EXPECT_EQ(unwrap(parse("5\n10\r\n")).link_profiles.back().uplink_trace->get_mean_bytes_per_second(),
-            300'000);
+  EXPECT_EQ(
+      unwrap(parse("5\n10\r\n")).link_profiles.back().uplink_trace->get_mean_bytes_per_second(),
+      300'000);
   for (const auto& [content, message] : std::vector<std::pair<std::string, std::string>>{
            {"", "a.toml:9: links.x.uplink_trace: expected times that never decrease"},
            {"0\n0\n", "the last above 0"},
@@ -235,9 +238,11 @@ TEST(LinkServiceTest, FileUtilizationIsRelativeToTheTrueCapacity) {
     const TestRun run({"links.wifi={" + settings + "}", "populations.phone.links=['wifi']",
                        "calls.pair.enabled=false", "measurement={steady_start_s=0, fault_s=10}",
                        "transfers.a={from='phone', pairing='in_order', size_mb=50, start_s=2}"});
-    const auto bits = 8.0 * static_cast<double>(run.summary.counts.at("transfer_acknowledged_bytes"));
+    const auto bits =
+        8.0 * static_cast<double>(run.summary.counts.at("transfer_acknowledged_bytes"));
     EXPECT_GT(bits, 1e6) << settings;
-    EXPECT_NEAR(run.summary.find_ratio("file_link_utilization").value_or(0), bits / (18 * 2e6), 0.02)
+    EXPECT_NEAR(run.summary.find_ratio("file_link_utilization").value_or(0), bits / (18 * 2e6),
+                0.02)
         << settings;
   }
 }
@@ -246,8 +251,9 @@ TEST(LinkServiceTest, VoiceFillsOnlyTheDirectionAndTheTimeThatLackCapacity) {
   // A stream needs 66 kbit/s.
   for (const Overrides& limit :
        {Overrides{"links.wifi.uplink_rate_mbit_s=0.07"},
-        Overrides{"links.wifi.shared_rate_mbit_s=1",
-                  "faults.a={type='shared_rate_change', start_s=12, factor=0.14, direction='uplink'}"}}) {
+        Overrides{
+            "links.wifi.shared_rate_mbit_s=1",
+            "faults.a={type='shared_rate_change', start_s=12, factor=0.14, direction='uplink'}"}}) {
     Overrides overrides = limit;
     overrides.emplace_back("populations.phone.links=['wifi']");
     const TestRun run(overrides);
