@@ -40,14 +40,16 @@ Summary analyze_run(const World& world, const RunRecord& record) {
 
   const ConnectionDirectory connections(record);
   const VoiceDemand demand(world, record);
-  const AnalysisContext context{world, record, connections, demand, summary};
+  const VoiceIncidentIndex incidents(record, connections);
+  const AnalysisContext context{world, record, connections, demand, incidents, summary};
   FrameTotals totals;
   for (Index stream = 0; stream < world.get_stream_count(); ++stream) {
     const StreamHistory history(world, record, stream);
     measure_frames(context, history, measure_stream(context, history), totals);
     measure_redundancy(context, history);
     measure_pathless_frames(context, history);
-    check_stream(context, history);
+    check_audio(context, history);
+    check_call(context, history);
   }
   measure_full_links(context, totals);
   measure_moves(context);

@@ -3,6 +3,7 @@
 #include "sim/analysis/connection_directory.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/analysis/voice_demand.h"
+#include "sim/analysis/voice_incident_index.h"
 
 // The steps of `analyze_run`.
 
@@ -13,6 +14,7 @@ struct AnalysisContext {
   const RunRecord& record;
   const ConnectionDirectory& connections;
   const VoiceDemand& demand;
+  const VoiceIncidentIndex& incidents;
   Summary& summary;
 
   [[nodiscard]] Interval get_fault_window() const {
@@ -50,8 +52,14 @@ void measure_files(const AnalysisContext& context);
 void measure_registrations(const AnalysisContext& context);
 void measure_resources(const AnalysisContext& context);
 
-/// P2, P5 and the liveness of calls.
-void check_stream(const AnalysisContext& context, const StreamHistory& history);
+/// Returns whether the stream's only paths at `time` end at a NAT mapping of the receiver that
+/// changed less than one proof interval before, while that phone neither talked nor listened.
+[[nodiscard]] bool has_unnoticed_rebind(const AnalysisContext& context, const StreamHistory& history, RunTime time);
+
+/// The continuity of audio: P2's 300 ms, unexplained losses and P5's recovery.
+void check_audio(const AnalysisContext& context, const StreamHistory& history);
+/// The rest of P2 and P5, and the liveness of calls.
+void check_call(const AnalysisContext& context, const StreamHistory& history);
 /// P3 and the liveness of transfers.
 void check_transfers(const AnalysisContext& context);
 /// P4 and the liveness of lookups.

@@ -52,12 +52,7 @@ bool has_only_silent_calls(const AnalysisContext& context, Index phone, const In
   const Phone& phone_data = context.world.phones[phone];
   return phone_data.transfers.empty() && std::ranges::none_of(phone_data.calls, [&](Index call) {
            return context.world.calls[call].start >= interval.start ||
-                  std::ranges::any_of(std::array{2 * call, 2 * call + 1}, [&](Index stream) {
-                    const std::vector<RunTime>& times =
-                        context.record.call_ends[stream].submit_times;
-                    const auto next = std::ranges::lower_bound(times, interval.start);
-                    return next != times.end() && *next < interval.end;
-                  });
+context.record.call_ends[2 * call].has_frame(interval) || context.record.call_ends[2 * call + 1].has_frame(interval);
          });
 }
 

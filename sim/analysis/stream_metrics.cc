@@ -198,6 +198,11 @@ class StreamMeter {
     }
     class_name_ = longest ? "reattached" : "excluded_reattached_but_silent";
     if (!longest) return;
+    if (has_unnoticed_rebind(context_, history_, longest->start)) {
+      class_name_ = "unnoticed_rebind";
+      add_wait("unnoticed_rebind_ms", *longest);
+      return;
+    }
     add_wait("reattach_ms", *longest);
     if (longest->was_talking) add_wait("reattach_talking_ms", *longest);
   }

@@ -17,8 +17,6 @@ constexpr double kLivenessSeconds = 5;
 /// An idle phone notices a silent rebind at its next keepalive, up to 25 s later, which exceeds
 /// `kRecoverySeconds` by this much once the call has been redialled.
 constexpr double kIdleRebindSeconds = 7;
-/// Twice the target for a reattach. After that, P2 counts on a new path.
-constexpr double kSettleSeconds = 1;
 /// One proof interval, in which a device finds that a binding is lost, and the time to replace it.
 constexpr double kMaxRecoverySeconds = 5;
 
@@ -47,14 +45,11 @@ class ScenarioGenerator {
     write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
           fault_end_seconds_ + 3);
     write("[lookups.after]\ncount = 3\nfrom = 'phone'\nstart_s = {:.3f}", liveness_start);
-    // P2 promises nothing on links that lose 300 ms by themselves, or without a working relay.
-    const bool checks_resume =
-        !has_harsh_links_ && server_fault_count_ + 1 < std::min<std::size_t>(server_count_, 3);
+    // P2's 300 ms are not judged on links that lose 300 ms by themselves.
     write(
         "[measurement]\nsteady_start_s = {0}\nfault_s = {0}\nliveness_start_s = "
         "{1:.3f}\nchecks_resume = {2}",
-        kFaultStartSeconds, liveness_start, checks_resume);
-    write("settle_s = {}", kSettleSeconds);
+        kFaultStartSeconds, liveness_start, !has_harsh_links_);
     if (!has_harsh_links_) write("max_recovery_s = {}", kMaxRecoverySeconds);
     return fmt::format("duration_s = {:.3f}\n{}", liveness_start + kLivenessSeconds, text_);
   }
@@ -188,7 +183,6 @@ class ScenarioGenerator {
   }
 
   void write_server_fault() {
-    ++server_fault_count_;
     const std::string_view type =
         choose({"server_crash", "server_crash", "server_pause", "slow_disk", "partition"});
     write("type = '{}'", type);
@@ -198,7 +192,6 @@ class ScenarioGenerator {
       has_lost_disk_ = true;
       write("disk = '{}'", choose({"old", "empty"}));
     } else if (sampler_.draw_bool(0.3)) {
-      server_fault_count_ += server_count_;
       write("count = {}", sampler_.draw(Range<std::size_t>{1, server_count_}));
     }
     if (type == "slow_disk") write("fsync_ms = {}", choose({50, 500, 3000}));
@@ -245,7 +238,6 @@ class ScenarioGenerator {
   /// Two servers die before devices have replaced the first, and stay down beyond any recovery.
   void write_successive_relay_failures() {
     constexpr double kOutageSeconds = 12;
-    server_fault_count_ += 2;
     const std::size_t first_server = sampler_.draw_index(server_count_);
     const std::size_t distance = 1 + sampler_.draw_index(server_count_ - 1);
     double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
@@ -303,7 +295,6 @@ class ScenarioGenerator {
   bool has_guests_;
   std::string_view fault_population_ = "phone";
   double fault_end_seconds_ = kFaultStartSeconds;
-  std::size_t server_fault_count_ = 0;
   bool has_lost_disk_ = false;
   std::string text_;
 };

@@ -48,6 +48,11 @@ struct CallEndRecord {
   std::vector<RunTime> refusal_times;      ///< Of each TalkspurtRefusedEvent.
   /// The frames of the opposite stream, in ascending order of index.
   std::vector<DeliveredFrame> deliveries;
+
+  [[nodiscard]] bool has_frame(const Interval& interval) const {
+    const auto next = std::ranges::lower_bound(submit_times, interval.start);
+    return next != submit_times.end() && *next < interval.end;
+  }
 };
 
 struct ByteCountSample {
@@ -104,10 +109,20 @@ struct VoiceDrop {
   DropCause cause{};
 };
 
+/// A voice datagram that arrived with less than this left of the deadline is a SlowArrival.
+inline constexpr Duration kSlowArrivalSlack = 45ms;
+
+struct SlowArrival {
+  RunTime send_time{};
+  Index sender = 0;
+  Duration delay{};
+};
+
 struct PhoneRecord {
   std::vector<Registration> registrations;
   std::vector<PathSighting> sightings;
   std::vector<TrafficSample> traffic;  ///< From the steady state to the end of the fault window.
+  std::vector<SlowArrival> slow_arrivals;
 };
 
 /// Datagrams by DropCause and TrafficClass.

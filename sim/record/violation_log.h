@@ -16,6 +16,8 @@ enum class Check : std::uint8_t {
   kLateFrame,
   kDuplicateOrReorderedFrame,
   kSlowResume,
+  kImpairedAudio,
+  kUnexplainedLoss,
   kNewHandshake,
   kAcknowledgedBytesMissing,
   kWrongFile,
@@ -37,7 +39,7 @@ struct CheckInfo {
   std::string_view name;
 };
 
-inline constexpr std::array<CheckInfo, 21> kChecks = {{
+inline constexpr std::array<CheckInfo, 23> kChecks = {{
     {"P1", "wrong_receiver"},
     {"P1", "media_without_lease"},
     {"P1", "stray_media"},
@@ -45,6 +47,8 @@ inline constexpr std::array<CheckInfo, 21> kChecks = {{
     {"P2", "late_frame"},
     {"P2", "duplicate_or_reordered_frame"},
     {"P2", "slow_resume"},
+    {"P2", "impaired_audio"},
+    {"P2", "unexplained_loss"},
     {"P2", "new_handshake"},
     {"P3", "acknowledged_bytes_missing"},
     {"P3", "wrong_file"},

@@ -265,7 +265,8 @@ struct MeasurementSettings {
   Duration window = 10s;
   bool checks_resume = true;
   /// The time that a call gets to find a new path before P2 counts on that path.
-  Duration settle_time = 5s;
+  /// By default, it is the round trips of a lease.
+  std::optional<Duration> settle_time;
   /// The longest time without audio while a feasible path exists, however new.
   std::optional<Duration> max_recovery_time;
   std::optional<RunTime> liveness_start;

@@ -35,7 +35,7 @@ void Application::stop(RunTime now) {
 
 void Application::deliver_datagram(Datagram& datagram, const Instant& now) {
   if (datagram.origin.has_media && datagram.origin.traffic_class != TrafficClass::kFile) {
-    calls_.set_last_arrival(datagram);
+    calls_.record_arrival(datagram, now.time);
   }
   context_.endpoint->handle_datagram({datagram.target_end.link, datagram.source}, datagram.payload,
                                      now.local);

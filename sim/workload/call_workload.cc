@@ -62,11 +62,15 @@ void CallWorkload::run_action(const Action& action, const Instant& now) {
   if (action.kind == ActionKind::kResumeReading) receive_frames(end, now);
 }
 
-void CallWorkload::set_last_arrival(const Datagram& datagram) {
+void CallWorkload::record_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
   last_arrival_sender_ = origin.phone;
   last_arrival_path_ = {origin.path_end.link, datagram.target_end.link, origin.path_kind,
                         origin.family, datagram.destination.get_family()};
+  const Duration delay = now - origin.send_time;
+  if (delay > context_.world.scenario.voice.deadline - kSlowArrivalSlack) {
+    context_.record.phones[context_.phone].slow_arrivals.push_back({origin.send_time, origin.phone, delay});
+  }
 }
 
 void CallWorkload::handle_event(const IncomingCallEvent& event, const Instant& now) {

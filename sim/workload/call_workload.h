@@ -15,8 +15,8 @@ class CallWorkload {
 
   void start(RunTime now);
   void run_action(const Action& action, const Instant& now);
-  /// Notes the path of a voice datagram that is about to be passed to the Endpoint.
-  void set_last_arrival(const Datagram& datagram);
+  /// Notes the path and delay of a voice datagram that is about to be passed to the Endpoint.
+  void record_arrival(const Datagram& datagram, RunTime now);
 
   void handle_event(const IncomingCallEvent& event, const Instant& now);
   void handle_event(const CallConnectedEvent& event, const Instant& now);

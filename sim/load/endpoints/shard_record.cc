@@ -17,7 +17,7 @@ concept IsOneOf = (std::is_same_v<Value, Types> || ...);
 
 template <typename Archive, IsOneOf<roamlink::CandidateStatus, sim::ByteCountSample,
                                     sim::CallClosure, sim::DeliveredFrame, sim::PathSighting,
-                                    sim::Registration, sim::TrafficSample, sim::VoiceDrop>
+                                    sim::Registration, sim::TrafficSample, sim::VoiceDrop, sim::SlowArrival>
                                 Value>
 void serialize(Archive& archive, Value& value) {
   static_assert(std::is_trivially_copyable_v<Value>);
@@ -53,8 +53,8 @@ void serialize(Archive& archive, sim::LookupRecord& record) {
 
 template <typename Archive>
 void serialize(Archive& archive, sim::PhoneRecord& record) {
-  auto& [registrations, sightings, traffic] = record;
-  archive(registrations, sightings, traffic);
+  auto& [registrations, sightings, traffic, slow_arrivals] = record;
+  archive(registrations, sightings, traffic, slow_arrivals);
 }
 
 template <typename Archive>
