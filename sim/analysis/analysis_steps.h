@@ -54,7 +54,8 @@ void measure_resources(const AnalysisContext& context);
 
 /// Returns whether the stream's only paths at `time` end at a NAT mapping of the receiver that
 /// changed less than one proof interval before, while that phone neither talked nor listened.
-[[nodiscard]] bool has_unnoticed_rebind(const AnalysisContext& context, const StreamHistory& history, RunTime time);
+[[nodiscard]] bool has_unnoticed_rebind(const AnalysisContext& context,
+                                        const StreamHistory& history, RunTime time);
 
 /// The continuity of audio: P2's 300 ms, unexplained losses and P5's recovery.
 void check_audio(const AnalysisContext& context, const StreamHistory& history);

@@ -52,7 +52,8 @@ class AudioChecker {
       if (frame - first_frame >= kLossWindowFrameCount) continue;
       report(Check::kUnexplainedLoss, submit_times_[first_frame],
              fmt::format("{} of frames {} to {} were lost although the network neither dropped nor "
-                         "delayed them", kMaxUnexplainedLossCount + 1, first_frame, frame));
+                         "delayed them",
+                         kMaxUnexplainedLossCount + 1, first_frame, frame));
       return;
     }
   }
@@ -68,7 +69,8 @@ class AudioChecker {
         const auto due = std::ranges::lower_bound(times, *first + limit);
         if (times.end() - due <= kMaxResumeTime / kFrameInterval) break;
         const Interval interval{*first, due[kMaxResumeFrameCount] + deadline_};
-        if (interval.end > episode.end || !conditions_.is_undisturbed(interval) || !has_relay(interval) ||
+        if (interval.end > episode.end || !conditions_.is_undisturbed(interval) ||
+            !has_relay(interval) ||
             conditions_.select_usable_paths(history_.get_period(*due).paths, interval).empty()) {
           continue;
         }
@@ -94,7 +96,10 @@ class AudioChecker {
 
   [[nodiscard]] bool follows_link_failure(const Gap& span) const {
     const Interval interval = get_resume_interval(span);
-    return !history_.list_failures({interval.start - context_.world.scenario.measurement.window, interval.end}).empty();
+    return !history_
+                .list_failures(
+                    {interval.start - context_.world.scenario.measurement.window, interval.end})
+                .empty();
   }
 
   /// Returns whether it reported a violation.
@@ -103,7 +108,10 @@ class AudioChecker {
     const Interval interval = get_resume_interval(span);
     if (!conditions_.is_undisturbed(interval) ||
         has_unnoticed_rebind(context_, history_, interval.start) ||
-        conditions_.select_usable_paths(conditions_.list_settled_paths(interval), interval, counts_exemption).empty()) {
+        conditions_
+            .select_usable_paths(conditions_.list_settled_paths(interval), interval,
+                                 counts_exemption)
+            .empty()) {
       return false;
     }
     report(follows_link_failure(span) ? Check::kSlowResume : Check::kImpairedAudio, interval.start,
@@ -115,10 +123,12 @@ class AudioChecker {
   /// Returns whether random loss, a stall or a radio's wake-up hit the datagram of `frame`.
   [[nodiscard]] bool is_link_noise(std::size_t frame) const {
     const RunTime time = submit_times_[frame];
-    return std::ranges::any_of(list_incidents({time, time + kFrameInterval}), [&](const VoiceIncident& incident) {
-      return incident.cause ? incident.cause == DropCause::kLoss
-                            : incident.delay > conditions_.get_delay_budget() && conditions_.has_radio_delays(time);
-    });
+    return std::ranges::any_of(
+        list_incidents({time, time + kFrameInterval}), [&](const VoiceIncident& incident) {
+          return incident.cause ? incident.cause == DropCause::kLoss
+                                : incident.delay > conditions_.get_delay_budget() &&
+                                      conditions_.has_radio_delays(time);
+        });
   }
 
   /// The first 300 ms after a change of the paths belong to `check_spans`.
@@ -128,15 +138,21 @@ class AudioChecker {
     const Interval interval{time - kMaxResumeTime, lifetime.end};
     const Interval& period = history_.get_period(time).interval;
     return period.start <= interval.start && period.end >= interval.end &&
-           std::ranges::none_of(list_incidents(lifetime), [&](const VoiceIncident& incident) {
-             return incident.cause || incident.delay > conditions_.get_delay_budget();
-           }) &&
-           conditions_.is_undisturbed(interval) && !has_unnoticed_rebind(context_, history_, time) &&
-           !conditions_.select_usable_paths(conditions_.list_settled_paths(interval), interval, false).empty();
+           std::ranges::none_of(list_incidents(lifetime),
+                                [&](const VoiceIncident& incident) {
+                                  return incident.cause ||
+                                         incident.delay > conditions_.get_delay_budget();
+                                }) &&
+           conditions_.is_undisturbed(interval) &&
+           !has_unnoticed_rebind(context_, history_, time) &&
+           !conditions_
+                .select_usable_paths(conditions_.list_settled_paths(interval), interval, false)
+                .empty();
   }
 
   [[nodiscard]] std::span<const VoiceIncident> list_incidents(const Interval& send_times) const {
-    return context_.incidents.list_incidents(history_.get_sender(), history_.get_receiver(), send_times);
+    return context_.incidents.list_incidents(history_.get_sender(), history_.get_receiver(),
+                                             send_times);
   }
 
   /// Without a server, phones may not know the addresses of a path that the topology allows.

@@ -61,7 +61,7 @@ class CallChecker {
       ++context_.summary.counts[fmt::format("call_ends_closed_{}", to_string(closure.reason))];
       const Interval lifetime{closure.connect_time - kMinPathReturn, closure.time + 1ns};
       if (conditions_.has_outage(PhoneFaultKind::kPowerOff,
-                     {std::max(lifetime.start, call_.start), lifetime.end}))
+                                 {std::max(lifetime.start, call_.start), lifetime.end}))
         continue;
       // A call is not established if its caller gave up while the callee's answer was in flight.
       const CallEndRecord& other_end = context_.record.call_ends[history_.get_stream() ^ 1U];
@@ -93,12 +93,16 @@ class CallChecker {
     }
     const std::size_t frame_count = history_.find_frame(interval.end) - history_.find_frame(start);
     const std::size_t lost_count = history_.list_lost_frames(interval).size();
-    const double max_loss_ratio = scenario_.measurement.checks_resume ? kMaxMildLossRatio : kMaxHarshLossRatio;
+    const double max_loss_ratio =
+        scenario_.measurement.checks_resume ? kMaxMildLossRatio : kMaxHarshLossRatio;
     const auto delayed_count = static_cast<double>(conditions_.count_delayed_frames(interval));
     if (frame_count >= kMinLivenessFrameCount &&
-        static_cast<double>(lost_count) > delayed_count + max_loss_ratio * (static_cast<double>(frame_count) - delayed_count) &&
-        (uses_gateway ? gateway_delays->lowest <= std::min(kMaxFeasibleDelay, conditions_.get_delay_budget())
-                      : !conditions_.select_usable_paths(history_.get_period(start).paths, interval).empty())) {
+        static_cast<double>(lost_count) >
+            delayed_count + max_loss_ratio * (static_cast<double>(frame_count) - delayed_count) &&
+        (uses_gateway
+             ? gateway_delays->lowest <= std::min(kMaxFeasibleDelay, conditions_.get_delay_budget())
+             : !conditions_.select_usable_paths(history_.get_period(start).paths, interval)
+                    .empty())) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }

@@ -16,38 +16,39 @@ constexpr int kLeaseRoundTripCount = 3;
 }  // namespace
 
 std::optional<RunTime> CallConditions::find_connect_time(RunTime time) const {
-    const auto next = std::ranges::upper_bound(end_.connect_times, time);
-    if (next == end_.connect_times.begin()) return std::nullopt;
-    const Interval lifetime{*std::prev(next), time + 1ns};
-    const bool is_closed = std::ranges::any_of(end_.closures, [&](const CallClosure& closure) {
-      return closure.connect_time == lifetime.start && closure.time <= time;
-    });
-    if (is_closed || has_outage(PhoneFaultKind::kPowerOff, lifetime)) return std::nullopt;
-    return lifetime.start;
-  }
+  const auto next = std::ranges::upper_bound(end_.connect_times, time);
+  if (next == end_.connect_times.begin()) return std::nullopt;
+  const Interval lifetime{*std::prev(next), time + 1ns};
+  const bool is_closed = std::ranges::any_of(end_.closures, [&](const CallClosure& closure) {
+    return closure.connect_time == lifetime.start && closure.time <= time;
+  });
+  if (is_closed || has_outage(PhoneFaultKind::kPowerOff, lifetime)) return std::nullopt;
+  return lifetime.start;
+}
 
 bool CallConditions::is_connected(const Interval& interval) const {
   return find_connect_time(interval.end).value_or(kEndOfTime) <= interval.start;
 }
 
 bool CallConditions::is_undisturbed(const Interval& interval) const {
-    return is_connected(interval) && !has_outage(PhoneFaultKind::kReaderStall, interval) &&
-           !has_clock_step(interval);
-  }
+  return is_connected(interval) && !has_outage(PhoneFaultKind::kReaderStall, interval) &&
+         !has_clock_step(interval);
+}
 
 bool CallConditions::has_outage(PhoneFaultKind kind, const Interval& interval) const {
-    return context_.world.phones[call_.source].has_outage(kind, interval) ||
-           context_.world.phones[call_.target].has_outage(kind, interval);
-  }
+  return context_.world.phones[call_.source].has_outage(kind, interval) ||
+         context_.world.phones[call_.target].has_outage(kind, interval);
+}
 
 bool CallConditions::has_clock_step(const Interval& interval) const {
-    return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
-      return std::ranges::any_of(
-          context_.world.phones[phone].clock.steps, [&](const LocalClock::Step& step) {
-            return step.time < interval.end && find_next_contact(step.time) >= interval.start - kClockRecoveryTime;
-          });
-    });
-  }
+  return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
+    return std::ranges::any_of(
+        context_.world.phones[phone].clock.steps, [&](const LocalClock::Step& step) {
+          return step.time < interval.end &&
+                 find_next_contact(step.time) >= interval.start - kClockRecoveryTime;
+        });
+  });
+}
 
 PathList CallConditions::list_settled_paths(const Interval& interval) const {
   PathList paths = history_.get_period(interval.start).paths;
@@ -63,7 +64,8 @@ PathList CallConditions::list_settled_paths(const Interval& interval) const {
   return paths;
 }
 
-PathList CallConditions::select_usable_paths(PathList paths, const Interval& interval, bool counts_exemption) const {
+PathList CallConditions::select_usable_paths(PathList paths, const Interval& interval,
+                                             bool counts_exemption) const {
   const auto remove_paths = [&](const char* count_name, const auto& is_unusable) {
     if (std::erase_if(paths, is_unusable) > 0 && paths.empty() && counts_exemption) {
       ++context_.summary.counts[count_name];
@@ -78,49 +80,51 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
   };
   remove_paths("gaps_beyond_clock_margin", [&](const TruePath& path) {
     return path.delay + get_jitter(history_.get_sender(), path.sender) +
-               get_jitter(history_.get_receiver(), path.receiver) > get_delay_budget();
+               get_jitter(history_.get_receiver(), path.receiver) >
+           get_delay_budget();
   });
   return paths;
 }
 
 Duration CallConditions::find_max_asymmetry() const {
-    Duration asymmetry{};
-    for (const PathPeriod& period : history_.get_periods()) {
-      for (const TruePath& path : period.paths)
-        asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
-    }
-    return asymmetry;
+  Duration asymmetry{};
+  for (const PathPeriod& period : history_.get_periods()) {
+    for (const TruePath& path : period.paths)
+      asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
   }
+  return asymmetry;
+}
 
 Duration CallConditions::get_delay_budget() const {
   if (!delay_budget_) {
-    delay_budget_ = scenario_.voice.deadline - kClockMargin - std::max(find_max_asymmetry(), find_max_gateway_asymmetry()) / 2;
+    delay_budget_ = scenario_.voice.deadline - kClockMargin -
+                    std::max(find_max_asymmetry(), find_max_gateway_asymmetry()) / 2;
   }
   return *delay_budget_;
 }
 
 std::size_t CallConditions::count_delayed_frames(const Interval& interval) const {
-    std::int64_t talkspurt_count = 0;
-    for (std::size_t frame = history_.find_frame(interval.start);
-         frame < history_.find_frame(interval.end); frame = history_.find_talkspurt_end(frame)) {
-      ++talkspurt_count;
-    }
-    Duration total{};
-    for (const Index phone : {call_.source, call_.target}) {
-      Duration longest{};
-      for (const Link& link : context_.world.phones[phone].links) {
-        const LinkProfile& profile = context_.world.get_profile(link.get_epoch(interval.start));
-        const std::int64_t stall_count = profile.stall_interval == Duration{}
-                                             ? 0
-                                             : interval.get_length() / profile.stall_interval + 1;
-        longest = std::max(longest, stall_count * profile.max_stall +
-                                        talkspurt_count * profile.wake_delay.high +
-                                        (profile.loss > 0 ? profile.max_loss_burst : Duration{}));
-      }
-      total += longest;
-    }
-    return static_cast<std::size_t>(total / kFrameInterval);
+  std::int64_t talkspurt_count = 0;
+  for (std::size_t frame = history_.find_frame(interval.start);
+       frame < history_.find_frame(interval.end); frame = history_.find_talkspurt_end(frame)) {
+    ++talkspurt_count;
   }
+  Duration total{};
+  for (const Index phone : {call_.source, call_.target}) {
+    Duration longest{};
+    for (const Link& link : context_.world.phones[phone].links) {
+      const LinkProfile& profile = context_.world.get_profile(link.get_epoch(interval.start));
+      const std::int64_t stall_count = profile.stall_interval == Duration{}
+                                           ? 0
+                                           : interval.get_length() / profile.stall_interval + 1;
+      longest = std::max(longest, stall_count * profile.max_stall +
+                                      talkspurt_count * profile.wake_delay.high +
+                                      (profile.loss > 0 ? profile.max_loss_burst : Duration{}));
+    }
+    total += longest;
+  }
+  return static_cast<std::size_t>(total / kFrameInterval);
+}
 
 bool CallConditions::has_radio_delays(RunTime time) const {
   return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
@@ -137,7 +141,8 @@ Duration CallConditions::find_max_gateway_asymmetry() const {
   for (const Index phone : {call_.source, call_.target}) {
     for (const Link& link : world.phones[phone].links) {
       const Index lan = link.epochs.front().lan;
-      if (lan != kNoIndex) phones.insert(world.lans[lan].phones.begin(), world.lans[lan].phones.end());
+      if (lan != kNoIndex)
+        phones.insert(world.lans[lan].phones.begin(), world.lans[lan].phones.end());
     }
   }
   Duration asymmetry{};
@@ -150,11 +155,11 @@ Duration CallConditions::find_max_gateway_asymmetry() const {
 }
 
 RunTime CallConditions::find_next_contact(RunTime time) const {
-    for (const PathPeriod& period : history_.get_periods()) {
-      if (period.is_reachable && period.interval.end > time)
-        return std::max(time, period.interval.start);
-    }
-    return time;
+  for (const PathPeriod& period : history_.get_periods()) {
+    if (period.is_reachable && period.interval.end > time)
+      return std::max(time, period.interval.start);
   }
+  return time;
+}
 
 }  // namespace roamlink::sim

@@ -52,7 +52,8 @@ bool has_only_silent_calls(const AnalysisContext& context, Index phone, const In
   const Phone& phone_data = context.world.phones[phone];
   return phone_data.transfers.empty() && std::ranges::none_of(phone_data.calls, [&](Index call) {
            return context.world.calls[call].start >= interval.start ||
-context.record.call_ends[2 * call].has_frame(interval) || context.record.call_ends[2 * call + 1].has_frame(interval);
+                  context.record.call_ends[2 * call].has_frame(interval) ||
+                  context.record.call_ends[2 * call + 1].has_frame(interval);
          });
 }
 

@@ -13,13 +13,15 @@ bool is_silent(const AnalysisContext& context, Index phone, RunTime rebind_time,
   return std::ranges::none_of(context.world.phones[phone].calls, [&](Index call) {
     const Index sent_stream = 2 * call + (context.world.calls[call].source == phone ? 0 : 1);
     return context.record.call_ends[sent_stream].has_frame({rebind_time - kTalkTail, time}) ||
-           context.record.call_ends[sent_stream ^ 1U].has_frame({rebind_time - kTalkTail, rebind_time});
+           context.record.call_ends[sent_stream ^ 1U].has_frame(
+               {rebind_time - kTalkTail, rebind_time});
   });
 }
 
 }  // namespace
 
-bool has_unnoticed_rebind(const AnalysisContext& context, const StreamHistory& history, RunTime time) {
+bool has_unnoticed_rebind(const AnalysisContext& context, const StreamHistory& history,
+                          RunTime time) {
   const Phone& receiver = context.world.phones[history.get_receiver()];
   for (const Link& link : receiver.links) {
     for (std::size_t index = 1; index < link.epochs.size(); ++index) {
@@ -28,7 +30,8 @@ bool has_unnoticed_rebind(const AnalysisContext& context, const StreamHistory& h
       const Index gateway = after.get_gateway(AddressFamily::kIpv4);
       if (!Interval{after.start, after.start + kProofInterval}.contains(time) ||
           gateway == before.get_gateway(AddressFamily::kIpv4) ||
-          context.world.get_link_config(link, before.start) != context.world.get_link_config(link, after.start)) {
+          context.world.get_link_config(link, before.start) !=
+              context.world.get_link_config(link, after.start)) {
         continue;
       }
       const auto has_only_new_mapping = [&](RunTime moment) {

@@ -2,7 +2,8 @@
 
 namespace roamlink::sim {
 
-VoiceIncidentIndex::VoiceIncidentIndex(const RunRecord& record, const ConnectionDirectory& connections) {
+VoiceIncidentIndex::VoiceIncidentIndex(const RunRecord& record,
+                                       const ConnectionDirectory& connections) {
   for (const ObserverRecord& observer : record.observers) {
     for (const VoiceDrop& drop : observer.voice_drops) {
       const Index receiver = connections.find_peer(drop.sender, drop.connection_id);
@@ -14,10 +15,12 @@ VoiceIncidentIndex::VoiceIncidentIndex(const RunRecord& record, const Connection
       incidents_[{arrival.sender, receiver}].push_back({arrival.send_time, {}, arrival.delay});
     }
   }
-  for (auto& [phones, incidents] : incidents_) std::ranges::sort(incidents, {}, &VoiceIncident::send_time);
+  for (auto& [phones, incidents] : incidents_)
+    std::ranges::sort(incidents, {}, &VoiceIncident::send_time);
 }
 
-std::span<const VoiceIncident> VoiceIncidentIndex::list_incidents(Index sender, Index receiver, const Interval& send_times) const {
+std::span<const VoiceIncident> VoiceIncidentIndex::list_incidents(
+    Index sender, Index receiver, const Interval& send_times) const {
   const auto entry = incidents_.find({sender, receiver});
   if (entry == incidents_.end()) return {};
   return {std::ranges::lower_bound(entry->second, send_times.start, {}, &VoiceIncident::send_time),

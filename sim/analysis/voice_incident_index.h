@@ -17,7 +17,8 @@ class VoiceIncidentIndex {
   VoiceIncidentIndex(const RunRecord& record, const ConnectionDirectory& connections);
 
   /// Includes both ends of `send_times`.
-  [[nodiscard]] std::span<const VoiceIncident> list_incidents(Index sender, Index receiver, const Interval& send_times) const;
+  [[nodiscard]] std::span<const VoiceIncident> list_incidents(Index sender, Index receiver,
+                                                              const Interval& send_times) const;
 
  private:
   absl::flat_hash_map<std::pair<Index, Index>, std::vector<VoiceIncident>> incidents_;

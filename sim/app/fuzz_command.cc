@@ -20,6 +20,7 @@ struct FuzzArguments {
   std::string seeds;
   bool is_json = false;
   bool prints_scenario = false;
+  bool lists_failures = false;
   std::size_t thread_count = 1;
   std::vector<std::string> overrides;
 };
@@ -41,7 +42,8 @@ Result<Range<std::uint64_t>> parse_seed_range(const std::string& text) {
 /// Sums the results of seeds and prints their violations. Thread-safe.
 class FuzzTotals {
  public:
-  explicit FuzzTotals(bool is_json) : is_json_(is_json) {}
+  explicit FuzzTotals(const FuzzArguments& arguments)
+      : is_json_(arguments.is_json), lists_failures_(arguments.lists_failures) {}
 
   void add_result(const FuzzResult& result) {
     const std::scoped_lock lock(mutex_);
@@ -50,15 +52,20 @@ class FuzzTotals {
     counts_["simulated_s"] += result.world.scenario.duration / 1s;
     for (const auto& [name, count] : result.summary.counts) counts_[name] += count;
     violations_.merge(result.summary.violations);
-    std::set<Check> printed_checks;
     for (const Violation& violation : result.summary.violations.get_examples()) {
-      if (!printed_checks.insert(violation.check).second) continue;
+      const std::string_view name = kChecks[to_underlying(violation.check)].name;
+      if (!failed_checks_[result.world.seed].insert(name).second || lists_failures_) continue;
       const Json json = format_violation_json(result.world, violation);
       print_record(is_json_, json, format_violation_text(json));
     }
   }
 
   [[nodiscard]] Result<void> print_summary() const {
+    if (lists_failures_) {
+      for (const auto& [seed, names] : failed_checks_)
+        print_line(fmt::format("{} {}", seed, fmt::join(names, " ")));
+      return {};
+    }
     Json json = {{"event", "summary"}, {"counts", counts_}};
     json.update(format_violation_counts(violations_));
     print_record(is_json_, json,
@@ -73,9 +80,11 @@ class FuzzTotals {
 
  private:
   bool is_json_;
+  bool lists_failures_;
   std::mutex mutex_;
   std::map<std::string, std::uint64_t> counts_;
   ViolationLog violations_;
+  std::map<std::uint64_t, std::set<std::string_view>> failed_checks_;  ///< By seed.
 };
 
 Result<void> run_fuzzer(const FuzzArguments& arguments) {
@@ -85,7 +94,7 @@ Result<void> run_fuzzer(const FuzzArguments& arguments) {
     print_line(generate_scenario(seeds->low));
     return {};
   }
-  FuzzTotals totals(arguments.is_json);
+  FuzzTotals totals(arguments);
   Result<void> outcome = run_in_parallel(
       seeds->high - seeds->low + 1, arguments.thread_count, [&](std::uint64_t index) {
         return run_fuzz_case(seeds->low + index, arguments.overrides)
@@ -115,6 +124,10 @@ void add_fuzz_command(CLI::App& program) {
       ->allow_extra_args(false);
   command.add_flag("--print-scenario", arguments->prints_scenario,
                    "Prints the scenario of the first seed instead of running it");
+  command
+      .add_flag("--list-failures", arguments->lists_failures,
+                "Prints only each failing seed with its checks, in order, and exits with 0")
+      ->excludes("--json");
   set_action(command, [arguments] { return run_fuzzer(*arguments); });
 }
 

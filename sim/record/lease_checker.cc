@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kDirectLeaseDuration = 5s;
 constexpr Duration kMaxUnansweredTime = 300ms;
+/// Above this RTT, files and calls with a longer deadline get two more RTTs for an answer.
+constexpr Duration kMaxVoiceRtt = 220ms;
 /// The sender measures both limits on a clock that drifts.
 constexpr Duration kClockTolerance = 1ms;
 
@@ -58,6 +60,8 @@ void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
   }
   evidence.first_arrival_time = std::min(evidence.first_arrival_time, now);
   evidence.last_arrival_time = std::max(evidence.last_arrival_time, now);
+  evidence.last_transit_time = now - origin.send_time;
+  evidence.min_transit_time = std::min(evidence.min_transit_time, evidence.last_transit_time);
   evidence.first_stray_send_time = kEndOfTime;
   evidence.receiver = datagram.target_phone;
   evidence.sender_network = origin.path_end.network;
@@ -85,7 +89,13 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
   const RunTime send_time = datagram.origin.send_time;
   evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
   const RunTime takeover_time = get_takeover_time(world_, datagram, now);
-  if (send_time <= evidence.first_stray_send_time + kMaxUnansweredTime + kClockTolerance &&
+  // The answers travel for about as long as the fastest packet did.
+  const Duration rtt = evidence.last_transit_time + evidence.min_transit_time;
+  const bool may_wait_longer = datagram.origin.traffic_class == TrafficClass::kFile ||
+                               world_.scenario.voice.deadline > kDefaultFrameDeadline;
+  const Duration limit =
+      kMaxUnansweredTime + (may_wait_longer && rtt > kMaxVoiceRtt ? 2 * rtt : Duration::zero());
+  if (send_time <= evidence.first_stray_send_time + limit + kClockTolerance &&
       send_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
     return;
   }

@@ -24,6 +24,8 @@ class LeaseChecker {
     RunTime first_arrival_time = kEndOfTime;
     RunTime last_arrival_time{};
     RunTime first_stray_send_time = kEndOfTime;
+    Duration min_transit_time = Duration::max();
+    Duration last_transit_time{};
     Index receiver = kNoIndex;
     Index sender_network = kNoIndex;
     bool has_carried_media = false;

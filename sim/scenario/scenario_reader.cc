@@ -12,6 +12,8 @@ constexpr double kMaxPhoneCount = 2'000'000;
 constexpr double kMaxCrewSize = 200;  // A crew fits into one /24 subnet.
 constexpr double kMaxServerCount = 1000;
 constexpr std::size_t kMaxPopulationNameSize = 32;
+/// A run that ends sooner after `liveness_start_s` is too short to show that nothing is stuck.
+constexpr Duration kMinLivenessTime = 3s;
 constexpr Bounds kTimeBounds{0, kMaxDurationSeconds};
 constexpr Bounds kDelayBounds{0, 10'000};
 /// The engine's lookahead is half of the shortest delay, so that cannot be 0.
@@ -217,7 +219,8 @@ void read_measurement(TableReader& reader, Duration duration, MeasurementSetting
   reader.read("checks_resume", measurement.checks_resume);
   reader.read("settle_s", measurement.settle_time, {0, kMaxDurationSeconds});
   reader.read("max_recovery_s", measurement.max_recovery_time, {0, kMaxDurationSeconds});
-  reader.read("liveness_start_s", measurement.liveness_start, {0, to_seconds(duration)});
+  reader.read("liveness_start_s", measurement.liveness_start, kTimeBounds);
+  if (measurement.liveness_start > duration - kMinLivenessTime) measurement.liveness_start.reset();
 }
 
 }  // namespace

@@ -69,7 +69,8 @@ void CallWorkload::record_arrival(const Datagram& datagram, RunTime now) {
                         origin.family, datagram.destination.get_family()};
   const Duration delay = now - origin.send_time;
   if (delay > context_.world.scenario.voice.deadline - kSlowArrivalSlack) {
-    context_.record.phones[context_.phone].slow_arrivals.push_back({origin.send_time, origin.phone, delay});
+    context_.record.phones[context_.phone].slow_arrivals.push_back(
+        {origin.send_time, origin.phone, delay});
   }
 }
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 SCENARIO_PATH = Path(__file__).resolve().parents[2] / "scenarios" / "clean_wifi_failure.toml"
-TIMING_CHECKS = {"slow_resume", "late_frame"}
+TIMING_CHECKS = {"slow_resume", "impaired_audio", "unexplained_loss", "late_frame"}
 RUN_TIMEOUT_S = 120
 SCENARIO = """
 extends = "{base}"

@@ -91,6 +91,32 @@ TEST(CheckerTest, P1LimitsMediaToAnAddressThatChangedOwner) {
       << "the lease had expired";
 }
 
+TEST(CheckerTest, P1AddsTwoRoundTripsOnlyOnAPathTooSlowForVoice) {
+  const World world = build_pair_world({"populations.phone.count=3"});
+  const auto count_strays = [&](Duration delay, TrafficClass traffic_class, Duration stray_time) {
+    RunRecord record(world);
+    ObserverRecord observer;
+    LeaseChecker checker(world, record, observer);
+    PhoneRandom random(1, 1);
+    Datagram datagram{.origin = {.phone = 0,
+                                 .traffic_class = traffic_class,
+                                 .connection_id = generate_random<ConnectionId>(random)},
+                      .target_phone = 1};
+    checker.observe_arrival(datagram, delay);
+    datagram.origin.has_media = true;
+    datagram.target_phone = 2;
+    for (const RunTime time : {RunTime(1s), 1s + stray_time}) {
+      datagram.origin.send_time = time;
+      checker.observe_arrival(datagram, time + delay);
+    }
+    return observer.violations.get_count(Check::kStrayMedia);
+  };
+  EXPECT_EQ(count_strays(300ms, TrafficClass::kFile, 1500ms), 0U);
+  EXPECT_EQ(count_strays(300ms, TrafficClass::kFile, 1520ms), 1U);
+  EXPECT_EQ(count_strays(300ms, TrafficClass::kVoice, 320ms), 1U);
+  EXPECT_EQ(count_strays(100ms, TrafficClass::kFile, 320ms), 1U);
+}
+
 TEST(CheckerTest, P1CountsFromStrayMediaThatALaterPacketOvertook) {
   const World world = build_pair_world({"populations.phone.count=3"});
   RunRecord record(world);
@@ -150,10 +176,10 @@ TEST(CheckerTest, P2DeadlineIsExactDespiteJitterAnd25MsOfAsymmetry) {
   EXPECT_EQ(count_violations(run.world, run.record, Check::kLateFrame), 1U);
 }
 
-TEST(CheckerTest, P2ExemptsOnlyTheFirst10SecondsOfContactAfterAClockStep) {
+TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
   TestRun run(Overrides{});
   run.record.call_ends[1].deliveries.back().delay = 111ms;
-  for (const auto& [outage_s, expected_count] : {std::pair{"3", 1U}, std::pair{"6", 0U}}) {
+  for (const auto& [outage_s, expected_count] : {std::pair{"13.8", 1U}, std::pair{"14.2", 0U}}) {
     const World world = build_pair_world(
         {make_fault("a", "link_failure", std::string("start_s=5, duration_s=") + outage_s),
          make_fault("b", "clock_step", "start_s=6, duration_s=1")});
@@ -173,10 +199,11 @@ TEST(CheckerTest, P2CountsOnAPathOnceItHasSettled) {
   const std::string lte_outage =
       make_fault("b", "link_failure", "links=['lte'], start_s=6, duration_s=2");
   const TestRun run({lte_outage, make_fault("a", "link_failure", "start_s=10, duration_s=1")});
-  for (const auto& [settle_s, expected_count] : {std::pair{"1", 2U}, std::pair{"3", 0U}}) {
+  // The remaining path has an RTT of 100 ms, and a lease takes three round trips.
+  for (const auto& [duration_s, expected_count] : {std::pair{"3.65", 2U}, std::pair{"3.75", 0U}}) {
     const World world =
         build_pair_world({lte_outage, make_fault("a", "link_failure", "links=['wifi'], start_s=10"),
-                          std::string("measurement.settle_s=") + settle_s});
+                          std::string("faults.b.duration_s=") + duration_s});
     EXPECT_EQ(count_violations(world, run.record, Check::kSlowResume), expected_count);
   }
 }

@@ -74,6 +74,14 @@ def test_violation_gives_exit_status_1_and_is_reproducible(run_sim, tmp_path):
     assert violation in [json.loads(line) for line in result.stdout.splitlines()]
 
 
+def test_failing_seeds_are_listed_in_order_with_their_checks(run_sim):
+    planted_bug = ("--set", "tuning.skips_leases=true")
+    output = run_sim("fuzz", "--seeds", "1..20", "--list-failures", *planted_bug).stdout
+    seeds = [int(line.split()[0]) for line in output.splitlines()]
+    assert seeds == sorted(set(seeds))
+    assert " media_without_lease" in output
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

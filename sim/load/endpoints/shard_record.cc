@@ -15,10 +15,11 @@ namespace sim = roamlink::sim;
 template <typename Value, typename... Types>
 concept IsOneOf = (std::is_same_v<Value, Types> || ...);
 
-template <typename Archive, IsOneOf<roamlink::CandidateStatus, sim::ByteCountSample,
-                                    sim::CallClosure, sim::DeliveredFrame, sim::PathSighting,
-                                    sim::Registration, sim::TrafficSample, sim::VoiceDrop, sim::SlowArrival>
-                                Value>
+template <typename Archive,
+          IsOneOf<roamlink::CandidateStatus, sim::ByteCountSample, sim::CallClosure,
+                  sim::DeliveredFrame, sim::PathSighting, sim::Registration, sim::TrafficSample,
+                  sim::VoiceDrop, sim::SlowArrival>
+              Value>
 void serialize(Archive& archive, Value& value) {
   static_assert(std::is_trivially_copyable_v<Value>);
   archive(binary_data(&value, sizeof(value)));

@@ -1,0 +1,24 @@
+#include "sim/known_failures.h"
+
+// Each file in cases/ is a scenario that once broke a promise unnoticed, or misled a checker.
+
+namespace roamlink::sim {
+namespace {
+
+class CaseTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(CaseTest, ViolatesNothing) {
+  const std::string name = "cases/" + GetParam() + ".toml";
+  const World world =
+      unwrap(build_world(unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/" + name)), 1));
+  const Summary summary = analyze_run(world, run_simulation(world, {}).record);
+  EXPECT_THAT(list_new_violations(world, summary, name), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
+                         testing::Values("rebind_behind_satellite", "stalls_after_failover",
+                                         "symmetric_to_address_restricted", "tower_return"),
+                         [](const auto& case_info) { return case_info.param; });
+
+}  // namespace
+}  // namespace roamlink::sim
