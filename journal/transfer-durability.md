@@ -29,6 +29,47 @@ The first plan deleted the sender's record on completion. A `send` of several fi
 and repeated would then deliver the finished ones again. The record now stays until the application
 confirms it, and `send` confirms only when all of its files are complete.
 
+`send` first confirmed each file by itself. A kill in between left some records, and the repeated
+command sent the others again: 1,170 files for 1,000.
+
+| Option | Result |
+|---|---|
+| The receiver drops a file that it already has under that name | Rejected on paper. It sends every byte again, and a deliberate second copy is documented. |
+| A marker that commits first, then the deletions | Rejected on paper. A kill during the deletions then duplicates all files. |
+| An undo log, the deletions, then the log's deletion as the commit | Chosen. Only a kill between that and the exit makes copies. |
+
+Two overlapping commands duplicated files in the same way, so the daemon holds a confirmation while
+another command submits, and passes it to one that follows the same files.
+
+## Reading back
+
+The receiver hashed bytes on their way to the disk, so a partial file that another program truncated
+got its name. Comparing the status change time between writes was rejected on paper: a foreign write
+during one of ours is invisible. The file is now read back in 4 MiB tasks before the rename.
+`throughput_bench`, 2 GB, three alternating runs at a load average of 24:
+
+| | Before | After |
+|---|---|---|
+| Receiver, Gbit per CPU second | 3.86, 3.76, 5.19 | 3.47, 3.49, 4.47 |
+| Goodput on loopback, Gbit/s | 5.36, 4.85, 6.48 | 4.44, 4.30, 5.37 |
+| Receiver's added memory, MB | 10.8, 10.6, 10.7 | 10.4, 10.7, 10.9 |
+| Files of 10 kB per second | 1,248, 448, 1,235 | 1,158, 1,306, 1,379 |
+
+The read uses the page cache, as any later reader would, so it does not test the medium.
+
+## Free space
+
+Twelve files each saw enough free space, and together filled the disk. `fallocate` was rejected on paper:
+it needs a fallback on FUSE, and holds space for a week for a sender that is gone. Open transfers now
+reserve their remaining bytes in memory.
+
+## Long queues
+
+An outage raised 190,000 events at once, ahead of frames in the same queue, and cost a call 1 s. A
+second event queue for frames would not have helped the core's mutex, nor expiry and revocation, which
+have the same shape. All three now handle 64 transfers per 4 ms, and a listing takes the mutex per 1,024.
+With 190,000 transfers, neither a restart of the peer nor `status` caused a gap.
+
 ## Crash points
 
 `CrashPointTest` halts one end before each of its disk operations in turn, with a kill, a power loss

@@ -72,6 +72,15 @@ typedef struct roamlink_endpoint_options {
   size_t metered_link_count;
   const char* const* excluded_links;
   size_t excluded_link_count;
+  /* Shell patterns of device names. Files and streams are refused from a sender that matches
+   * `refused_senders`, or that does not match a non-empty `allowed_senders`. */
+  const char* const* allowed_senders;
+  size_t allowed_sender_count;
+  const char* const* refused_senders;
+  size_t refused_sender_count;
+  /* Each sender's quota within 14 days. Defaults: 50,000 transfers and 64 GiB. */
+  size_t max_transfers_per_sender;
+  uint64_t max_bytes_per_sender;
 } roamlink_endpoint_options;
 
 /* Loads the identity, locks the state directory and starts to register. Blocks on the disk. */

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <stdexcept>
 #include <string_view>
 
@@ -45,13 +47,24 @@ std::span<const Element> require_array(const void* data, std::size_t size, const
   return {static_cast<const Element*>(size == 0 ? data : require_pointer(data, parameter)), size};
 }
 
-/// Returns a struct that the caller allocated. Every struct still has its first version's size.
+/// Returns a struct that the caller allocated with at least `min_size` bytes.
 template <typename Struct>
-Struct& require_struct(Struct* pointer, const char* parameter) {
-  if (require_pointer(pointer, parameter)->struct_size < sizeof(Struct)) {
+Struct& require_struct(Struct* pointer, const char* parameter,
+                       std::size_t min_size = sizeof(Struct)) {
+  if (require_pointer(pointer, parameter)->struct_size < min_size) {
     throw std::invalid_argument(std::string(parameter) + "->struct_size is not set to its size");
   }
   return *pointer;
+}
+
+/// Copies a struct that has grown since its first version of `min_size` bytes. The members that
+/// the caller's version lacks are zero.
+template <typename Struct>
+Struct read_grown_struct(const Struct* pointer, const char* parameter, std::size_t min_size) {
+  const std::size_t size = require_struct(pointer, parameter, min_size).struct_size;
+  Struct copy{};
+  std::memcpy(&copy, pointer, std::min(size, sizeof(Struct)));
+  return copy;
 }
 
 inline roamlink_status to_status(roamlink_status status) { return status; }

@@ -8,6 +8,9 @@ using namespace roamlink::c_api;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
+constexpr std::size_t kMinEndpointOptionsSize =
+    offsetof(roamlink_endpoint_options, excluded_link_count) + sizeof(std::size_t);
+
 std::vector<std::string> convert_strings(const char* const* strings, std::size_t count,
                                          const char* parameter) {
   std::vector<std::string> result;
@@ -24,6 +27,16 @@ EndpointOptions convert_options(const roamlink_endpoint_options& source) {
   options.transfer.accepts_streams = source.accepts_streams;
   if (source.max_transfer_size != 0) {
     options.transfer.max_size_bytes = source.max_transfer_size;
+  }
+  options.transfer.allowed_senders =
+      convert_strings(source.allowed_senders, source.allowed_sender_count, "allowed_senders");
+  options.transfer.refused_senders =
+      convert_strings(source.refused_senders, source.refused_sender_count, "refused_senders");
+  if (source.max_transfers_per_sender != 0) {
+    options.transfer.max_transfers_per_sender = source.max_transfers_per_sender;
+  }
+  if (source.max_bytes_per_sender != 0) {
+    options.transfer.max_bytes_per_sender = source.max_bytes_per_sender;
   }
   options.network = {.discovers_links = !source.disables_link_discovery,
                      .metered_links = convert_strings(source.metered_links,
@@ -77,7 +90,8 @@ roamlink_status roamlink_open_endpoint(const roamlink_endpoint_options* options,
                                        roamlink_endpoint** endpoint) {
   return run_guarded([&] {
     *require_pointer(endpoint, "endpoint") = nullptr;
-    return Endpoint::open(convert_options(require_struct(options, "options")))
+    return Endpoint::open(
+               convert_options(read_grown_struct(options, "options", kMinEndpointOptionsSize)))
         .map([&](Endpoint opened) {
           *endpoint = std::make_unique<roamlink_endpoint>(std::move(opened)).release();
         });

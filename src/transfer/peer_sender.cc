@@ -172,11 +172,16 @@ void PeerSender::notify_queue(TimePoint now) {
 
 void PeerSender::advance_aborts(TimePoint now) {
   finish_aborts([&](const Abort& abort) { return now >= abort.deadline; });
-  for (Abort& abort : aborts_) {
+  // The later ones wait, so that cancelling a long queue sends no burst.
+  for (Abort& abort : std::span(aborts_).first(get_sendable_abort_count())) {
     if (!paths_ || now < abort.send_time) continue;
     paths_->send_message(TransferAbort{abort.event.transfer, abort.event.reason}, now);
     abort.send_time = now + kAbortInterval;
   }
+}
+
+std::size_t PeerSender::get_sendable_abort_count() const {
+  return std::min(aborts_.size(), kMaxActiveTransfersPerPeer);
 }
 
 void PeerSender::finish_aborts(const std::function<bool(const Abort&)>& is_finished) {
@@ -218,7 +223,7 @@ TimePoint PeerSender::get_next_timeout() const {
   TimePoint timeout = paths_ && !active_.empty() ? paths_->get_next_timeout() : kNever;
   timeout = std::min(timeout, step_time_);
   for (const auto& transfer : active_) timeout = std::min(timeout, transfer->get_next_timeout());
-  for (const Abort& abort : aborts_) {
+  for (const Abort& abort : std::span(aborts_).first(get_sendable_abort_count())) {
     timeout = std::min({timeout, abort.deadline, paths_ ? abort.send_time : kNever});
   }
   return timeout;

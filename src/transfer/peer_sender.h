@@ -53,6 +53,7 @@ class PeerSender {
   void advance_queues(TimePoint now);
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
+  [[nodiscard]] std::size_t get_sendable_abort_count() const;
   void finish_aborts(const std::function<bool(const Abort&)>& is_finished);
   void requeue_lost_segments();
   void send_segments(TimePoint now);

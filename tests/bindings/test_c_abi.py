@@ -64,7 +64,9 @@ def test_null_pointers_are_invalid_arguments(stopped_pool):
     assert library.roamlink_open_endpoint(*arguments) == _native.Status.INVALID_ARGUMENT
     assert b"struct_size" in library.roamlink_get_last_error()
 
-    options.struct_size = ctypes.sizeof(options)
+    # The first version of the struct ends here, so the invalid count after it is not read.
+    options.struct_size = _native.EndpointOptions.allowed_senders.offset
+    options.allowed_sender_count = 1
     options.state_directory = bytes(stopped_pool.add_device("alice").state_directory)
     assert library.roamlink_open_endpoint(*arguments) == _native.Status.OK
     for name in re.findall(r"^roamlink_status (\w+)\(roamlink_endpoint\* endpoint,", HEADER, re.M):

@@ -102,6 +102,27 @@ def test_file_is_delivered_and_confirmed(caller, callee, tmp_path):
     assert caller.list_transfers() == []
 
 
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"allowed_senders": ["carol"]}, "refused"),
+        ({"refused_senders": ["carol", "ali*"]}, "refused"),
+        ({"allowed_senders": ["alice"], "max_transfers_per_sender": 1}, "quota_exceeded"),
+        ({"max_bytes_per_sender": 15}, "quota_exceeded"),
+    ],
+)
+def test_receiver_limits_its_senders(caller, bob, tmp_path, options, reason):
+    path = tmp_path / "map.bin"
+    path.write_bytes(bytes(10))
+    with roamlink.Endpoint(
+        bob.state_directory, receive_directory=bob.receive_directory, **options
+    ) as receiver:
+        wait_for_event(receiver, events.Registered)
+        for name in ("first", "second"):
+            caller.send_file("bob", path, name)
+        assert wait_for_event(caller, events.TransferFailed).reason == reason
+
+
 def test_stream_delivers_its_bytes_in_order(caller, callee):
     data = random.Random(2).randbytes(100_000)
     stream = caller.open_stream("bob", "log")

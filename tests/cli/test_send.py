@@ -183,6 +183,15 @@ def test_files_for_an_offline_peer_stay_queued_after_the_timeout(alice, bob, pho
     assert read_tree(bob.receive_directory / "photos") == read_tree(photos)
 
 
+def test_queue_for_one_peer_can_be_cancelled(alice, bob, photos):
+    bob.start_receiver().terminate()
+    alice.run_command("send", "bob", photos, "--timeout=0.001", expected_status=1)
+    alice.run_command("cancel", expected_status=2)
+    assert alice.run_command("cancel", "--peer=carol").events == []
+    assert len(alice.run_command("cancel", "--peer=bob").events) == 200
+    assert count_records(alice) == 0
+
+
 def test_send_waits_while_the_peer_runs_another_command(alice, bob, tmp_path):
     bob.start_receiver().terminate()
     status = bob.start_command("status", "--watch")

@@ -1,4 +1,5 @@
 #include "support/result_matchers.h"
+#include "transfer/record_file.h"
 #include "transfer/transfer_fixture.h"
 
 namespace roamlink::test {
@@ -237,6 +238,20 @@ TEST_F(ResumptionTest, ReportsSourceChangedAfterDeliveryThatTheSenderMissed) {
   network.run_for(5s);
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
   EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+}
+
+TEST_F(ResumptionTest, CompletedRecordWithoutHashGetsItFromTheReceiver) {
+  ASSERT_TRUE(wait_for_completion());
+  alice.kill();
+  const auto store = std::make_shared<TransferStore>(alice.get_settings().record_directory);
+  LoadedRecord loaded = load_records(alice.get_disk(), store).at(0);
+  loaded.record.acknowledged.hash = {};
+  ASSERT_THAT(loaded.file.save(alice.get_disk(), loaded.record), IsOk());
+  alice.start();
+  EXPECT_EQ(send_file("map"), id_);
+  ASSERT_TRUE(wait_for_completion(3));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  expect_one_copy();
 }
 
 TEST_F(ResumptionTest, ReportsSourceReplacedBeforeASecondSubmission) {

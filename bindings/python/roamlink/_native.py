@@ -79,6 +79,12 @@ EndpointOptions = _define_struct(
     metered_link_count=c_size_t,
     excluded_links=POINTER(c_char_p),
     excluded_link_count=c_size_t,
+    allowed_senders=POINTER(c_char_p),
+    allowed_sender_count=c_size_t,
+    refused_senders=POINTER(c_char_p),
+    refused_sender_count=c_size_t,
+    max_transfers_per_sender=c_size_t,
+    max_bytes_per_sender=c_uint64,
 )
 LinkOptions = _define_struct(
     "roamlink_link_options",
