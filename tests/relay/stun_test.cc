@@ -40,6 +40,14 @@ TEST_F(StunTest, ReportsAnUnknownAttributeAndIgnoresMalformedRequests) {
   EXPECT_EQ(answer_request("01010000", ""), "");
 }
 
+TEST_F(StunTest, IgnoresKnownAttributesAndListsEachUnknownOne) {
+  const std::string success = answer_request("00010000", "");
+  EXPECT_EQ(answer_request("00010008", "00060003626f6200"), success);  // USERNAME.
+  EXPECT_EQ(answer_request("00010008", "0008000000030000"), success);  // After MESSAGE-INTEGRITY.
+  EXPECT_EQ(answer_request("00010014", "0003000000060000007000000003000000710000"),
+            fmt::format("01110014{}0009000400000414000a00060003007000710000", kIdentifier));
+}
+
 TEST_F(StunTest, AnswersAtMostItsRate) {
   int response_count = 0;
   for (int count = 0; count < 2000; ++count)
