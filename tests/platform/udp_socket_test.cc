@@ -25,6 +25,17 @@ class UdpSocketTest : public testing::Test {
   SendBatch batch_;
 };
 
+TEST(SharedPortTest, UnicastPortRefusesASocketWithOnlyReuseAddress) {
+  const UdpSocket server =
+      UdpSocket::open({.address = parse_address("127.0.0.1:0"), .shares_port = true}).value();
+  EXPECT_TRUE(UdpSocket::open({.address = server.get_local_address(), .shares_port = true}));
+  // Unlike SO_REUSEPORT, this option is not restricted to the user who has the port.
+  const FileDescriptor other(socket(AF_INET, SOCK_DGRAM, 0));
+  set_socket_option(other.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const NativeAddress native = to_native_address(server.get_local_address(), AddressFamily::kIpv4);
+  EXPECT_NE(bind(other.get(), &native.generic, native.get_size()), 0);
+}
+
 TEST_F(UdpSocketTest, PreservesBoundariesAndOrderOfRandomBatches) {
   std::mt19937 random(1);
   constexpr std::array<std::size_t, 4> kSizes{0, 1, 120, 1400};

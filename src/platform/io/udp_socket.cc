@@ -71,8 +71,10 @@ void apply_options(int descriptor, const UdpSocketOptions& options) {
     set_socket_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, options.is_dual_stack ? 0 : 1);
   }
   if (options.shares_port) {
-    set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, kEnabled);
-    set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, kEnabled);
+    // SO_REUSEADDR on a unicast port would let any local user bind it too. SO_REUSEPORT on a group
+    // would distribute one interface's datagrams over the sockets of all interfaces.
+    const bool is_multicast = options.address.get_scope() == AddressScope::kMulticast;
+    set_socket_option(descriptor, SOL_SOCKET, is_multicast ? SO_REUSEADDR : SO_REUSEPORT, kEnabled);
   }
   if (options.reports_local_address) {
     set_socket_option(descriptor, is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP,

@@ -26,7 +26,7 @@ struct UdpSocketOptions {
   int scope_id = 0;
   /// Makes a socket on [::] serve IPv4 too.
   bool is_dual_stack = false;
-  /// Sets SO_REUSEADDR and SO_REUSEPORT: for multicast, or for one socket per thread.
+  /// Lets other sockets bind `address`: any socket for a multicast group, else those of this user.
   bool shares_port = false;
   /// Fills ReceivedDatagram::local on a wildcard socket.
   bool reports_local_address = false;
