@@ -9,6 +9,7 @@
 #include "platform/socket_helpers.h"
 #include "platform/stream/tcp_socket.h"
 #include "support/result_matchers.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink::test {
 namespace {
@@ -24,10 +25,12 @@ Bytes make_preface(std::uint8_t key_byte = 1) { return encode_stream_preface(Byt
 
 /// A device's end of a connection.
 struct Client {
-  explicit Client(bool uses_tls, Bytes preface = make_preface()) {
+  explicit Client(bool uses_tls, Bytes preface = make_preface(),
+                  std::string_view source = "127.0.0.1:0") {
     connection.emplace(
         loop,
-        connect_tcp_socket(make_address(uses_tls ? kTlsPort : kRegistryPort), make_address(0), 0)
+        connect_tcp_socket(make_address(uses_tls ? kTlsPort : kRegistryPort), parse_address(source),
+                           0)
             .value(),
         uses_tls ? std::optional(
                        TlsSession::create_client(create_tls_client_context().value(), "a.test"))
@@ -64,6 +67,21 @@ struct Client {
     connection->flush();
   }
 
+  /// Has a mock relay answer a request of this client with a BindResponse.
+  void receive_bind_response(BindStatus status) {
+    UdpSocket relay = UdpSocket::open({make_address(kRegistryPort + 1)}).value();
+    send_payload(StreamChannel::kRelay, Bytes{1});
+    ASSERT_TRUE(run_until([&] { return is_readable(relay.get_descriptor()); }));
+    const SocketAddress remote = receive_datagrams(relay, 1).at(0).remote;
+    Bytes response(kMaxDatagramSize);
+    ByteWriter writer(response);
+    encode_relay_message(BindResponse{.status = status, .observed_address = remote}, writer);
+    response.resize(writer.get_size() + kRelayTagSize);
+    relay.send_datagram(remote, response);
+    ASSERT_TRUE(run_until([&] { return !received.empty(); }));
+    received.clear();
+  }
+
   EventLoop loop;
   std::optional<StreamConnection> connection;
   std::vector<std::pair<StreamChannel, Bytes>> received;
@@ -71,14 +89,14 @@ struct Client {
 
 class StreamGatewayTest : public NamespaceTest, public testing::WithParamInterface<bool> {
  protected:
-  static Result<std::unique_ptr<StreamGateway>> start_gateway() {
+  static Result<std::unique_ptr<StreamGateway>> start_gateway(std::size_t max_count = 2) {
     return StreamGateway::start({.bind_addresses = {parse_address("0.0.0.0:0")},
                                  .registry_port = kRegistryPort,
                                  .relay_port = kRegistryPort + 1,
                                  .tls_port = kTlsPort,
                                  .host = "a.test",
                                  .preface = make_preface(),
-                                 .max_connection_count = 2});
+                                 .max_connection_count = max_count});
   }
 };
 
@@ -112,10 +130,30 @@ TEST_P(StreamGatewayTest, RefusesConnectionsBeyondLimitUntilOneEnds) {
   Client first(GetParam());
   Client second(GetParam());
   ASSERT_TRUE(first.wait_for_outcome() && second.wait_for_outcome());
+  first.receive_bind_response(BindStatus::kProven);
+  second.receive_bind_response(BindStatus::kProven);
   EXPECT_FALSE(Client(GetParam()).wait_for_outcome());
   second.connection.reset();
   ASSERT_TRUE(first.run_until([&] { return gateway->get_connection_count() == 1; }));
   EXPECT_TRUE(Client(GetParam()).wait_for_outcome());
+}
+
+TEST_P(StreamGatewayTest, UnauthenticatedHostDisplacesOnlyItsOwnConnections) {
+  const auto gateway = start_gateway(4).value();
+  Client authenticated(GetParam());
+  Client other_host(GetParam(), make_preface(), "127.0.0.2:0");
+  ASSERT_TRUE(authenticated.wait_for_outcome() && other_host.wait_for_outcome());
+  authenticated.receive_bind_response(BindStatus::kProven);
+  std::array<std::optional<Client>, 6> others;
+  for (std::optional<Client>& client : others) {
+    ASSERT_TRUE(client.emplace(GetParam()).wait_for_outcome());
+    client->receive_bind_response(BindStatus::kChallenge);
+  }
+  EXPECT_TRUE(others[3]->run_until([&] { return !others[3]->connection; }));
+  EXPECT_EQ(gateway->get_connection_count(), 4);
+  for (Client* client : {&authenticated, &other_host}) {
+    client->receive_bind_response(BindStatus::kProven);
+  }
 }
 
 TEST_P(StreamGatewayTest, SurvivesClientOfAnotherProtocol) {

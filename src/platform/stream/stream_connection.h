@@ -5,7 +5,7 @@
 #include <span>
 
 #include "platform/io/event_loop.h"
-#include "platform/stream/frame_queue.h"
+#include "platform/stream/stream_queue.h"
 #include "platform/stream/tls_session.h"
 
 namespace roamlink {
@@ -13,7 +13,7 @@ namespace roamlink {
 /// Carries datagrams over one TCP or TLS connection. Used only on its loop's thread.
 ///
 /// A frame is handed to the kernel only when the kernel has transmitted everything before it.
-/// Behind a stalled connection, frames therefore wait in a FrameQueue, where they expire.
+/// Behind a stalled connection, frames therefore wait in a StreamQueue, where they expire.
 class StreamConnection {
  public:
   struct Listener {
@@ -47,7 +47,7 @@ class StreamConnection {
   std::optional<TlsSession> tls_;
   Bytes expected_preface_;  // Empty once it has arrived.
   Listener listener_;
-  FrameQueue queue_;
+  StreamQueue queue_;
   Bytes input_;   // Plaintext that is not yet a whole frame.
   Bytes output_;  // Bytes that are committed to the stream.
   DescriptorWatcher watcher_;

@@ -7,6 +7,7 @@
 #include "platform/stream/tcp_socket.h"
 #include "roamlink/call_types.h"
 #include "wire/datagram_type.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kPrefaceTimeout = 5s;
 // More than twice the interval at which an idle device proves its bindings.
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kSweepInterval = 1s;
-// A batch of this many coalesced messages fits a FrameQueue.
+// A batch of this many coalesced messages fits a StreamQueue.
 constexpr std::size_t kReceiveMessageCount = 4;
 constexpr int kUdpBufferSize = 1 << 20;
 // A relay forwards packets without their traffic class. Only file data is larger than this.
@@ -26,6 +27,12 @@ FramePriority guess_priority(ByteView datagram) {
     return FramePriority::kControl;
   }
   return datagram.size() > kMaxVoiceDatagramSize ? FramePriority::kFile : FramePriority::kVoice;
+}
+
+bool is_binding_proof(ByteView datagram) {
+  const std::optional<RelayMessage> message = decode_relay_message(datagram);
+  const auto* response = message ? std::get_if<BindResponse>(&*message) : nullptr;
+  return response != nullptr && response->status != BindStatus::kChallenge;
 }
 
 SocketAddress get_service_ip(const SocketAddress& bind_address) {
@@ -72,19 +79,28 @@ Result<void> StreamGateway::add_acceptor(const SocketAddress& address, TlsContex
 }
 
 void StreamGateway::accept_client(Acceptor& acceptor) {
+  NativeAddress source{};
+  socklen_t source_size = sizeof(source);
   FileDescriptor stream(
-      accept4(acceptor.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!stream.is_valid() && (errno == EMFILE || errno == ENFILE)) {
+      accept4(acceptor.socket.get(), &source.generic, &source_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!stream.is_valid() && (errno == EMFILE || errno == ENFILE) && !evict_client()) {
     acceptor.watcher->set_interest(/*is_reading=*/false, /*is_writing=*/false);  // Until the sweep.
   }
-  if (!stream.is_valid() || clients_.size() >= config_.max_connection_count) return;
-  Result<UdpSocket> socket = UdpSocket::open(
-      {.address = acceptor.services[0].with_port(0), .buffer_size = kUdpBufferSize});
+  if (!stream.is_valid() || (clients_.size() >= config_.max_connection_count && !evict_client())) {
+    return;
+  }
+  const UdpSocketOptions options{.address = acceptor.services[0].with_port(0),
+                                 .buffer_size = kUdpBufferSize};
+  Result<UdpSocket> socket = UdpSocket::open(options);
+  if (!socket && evict_client())
+    socket = UdpSocket::open(options);  // Descriptors or ports ran out.
   if (!socket) return;
 
-  const int key = stream.get();
-  clients_[key].reset(new Client{acceptor, std::move(*socket), read_clock() + kPrefaceTimeout});
-  Client& client = *clients_[key];
+  const EvictionOrder::ConnectionId id = ++last_client_id_;
+  clients_[id].reset(new Client{acceptor, id, to_socket_address(source.generic), std::move(*socket),
+                                read_clock() + kPrefaceTimeout});
+  Client& client = *clients_[id];
+  unauthenticated_clients_.add_connection(client.source, id);
   client.watcher.emplace(loop_, client.socket.get_descriptor(),
                          [this, &client] { forward_to_client(client); });
   client.connection.emplace(
@@ -93,11 +109,7 @@ void StreamGateway::accept_client(Acceptor& acceptor) {
       config_.preface,
       StreamConnection::Listener{
           .on_frames = [this, &client](auto frames) { forward_to_services(client, frames); },
-          .on_close =
-              [this, key] {
-                clients_.erase(key);
-                connection_count_ = clients_.size();
-              }});
+          .on_close = [this, &client] { remove_client(client); }});
   connection_count_ = clients_.size();
 }
 
@@ -116,16 +128,33 @@ void StreamGateway::forward_to_client(Client& client) {
   for (const ReceivedDatagram& datagram : client.socket.receive_batch(receive_batch_)) {
     const auto* const service = std::ranges::find(services, datagram.remote);
     if (service == services.end() || datagram.payload.empty()) continue;
+    if (is_binding_proof(datagram.payload)) {
+      unauthenticated_clients_.remove_connection(client.source, client.id);
+    }
     client.connection->queue_frame(static_cast<StreamChannel>(service - services.begin()),
                                    guess_priority(datagram.payload), datagram.payload, now);
   }
   client.connection->flush();
 }
 
+void StreamGateway::remove_client(const Client& client) {
+  unauthenticated_clients_.remove_connection(client.source, client.id);
+  clients_.erase(clients_.find(client.id));
+  connection_count_ = clients_.size();
+}
+
+bool StreamGateway::evict_client() {
+  const auto id = unauthenticated_clients_.select_connection();
+  if (id) remove_client(*clients_.at(*id));
+  return id.has_value();
+}
+
 void StreamGateway::remove_idle_clients() {
   const TimePoint now = read_clock();
-  std::erase_if(clients_, [&](const auto& entry) { return entry.second->expiry_time < now; });
-  connection_count_ = clients_.size();
+  for (auto entry = clients_.begin(); entry != clients_.end();) {
+    const Client& client = *(entry++)->second;
+    if (client.expiry_time < now) remove_client(client);
+  }
   for (const auto& acceptor : acceptors_) {
     acceptor->watcher->set_interest(/*is_reading=*/true, /*is_writing=*/false);
   }

@@ -1,4 +1,4 @@
-#include "platform/stream/frame_queue.h"
+#include "platform/stream/stream_queue.h"
 
 #include <algorithm>
 
@@ -7,13 +7,13 @@
 
 namespace roamlink {
 
-void FrameQueue::Level::pop_entry() {
+void StreamQueue::Level::pop_entry() {
   byte_count -= entries.front().encoded.size();
   entries.pop_front();
 }
 
-void FrameQueue::push_frame(StreamChannel channel, FramePriority priority, ByteView payload,
-                            TimePoint now) {
+void StreamQueue::push_frame(StreamChannel channel, FramePriority priority, ByteView payload,
+                             TimePoint now) {
   if (payload.empty() || payload.size() > kMaxDatagramSize) return;
   Level& level = levels_.at(to_underlying(priority));
   level.entries.push_back(
@@ -24,7 +24,7 @@ void FrameQueue::push_frame(StreamChannel channel, FramePriority priority, ByteV
   }
 }
 
-Bytes FrameQueue::pop_frames(std::size_t target_size, TimePoint now) {
+Bytes StreamQueue::pop_frames(std::size_t target_size, TimePoint now) {
   Bytes output;
   for (Level& level : levels_) {
     for (; !level.entries.empty() && output.size() < target_size; level.pop_entry()) {
@@ -35,7 +35,7 @@ Bytes FrameQueue::pop_frames(std::size_t target_size, TimePoint now) {
   return output;
 }
 
-bool FrameQueue::is_empty() const {
+bool StreamQueue::is_empty() const {
   return std::ranges::all_of(levels_, [](const Level& level) { return level.entries.empty(); });
 }
 

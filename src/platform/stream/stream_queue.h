@@ -13,7 +13,7 @@ enum class FramePriority : std::uint8_t { kControl, kVoice, kFile };
 
 /// Holds frames until a stream can transmit them, and drops those that waited too long.
 /// Performs no I/O and reads no clock.
-class FrameQueue {
+class StreamQueue {
  public:
   /// For each priority. Beyond it the oldest frames are dropped.
   static constexpr std::size_t kMaxByteCount = std::size_t{256} << 10;

@@ -1,4 +1,4 @@
-#include "platform/stream/frame_queue.h"
+#include "platform/stream/stream_queue.h"
 
 #include <gmock/gmock.h>
 
@@ -11,7 +11,7 @@ using testing::ElementsAre;
 
 constexpr TimePoint kStart{1h};
 
-std::vector<int> pop_first_bytes(FrameQueue& queue, TimePoint now) {
+std::vector<int> pop_first_bytes(StreamQueue& queue, TimePoint now) {
   Bytes encoded = queue.pop_frames(SIZE_MAX, now);
   std::vector<int> first_bytes;
   for (MutableByteView input(encoded); !input.empty();) {
@@ -20,10 +20,10 @@ std::vector<int> pop_first_bytes(FrameQueue& queue, TimePoint now) {
   return first_bytes;
 }
 
-TEST(FrameQueueTest, OrdersByPriorityAndDropsExpiredFrames) {
+TEST(StreamQueueTest, OrdersByPriorityAndDropsExpiredFrames) {
   for (const auto& [delay, expected] : std::vector<std::pair<Duration, std::vector<int>>>{
            {0ms, {3, 2, 1}}, {61ms, {3, 1}}, {101ms, {3}}, {2s, {}}}) {
-    FrameQueue queue;
+    StreamQueue queue;
     queue.push_frame(StreamChannel::kRelay, FramePriority::kFile, Bytes{1}, kStart);
     queue.push_frame(StreamChannel::kRelay, FramePriority::kVoice, Bytes{2}, kStart);
     queue.push_frame(StreamChannel::kRelay, FramePriority::kControl, Bytes{3}, kStart);
@@ -32,15 +32,15 @@ TEST(FrameQueueTest, OrdersByPriorityAndDropsExpiredFrames) {
   }
 }
 
-TEST(FrameQueueTest, FileDataIsBoundedAndNeverDisplacesVoice) {
-  FrameQueue queue;
+TEST(StreamQueueTest, FileDataIsBoundedAndNeverDisplacesVoice) {
+  StreamQueue queue;
   queue.push_frame(StreamChannel::kRelay, FramePriority::kVoice, Bytes{2}, kStart);
   for (int index = 0; index < 1000; ++index) {
     queue.push_frame(StreamChannel::kRelay, FramePriority::kFile, Bytes(1024, 1), kStart);
   }
   const std::vector<int> first_bytes = pop_first_bytes(queue, kStart);
   EXPECT_EQ(first_bytes.front(), 2);
-  EXPECT_LE(first_bytes.size(), FrameQueue::kMaxByteCount / 1024 + 1);
+  EXPECT_LE(first_bytes.size(), StreamQueue::kMaxByteCount / 1024 + 1);
 }
 
 TEST(StreamFrameTest, DistinguishesIncompleteFromMalformedInput) {
