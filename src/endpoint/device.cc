@@ -8,6 +8,19 @@
 #include "wire/relay_messages.h"
 
 namespace roamlink {
+namespace {
+
+/// Returns whether the paths of at least one address family survive the change.
+bool keeps_paths(const LinkConfig& before, const LinkConfig& after) {
+  const auto is_kept = [&](const SocketAddress& address) {
+    return std::ranges::count(after.addresses, address) > 0 &&
+           (after.is_relay_only || !is_wildcard_address(address));
+  };
+  return before.kind == after.kind &&
+         (before.addresses == after.addresses || std::ranges::any_of(before.addresses, is_kept));
+}
+
+}  // namespace
 
 Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                const EndpointEnvironment& environment, const EndpointSettings& settings,
@@ -78,8 +91,8 @@ void Device::handle_certificate(const Certificate& certificate, const std::optio
 
 void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   LocalLink* link = links_.find_link(id);
-  if (link != nullptr && link->config.addresses == config.addresses &&
-      link->config.kind == config.kind) {
+  if (link != nullptr && keeps_paths(link->config, config)) {
+    has_link_change_ |= link->config.addresses != config.addresses;
     links_.update_link(id, config, now);
     // The system has seen a change on this link, such as a new route.
     links_.probe_link(*link, now);

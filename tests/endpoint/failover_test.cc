@@ -35,6 +35,22 @@ struct CallFixture {
   CallId call = network.connect(alice, bob);
 };
 
+TEST(AddressChangeTest, ChangesOfTheOtherFamilyLoseNoFrame) {
+  CallFixture fixture({{LinkKind::kWifi, 30ms}});
+  const LinkStatus link = fixture.alice.core->get_status(fixture.network.now).links.at(0);
+  for (const char* ipv6 : {"[2001:db8::1]:4000", "[2001:db8::2]:4000", ""}) {
+    fixture.network.talk(fixture.alice, fixture.call, 50);
+    LinkConfig config = link.config;
+    if (*ipv6 != '\0') config.addresses.push_back(parse_address(ipv6));
+    ASSERT_THAT(fixture.alice.core->add_link(link.id, config, fixture.network.now), IsOk());
+    const PeerStatus bob = fixture.alice.core->get_peer_status("bob", fixture.network.now).value();
+    EXPECT_EQ(std::ranges::count(bob.paths, true, &PathStatus::has_lease), 1);
+  }
+  fixture.network.talk(fixture.alice, fixture.call, 50);
+  fixture.network.run_for(1s);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(200));
+}
+
 /// Returns the gap of a call whose active path fails silently after `frame_count` frames.
 std::uint64_t measure_gap(Duration active_delay, Duration standby_delay, int frame_count,
                           const Tuning& tuning = {}) {

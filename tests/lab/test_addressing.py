@@ -2,17 +2,30 @@
 
 import os
 import shutil
+import struct
+import time
 from ipaddress import IPv4Address, IPv6Network
 
 import pytest
-from call_checks import assert_call_continues
+from call_checks import assert_call_continues, kill_servers
 from network_checks import add_remote_peer, assert_call_and_files_continue
 
 from lab import Fleet, wait_until
+from lab.fleet import SERVER_PORT
 from lab.services import NameServer, start_nat64_gateway
 
 NAT64_PREFIX = IPv6Network("2001:db8:64::/96")
 DISCOVERY_ADDRESS = IPv4Address("192.0.0.170")
+ECHO_SERVER = f"""
+import socketserver
+
+class Echo(socketserver.BaseRequestHandler):
+    def handle(self):
+        while data := self.request.recv(4096):
+            self.request.sendall(data)
+
+socketserver.ThreadingTCPServer(("", {SERVER_PORT}), Echo).serve_forever()
+"""
 
 needs_tayga = pytest.mark.skipif(
     not (shutil.which("tayga", path="/usr/sbin") and os.access("/dev/net/tun", os.W_OK)),
@@ -78,6 +91,17 @@ def test_first_start_behind_nat64_without_udp(lab, fleet):
     assert_call_and_files_continue(alice.start_call(bob))
 
 
+@needs_tayga
+@pytest.mark.parametrize("address", ["169.254.7.7/16", "10.99.0.2/24"])
+def test_ipv4_address_without_a_route_leaves_nat64_on(lab, fleet, address):
+    start_nat64_with_dns64(lab)
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(ipv4=False, ipv6=True), start=False)
+    alice.run_script(f"ip address add {address} dev wlan0")
+    alice.start()
+    assert_call_continues(alice.start_call(bob))
+
+
 def test_phones_follow_moved_servers_and_remember_them_without_dns(lab):
     name_server = NameServer(lab)
     fleet = create_named_fleet(lab, name_server)
@@ -111,3 +135,45 @@ def test_captive_portal_that_resolves_every_name_to_itself_is_ignored(lab):
     wait_until(portal.wired.read_capture, "a phone to try the portal's address")
     assert_call_continues(call)
     assert not any(packet.payload for packet in portal.wired.read_capture())
+
+
+def test_echo_service_is_not_adopted_even_while_the_servers_are_down(lab):
+    name_server = NameServer(lab)
+    fleet = create_named_fleet(lab, name_server)
+    echo = lab.add_host("echo", wired=lab.internet)
+    echo.start_process("/usr/bin/python3", "-c", ECHO_SERVER)
+    echo.wired.start_capture()
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(), start=False)
+    kill_servers(fleet.servers)
+    name_server.serve({f"{server.name}.test": [echo.wired.ipv4] for server in fleet.servers})
+    alice.start(wait_for="ready")
+    wait_until(
+        lambda: any(each.is_sent and each.payload for each in echo.wired.read_capture()), "an echo"
+    )
+    time.sleep(3)
+    assert not (alice.state_directory / "cache" / "moved-servers").exists()
+    name_server.stop()
+    fleet.start_servers()
+    assert_call_continues(alice.start_call(add_remote_peer(fleet), timeout_s=45))
+
+
+def test_cached_false_address_yields_to_the_signed_one_without_dns(lab):
+    name_server = NameServer(lab)
+    fleet = create_named_fleet(lab, name_server)
+    name_server.stop()
+    alice = fleet.add_phone("alice", lte=lab.add_lte(), start=False)
+
+    def encode_address(ip):
+        return struct.pack("!B4sH", 4, IPv4Address(ip).packed, SERVER_PORT)
+
+    cache_directory = alice.state_directory / "cache"
+    cache_directory.mkdir(exist_ok=True)
+    (cache_directory / "moved-servers").write_bytes(
+        b"\x01"
+        + b"".join(
+            encode_address(server.wired.ipv4) + encode_address(f"10.99.0.{index + 1}")
+            for index, server in enumerate(fleet.servers)
+        )
+    )
+    alice.start()
+    assert_call_continues(alice.start_call(add_remote_peer(fleet)))

@@ -119,5 +119,16 @@ TEST_F(LinkSelectionTest, SelectsOneRoutableAddressPerFamily) {
                   ElementsAre(parse_address("[fe80::5]:0"))));
 }
 
+TEST_F(LinkSelectionTest, PrefersTemporaryAddressAndLeavesUnroutedIpv4ToNat64) {
+  for (const char* ipv4 : {"169.254.7.7", "10.9.0.2"}) {
+    NetworkInterface& wifi = add_interface("wlan0", ipv4);
+    wifi.gateways = {parse_address("[fe80::1]:0")};
+    wifi.addresses.push_back(make_address("[2001:db8::2]"));
+    wifi.addresses.emplace_back(make_address("[2001:db8::3]")).is_temporary = true;
+  }
+  const std::vector expected{parse_address("[2001:db8::3]:0")};
+  EXPECT_THAT(select_field(&LinkConfig::addresses), ElementsAre(expected, expected));
+}
+
 }  // namespace
 }  // namespace roamlink::test

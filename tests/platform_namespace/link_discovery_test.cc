@@ -17,13 +17,12 @@ using testing::ElementsAre;
 /// A LinkDiscovery that records its latest links.
 struct Observer {
   explicit Observer(const NetworkOptions& options = {}, std::string_view server = "192.0.2.1:7400")
-      : discovery(
-            loop, NetworkChangeSubscription::open().value(), options, {parse_address(server)},
-            [this](std::vector<OpenLink> new_links) {
-              links = std::move(new_links);
-              loop.stop();
-            },
-            [](LogLevel, std::string_view line) { ADD_FAILURE() << line; }) {}
+      : discovery(loop, NetworkChangeSubscription::open().value(), options, {parse_address(server)},
+                  {[this](std::vector<OpenLink> new_links) {
+                    links = std::move(new_links);
+                    loop.stop();
+                  }},
+                  [](LogLevel, std::string_view line) { ADD_FAILURE() << line; }) {}
 
   /// Handles notifications until the links are as many as `count`.
   void wait_for_link_count(std::size_t count) {
@@ -36,7 +35,7 @@ struct Observer {
 
   void send_payload(const SocketAddress& remote, const Bytes& payload) const {
     UdpLink link(links.at(0), [](LogLevel, std::string_view line) { ADD_FAILURE() << line; });
-    link.queue_datagram(remote, TrafficClass::kVoice, payload);
+    link.queue_datagram(remote, TrafficClass::kCheck, payload);
     link.flush(read_clock());
   }
 
@@ -103,6 +102,25 @@ TEST_F(LinkDiscoveryTest, WildcardSocketAnswersFromAddressThatWasCalled) {
     server.send_batch(batch);
     EXPECT_EQ(receive_datagrams(client, 1).at(0).remote, called_address) << wildcard;
   }
+}
+
+TEST_F(LinkDiscoveryTest, BeaconArrivesOnlyAtTheSocketOfItsInterface) {
+  constexpr std::size_t kSenderCount = 32;
+  add_interface("wlan0", "10.0.0.2/24");
+  add_interface("mesh0", "10.0.1.2/24");
+  // A neighbor at the far end of the mesh's veth pair, in this namespace.
+  run_ip("address add 10.0.1.3/24 dev far-mesh0");
+  std::ofstream("/proc/sys/net/ipv4/conf/all/accept_local") << 1;
+  Observer observer({.excluded_links = {"far-*"}});
+  ASSERT_THAT(observer.discovery.update_links(), IsOk());
+  ASSERT_NO_FATAL_FAILURE(observer.wait_for_link_count(2));
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    UdpSocket sender = UdpSocket::open({parse_address("10.0.1.3:0")}).value();
+    sender.send_datagram(get_beacon_group(AddressFamily::kIpv4), Bytes{1});
+  }
+  EXPECT_EQ(receive_datagrams(*observer.links[1].sockets[0].multicast, kSenderCount).size(),
+            kSenderCount);
+  EXPECT_THAT(receive_datagrams(*observer.links[0].sockets[0].multicast, 0), testing::IsEmpty());
 }
 
 class SharedHostTest : public LinkDiscoveryTest,

@@ -25,18 +25,69 @@ bool expects_server_response(TrafficClass traffic_class, ByteView datagram) {
          (traffic_class == TrafficClass::kCheck && find_relay_message<BindRequest>(datagram));
 }
 
+/// Returns the home servers' registry addresses as they appear on the wire, in both families.
+std::vector<ProbeTarget> list_probe_targets(const ServerIndex& servers,
+                                            const AddressTranslator& translator) {
+  std::vector<ProbeTarget> targets;
+  for (const ServerInfo& server : servers.get_servers()) {
+    if (!servers.is_home_server(server.id)) continue;
+    const auto add_target = [&](const std::optional<SocketAddress>& address, bool uses_nat64) {
+      if (const auto wire =
+              address ? translator.to_wire_address(*address, uses_nat64) : std::nullopt) {
+        targets.push_back({*wire, server.tls_port != 0 ? server.tls_port : server.base_port});
+      }
+    };
+    const auto ipv4 = server.find_address(AddressFamily::kIpv4, ServerPort::kRegistry);
+    const auto ipv6 = server.find_address(AddressFamily::kIpv6, ServerPort::kRegistry);
+    add_target(ipv4, /*uses_nat64=*/false);
+    add_target(ipv6 ? ipv6 : ipv4, /*uses_nat64=*/true);
+  }
+  return targets;
+}
+
+/// Returns whether connections that were opened on `before` may still work on `after`.
+bool continues_link(const OpenLink& before, const OpenLink& after) {
+  return before.interface_index == after.interface_index &&
+         before.config.name == after.config.name &&
+         std::ranges::find_first_of(before.config.addresses, after.config.addresses) !=
+             before.config.addresses.end();
+}
+
 }  // namespace
 
 DeviceNetwork::DeviceNetwork(GuardedCore& core, EventLoop& media_loop, EventLoop& network_loop,
-                             StateCache& cache, DeviceId device, NetworkOptions options,
-                             LogFunction log)
+                             StateCache& cache, const DeviceIdentity& identity,
+                             NetworkOptions options, LogFunction log)
     : core_(core),
       media_loop_(media_loop),
-      device_(device),
+      network_loop_(network_loop),
+      device_(identity.device_id),
       options_(std::move(options)),
       log_(std::move(log)),
       link_manager_(core, media_loop, network_loop, *this, log_),
-      resolver_(media_loop, cache, std::bind_front(&DeviceNetwork::handle_translator, this)) {}
+      resolver_(media_loop, cache, identity,
+                std::bind_front(&DeviceNetwork::handle_translator, this)) {}
+
+Result<void> DeviceNetwork::start_discovery() {
+  Result<NetworkChangeSubscription> subscription = NetworkChangeSubscription::open();
+  if (!subscription) return tl::unexpected(subscription.error());
+  std::vector<SocketAddress> server_addresses;
+  for (const ServerInfo& server : servers_->get_servers()) {
+    std::ranges::copy(server.addresses, std::back_inserter(server_addresses));
+  }
+  const auto has_call_traffic = [this] {
+    const auto read_links = [this](EndpointCore& /*core*/, TimePoint now) -> Result<bool> {
+      return core_.get_links().has_call_traffic(now);
+    };
+    return core_.read_core(read_links).value_or(false);
+  };
+  discovery_.emplace(
+      network_loop_, std::move(*subscription), options_, std::move(server_addresses),
+      LinkDiscovery::Listener{std::bind_front(&LinkManager::set_discovered_links, &link_manager_),
+                              has_call_traffic},
+      log_);
+  return discovery_->update_links();
+}
 
 void DeviceNetwork::close() {
   traversals_.clear();
@@ -77,27 +128,36 @@ void DeviceNetwork::handle_server_datagram(const Route& route, ByteView datagram
 void DeviceNetwork::handle_links_changed(const LinkManager::LinkMap& links) {
   std::erase_if(traversals_, [&](const auto& entry) {
     const auto link = links.find(entry.first);
-    return link == links.end() || link->second.config != entry.second.config ||
-           link->second.gateways != entry.second.gateways;
+    return link == links.end() || !continues_link(entry.second.link, link->second);
   });
-  for (const auto& [id, link] : links) {
-    if (link.config.is_relay_only || traversals_.contains(id)) continue;
-    start_traversal(id, link);
-    resolver_.handle_link_change(
-        std::ranges::any_of(links, [](const auto& entry) { return entry.second.uses_nat64(); }));
+  std::vector<OpenLink> udp_links;
+  for (auto [id, link] : links) {
+    if (link.config.is_relay_only) continue;
+    link.sockets.clear();  // They must not be closed on this thread.
+    if (!traversals_.contains(id) || traversals_.at(id).link != link) update_traversal(id, link);
+    udp_links.push_back(std::move(link));
   }
+  resolver_.set_links(std::move(udp_links));
 }
 
-void DeviceNetwork::start_traversal(LinkId id, const OpenLink& link) try {
+void DeviceNetwork::update_traversal(LinkId id, const OpenLink& link) try {
   Traversal& traversal = traversals_[id];
-  traversal.config = link.config;
-  traversal.gateways = link.gateways;
-  traversal.fallback = std::make_unique<StreamFallback>(
-      media_loop_, static_cast<TraversalHost&>(*this), link, options_.uses_tcp_fallback);
+  traversal.link = link;
+  if (traversal.fallback) {
+    traversal.fallback->set_link(link);
+  } else {
+    traversal.fallback = std::make_unique<StreamFallback>(
+        media_loop_, static_cast<TraversalHost&>(*this), link, options_.uses_tcp_fallback);
+  }
+  if (traversal.port_mapper && traversal.port_mapper->serves_link(link)) {
+    if (traversal.mapped_address) refresh_link(id, traversal);
+    return;
+  }
   if (!options_.uses_port_mapping) return;
+  traversal.mapped_address.reset();
   traversal.port_mapper = std::make_unique<PortMapper>(
       media_loop_, link, [this, id, &traversal](const std::optional<SocketAddress>& address) {
-        log_(LogLevel::kInfo, fmt::format("link {:?} {} a port mapping", traversal.config.name,
+        log_(LogLevel::kInfo, fmt::format("link {:?} {} a port mapping", traversal.link.config.name,
                                           address ? "has" : "no longer has"));
         traversal.mapped_address = address;
         refresh_link(id, traversal);
@@ -111,7 +171,7 @@ void DeviceNetwork::start_traversal(LinkId id, const OpenLink& link) try {
 void DeviceNetwork::refresh_link(LinkId id, const Traversal& traversal) {
   core_.update_core([&](EndpointCore& core, TimePoint now) {
     const OpenLink* const link = core_.get_links().find_link(id);
-    if (link == nullptr || link->config != traversal.config) return;
+    if (link == nullptr || link->config != traversal.link.config) return;
     LinkConfig config = link->get_core_config();
     if (traversal.mapped_address) config.mapped_address = traversal.mapped_address;
     core.add_link(id, config, now);
@@ -131,9 +191,19 @@ void DeviceNetwork::handle_pool_map(const PoolMap& pool_map) {
 }
 
 void DeviceNetwork::handle_translator(AddressTranslator translator) {
+  network_loop_.post([this, targets = list_probe_targets(*servers_, translator)] {
+    if (discovery_) discovery_->set_probe_targets(targets);
+  });
   if (translator == link_manager_.get_translator()) return;
   link_manager_.set_translator(std::move(translator));
   for (const auto& [id, traversal] : traversals_) refresh_link(id, traversal);
+}
+
+void DeviceNetwork::handle_unanswered_link() {
+  resolver_.handle_unanswered_link();
+  network_loop_.post([this] {
+    if (discovery_) discovery_->probe_addresses();
+  });
 }
 
 Result<LinkId> DeviceNetwork::add_stream_link(OpenLink link) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "platform/driver/link_manager.h"
+#include "platform/network/link_discovery.h"
 #include "platform/traversal/name_resolver.h"
 #include "platform/traversal/port_mapper.h"
 #include "platform/traversal/stream_fallback.h"
@@ -19,15 +20,20 @@ class DeviceNetwork final : public DatagramSink,
  public:
   /// References must outlive this object.
   DeviceNetwork(GuardedCore& core, EventLoop& media_loop, EventLoop& network_loop,
-                StateCache& cache, DeviceId device, NetworkOptions options, LogFunction log);
+                StateCache& cache, const DeviceIdentity& identity, NetworkOptions options,
+                LogFunction log);
   DeviceNetwork(const DeviceNetwork&) = delete;
   DeviceNetwork& operator=(const DeviceNetwork&) = delete;
   ~DeviceNetwork() override { close(); }
 
   /// Must be called once before the media thread starts.
   void handle_pool_map(const PoolMap& pool_map) override;
+  /// Follows the system's interfaces. Comes after `handle_pool_map` and before the threads start.
+  Result<void> start_discovery();
   /// Closes the sockets. Precondition: the media thread has stopped.
   void close();
+  /// Precondition: the network thread has stopped.
+  void stop_discovery() { discovery_.reset(); }
   [[nodiscard]] LinkManager& get_link_manager() { return link_manager_; }
 
   /// Runs under the core's mutex, on any thread.
@@ -35,14 +41,14 @@ class DeviceNetwork final : public DatagramSink,
 
  private:
   struct Traversal {
-    LinkConfig config;
-    std::vector<SocketAddress> gateways;
+    OpenLink link;  ///< Without its sockets.
     std::optional<SocketAddress> mapped_address;
     std::unique_ptr<StreamFallback> fallback;
     std::unique_ptr<PortMapper> port_mapper;
   };
 
-  void start_traversal(LinkId id, const OpenLink& link);
+  /// Creates the link's traversal, or replaces the parts that its change invalidates.
+  void update_traversal(LinkId id, const OpenLink& link);
   /// Repeats the link's configuration to the core, which then retries unanswered requests.
   void refresh_link(LinkId id, const Traversal& traversal);
   void handle_translator(AddressTranslator translator);
@@ -55,7 +61,7 @@ class DeviceNetwork final : public DatagramSink,
     return link_manager_.get_translator();
   }
   [[nodiscard]] TlsContext get_tls_context() const override { return tls_context_; }
-  void handle_unanswered_link() override { resolver_.handle_unanswered_link(); }
+  void handle_unanswered_link() override;
   Result<LinkId> add_stream_link(OpenLink link) override;
   void remove_stream_link(LinkId id) override;
   void deliver_datagrams(LinkId link, std::span<const ReceivedDatagram> datagrams) override {
@@ -64,6 +70,7 @@ class DeviceNetwork final : public DatagramSink,
 
   GuardedCore& core_;
   EventLoop& media_loop_;
+  EventLoop& network_loop_;
   DeviceId device_;
   NetworkOptions options_;
   LogFunction log_;
@@ -72,6 +79,7 @@ class DeviceNetwork final : public DatagramSink,
   TlsContext tls_context_;
   NameResolver resolver_;
   std::map<LinkId, Traversal> traversals_;
+  std::optional<LinkDiscovery> discovery_;  ///< Used on the network thread.
 };
 
 }  // namespace roamlink

@@ -21,14 +21,6 @@ void make_paths_absolute(EndpointOptions& options) {
   }
 }
 
-std::vector<SocketAddress> collect_server_addresses(const PoolMap& pool_map) {
-  std::vector<SocketAddress> addresses;
-  for (const ServerInfo& server : pool_map.get_servers()) {
-    addresses.insert(addresses.end(), server.addresses.begin(), server.addresses.end());
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Result<std::shared_ptr<EndpointDriver>> EndpointDriver::open(EndpointOptions options) try {
@@ -57,8 +49,7 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
       transfer_storage_(create_threaded_transfer_storage(
           [this] { media_loop_.post([this] { core_.advance(); }); })),
       core_(media_loop_, log_),
-      network_(core_, media_loop_, network_loop_, cache_, identity_->device_id, options.network,
-               log_) {
+      network_(core_, media_loop_, network_loop_, cache_, *identity_, options.network, log_) {
   core_.start(identity_, {network_, get_system_random(), cache_, *transfer_storage_},
               {options.transfer, options.tuning, options.gateway});
 }
@@ -71,12 +62,7 @@ Result<void> EndpointDriver::start(const NetworkOptions& options) {
                                .value();
   network_.handle_pool_map(pool_map);
   if (options.discovers_links) {
-    Result<NetworkChangeSubscription> subscription = NetworkChangeSubscription::open();
-    if (!subscription) return tl::unexpected(subscription.error());
-    discovery_.emplace(
-        network_loop_, std::move(*subscription), options, collect_server_addresses(pool_map),
-        std::bind_front(&LinkManager::set_discovered_links, &get_link_manager()), log_);
-    if (Result<void> result = discovery_->update_links(); !result) return result;
+    if (Result<void> result = network_.start_discovery(); !result) return result;
   }
   disk_thread_.emplace(disk_loop_, "roamlink-disk");
   network_thread_.emplace(network_loop_, "roamlink-net");
@@ -90,7 +76,7 @@ void EndpointDriver::close() {
     media_thread_.reset();
     network_.close();
     network_thread_.reset();
-    discovery_.reset();
+    network_.stop_discovery();
     transfer_storage_.reset();
     disk_thread_.reset();
     identity_.reset();

@@ -8,7 +8,6 @@
 #include "platform/driver/device_network.h"
 #include "platform/driver/file_state_cache.h"
 #include "platform/io/loop_thread.h"
-#include "platform/network/link_discovery.h"
 #include "roamlink/transfer_storage.h"
 
 namespace roamlink {
@@ -49,7 +48,6 @@ class EndpointDriver {
   std::unique_ptr<TransferStorage> transfer_storage_;
   GuardedCore core_;
   DeviceNetwork network_;
-  std::optional<LinkDiscovery> discovery_;
   std::optional<LoopThread> disk_thread_;
   std::optional<LoopThread> network_thread_;
   std::optional<LoopThread> media_thread_;

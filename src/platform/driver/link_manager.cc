@@ -126,9 +126,22 @@ void LinkManager::update_receivers() {
   observer_.handle_links_changed(*links);
 }
 
+bool LinkManager::handle_stun_datagram(LinkId link, const ReceivedDatagram& datagram) {
+  if (datagram.payload.empty() ||
+      classify_datagram(datagram.payload[0]) != DatagramProtocol::kStun) {
+    return false;
+  }
+  // A response leaves when the rest of the batch is delivered.
+  const auto handle_datagram = [&](EndpointCore& /*core*/, TimePoint now) -> Result<bool> {
+    return core_.get_links().handle_stun_datagram({link, datagram.remote}, datagram.payload, now);
+  };
+  return core_.read_core(handle_datagram).value_or(false);
+}
+
 void LinkManager::read_socket(const Receiver& receiver) {
   translated_datagrams_.clear();
   for (ReceivedDatagram datagram : receiver.socket->receive_batch(receive_batch_)) {
+    if (handle_stun_datagram(receiver.link, datagram)) continue;
     datagram.remote = translator_.from_wire_address(datagram.remote, receiver.uses_nat64);
     if (is_server_protocol(datagram.payload)) {
       observer_.handle_server_datagram({receiver.link, datagram.remote}, datagram.payload);

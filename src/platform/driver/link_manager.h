@@ -55,6 +55,8 @@ class LinkManager {
   Result<LinkId> apply_link(EndpointCore& core, OpenLink link, TimePoint now);
   void apply_removal(EndpointCore& core, LinkId id, TimePoint now);
   void update_receivers();
+  /// Returns false if `datagram` is for the core.
+  bool handle_stun_datagram(LinkId link, const ReceivedDatagram& datagram);
   void read_socket(const Receiver& receiver);
 
   GuardedCore& core_;

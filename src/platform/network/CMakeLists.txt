@@ -1,2 +1,2 @@
 pkg_check_modules(mnl REQUIRED IMPORTED_TARGET GLOBAL libmnl)
-roamlink_add_module(platform_network roamlink_platform_io roamlink_wire PkgConfig::mnl)
+roamlink_add_module(platform_network roamlink_crypto roamlink_platform_stream PkgConfig::mnl)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/time_util.h"
 #include "platform/io/clock.h"
@@ -11,13 +12,15 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kFailedProbeInterval = 10s;
 
 }  // namespace
 
 LinkDiscovery::LinkDiscovery(EventLoop& loop, NetworkChangeSubscription subscription,
                              NetworkOptions options, std::vector<SocketAddress> server_addresses,
                              Listener listener, LogFunction log)
-    : subscription_(std::move(subscription)),
+    : loop_(loop),
+      subscription_(std::move(subscription)),
       options_(std::move(options)),
       server_addresses_(std::move(server_addresses)),
       listener_(std::move(listener)),
@@ -39,19 +42,63 @@ Result<void> LinkDiscovery::update_links() {
 
   Result<void> result;
   std::vector<OpenLink> links;
-  for (SelectedLink& selected : select_links(*interfaces, options_, server_addresses_)) {
+  std::vector<SelectedLink> selected_links = select_links(*interfaces, options_, server_addresses_);
+  std::erase_if(address_states_, [&](const auto& entry) {
+    return std::ranges::count(selected_links, entry.first, &SelectedLink::interface_index) == 0;
+  });
+  bool has_deferred_change = false;
+  for (SelectedLink& selected : selected_links) {
+    has_deferred_change |= select_addresses(selected);
     if (Result<OpenLink> link = open_link(std::move(selected))) {
       links.push_back(std::move(*link));
     } else {
       result = tl::unexpected(link.error());
     }
   }
-  if (std::exchange(links_, links) != links) listener_(std::move(links));
+  if (std::exchange(links_, links) != links) listener_.on_links(std::move(links));
   std::erase_if(sockets_, [&](const auto& entry) {
     return std::ranges::count(*interfaces, entry.first.first, &NetworkInterface::index) == 0;
   });
-  if (result) retry_timer_.set_deadline(kNever);
+  if (result && !has_deferred_change) retry_timer_.set_deadline(kNever);
   return result;
+}
+
+bool LinkDiscovery::select_addresses(SelectedLink& link) {
+  AddressState& state = address_states_[link.interface_index];
+  if (state.selector.set_link(link)) start_probe(link.interface_index, state);
+  AddressSelector::Selection selection =
+      state.selector.select_addresses(listener_.has_call_traffic());
+  link.config.addresses = std::move(selection.addresses);
+  return selection.has_deferred_change;
+}
+
+void LinkDiscovery::set_probe_targets(std::vector<ProbeTarget> targets) {
+  if (targets == probe_targets_) return;
+  probe_targets_ = std::move(targets);
+  for (auto& [index, state] : address_states_) start_probe(index, state);
+}
+
+void LinkDiscovery::probe_addresses() {
+  for (auto& [index, state] : address_states_) {
+    if (!state.prober && read_clock() - state.failure_time > kFailedProbeInterval)
+      start_probe(index, state);
+  }
+}
+
+void LinkDiscovery::start_probe(int interface_index, AddressState& state) try {
+  state.prober.reset();
+  const std::vector<SocketAddress> sources = state.selector.list_addresses_to_probe();
+  if (sources.empty()) return;
+  state.prober = std::make_unique<AddressProber>(
+      loop_, interface_index, sources, probe_targets_, [this, &state](ReachabilityMap results) {
+        if (results.empty()) state.failure_time = read_clock();
+        state.selector.set_probe_results(std::move(results));
+        state.prober.reset();
+        update_links_or_log();
+      });
+} catch (const std::system_error& error) {
+  log_(LogLevel::kWarning,
+       fmt::format("cannot test the addresses of interface {}: {}", interface_index, error.what()));
 }
 
 Result<OpenLink> LinkDiscovery::open_link(SelectedLink selected) {

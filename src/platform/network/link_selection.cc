@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <string_view>
-#include <tuple>
 
 namespace roamlink {
 namespace {
@@ -64,34 +63,54 @@ std::optional<LinkKind> find_link_kind(const NetworkInterface& interface,
   return kind_by_name;
 }
 
-std::optional<SocketAddress> select_address(const NetworkInterface& interface, AddressFamily family,
-                                            std::span<const SocketAddress> server_addresses) {
-  const auto get_rank = [&](const InterfaceAddress& entry) {
-    return std::tuple(entry.address.get_scope() == AddressScope::kLinkLocal, entry.is_deprecated,
-                      !has_any_in_subnet(entry, server_addresses),
-                      !has_any_in_subnet(entry, interface.gateways),
-                      entry.address.get_scope() != AddressScope::kGlobal);
-  };
-  const InterfaceAddress* best = nullptr;
-  for (const InterfaceAddress& entry : interface.addresses) {
-    if (entry.address.get_family() != family) continue;
-    if (interface.is_loopback && !has_any_in_subnet(entry, server_addresses)) continue;
-    if (best == nullptr || get_rank(entry) < get_rank(*best)) best = &entry;
+/// Follows rules 2, 3, 7 and 8 of RFC 6724, section 5, with routability before privacy.
+unsigned rank_address(const InterfaceAddress& entry, const NetworkInterface& interface,
+                      std::span<const SocketAddress> server_addresses) {
+  unsigned rank = 0;
+  for (const bool is_worse :
+       {is_link_local(entry.address), entry.is_deprecated,
+        !has_any_in_subnet(entry, server_addresses), !has_any_in_subnet(entry, interface.gateways),
+        entry.address.get_scope() != AddressScope::kGlobal, !entry.is_temporary}) {
+    rank = 2 * rank + (is_worse ? 1 : 0);
   }
-  return best == nullptr ? std::nullopt : std::optional(best->address);
+  return rank;
 }
 
-std::vector<SocketAddress> select_addresses(const NetworkInterface& interface,
-                                            std::span<const SocketAddress> server_addresses) {
-  std::vector<SocketAddress> addresses;
-  for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
-    const std::optional<SocketAddress> address =
-        select_address(interface, family, server_addresses);
-    // Every interface has a link-local IPv6 address, which adds nothing to an IPv4 address.
-    if (address && (addresses.empty() || address->get_scope() != AddressScope::kLinkLocal)) {
-      addresses.push_back(*address);
-    }
+std::vector<RankedAddress> rank_addresses(const NetworkInterface& interface,
+                                          std::span<const SocketAddress> server_addresses) {
+  std::vector<RankedAddress> ranked;
+  for (const InterfaceAddress& entry : interface.addresses) {
+    if (interface.is_loopback && !has_any_in_subnet(entry, server_addresses)) continue;
+    ranked.push_back({entry, rank_address(entry, interface, server_addresses)});
   }
+  // Every interface has a link-local IPv6 address, which adds nothing to another address.
+  const auto is_automatic = [](const RankedAddress& entry) {
+    return entry.address.get_family() == AddressFamily::kIpv6 && is_link_local(entry.address);
+  };
+  if (!std::ranges::all_of(ranked, is_automatic)) std::erase_if(ranked, is_automatic);
+  std::ranges::stable_sort(ranked, {}, &RankedAddress::rank);
+  return ranked;
+}
+
+std::vector<SocketAddress> select_addresses(std::span<const RankedAddress> ranked,
+                                            const NetworkInterface& interface,
+                                            std::span<const SocketAddress> server_addresses) {
+  const auto find_best = [&](AddressFamily family) -> const RankedAddress* {
+    const auto best = std::ranges::find(
+        ranked, family, [](const RankedAddress& entry) { return entry.address.get_family(); });
+    return best == ranked.end() ? nullptr : &*best;
+  };
+  const auto has_route = [&](const RankedAddress* entry) {
+    return entry != nullptr && !is_link_local(entry->address) &&
+           (has_any_in_subnet(*entry, server_addresses) ||
+            has_family(interface.gateways, entry->address.get_family()));
+  };
+  const RankedAddress* const ipv4 = find_best(AddressFamily::kIpv4);
+  const RankedAddress* const ipv6 = find_best(AddressFamily::kIpv6);
+  std::vector<SocketAddress> addresses;
+  // An IPv4 address without a route would only take the place of NAT64.
+  if (ipv4 != nullptr && (has_route(ipv4) || !has_route(ipv6))) addresses.push_back(ipv4->address);
+  if (ipv6 != nullptr) addresses.push_back(ipv6->address);
   return addresses;
 }
 
@@ -132,16 +151,17 @@ std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfa
     const std::optional<LinkKind> kind = find_link_kind(interface, options);
     const Usefulness usefulness =
         kind ? Usefulness::kPhysical : classify_interface(interface, interfaces, server_addresses);
+    std::vector<RankedAddress> ranked = rank_addresses(interface, server_addresses);
     LinkConfig config{
         .name = interface.name,
         .kind = kind.value_or(LinkKind::kWired),
-        .addresses = select_addresses(interface, server_addresses),
+        .addresses = select_addresses(ranked, interface, server_addresses),
         .is_metered = matches_any_pattern(interface.name, options.metered_links),
         .mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(interface.mtu, UINT16_MAX)),
         .is_tunnel = usefulness == Usefulness::kTunnel};
     if (config.addresses.empty()) continue;
-    ranked_links.emplace(usefulness,
-                         SelectedLink{interface.index, std::move(config), interface.gateways});
+    ranked_links.emplace(usefulness, SelectedLink{interface.index, std::move(config),
+                                                  interface.gateways, std::move(ranked)});
   }
   std::vector<SelectedLink> links;
   for (auto& [usefulness, link] : ranked_links) {

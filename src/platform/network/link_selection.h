@@ -12,11 +12,19 @@ namespace roamlink {
 /// Half of the link ids. The rest are for TCP fallback and for the application's links.
 inline constexpr std::size_t kMaxDiscoveredLinkCount = kMaxLinkCount / 2;
 
+struct RankedAddress : InterfaceAddress {
+  unsigned rank = 0;  ///< Lower is preferred. Comparable only within one address family.
+
+  friend bool operator==(const RankedAddress&, const RankedAddress&) = default;
+};
+
 struct SelectedLink {
   int interface_index = 0;
-  /// Each address has port 0.
+  /// Has the addresses to use while nothing is known about their routes, with port 0.
   LinkConfig config;
   std::vector<SocketAddress> gateways;
+  /// Every address that the link may use, by rank.
+  std::vector<RankedAddress> usable_addresses;
 
   friend bool operator==(const SelectedLink&, const SelectedLink&) = default;
 };

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "platform/network/network_interface.h"
 #include "wire/beacon.h"
 
 namespace roamlink {
@@ -88,8 +89,7 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
                                    : duplicate_socket(descriptors[index]);
     if (!socket) return tl::unexpected(socket.error());
     const SocketAddress address = select_advertised_address(socket->get_local_address(), config);
-    if (std::ranges::count(link.config.addresses, address.get_family(),
-                           &SocketAddress::get_family) > 0) {
+    if (has_family(link.config.addresses, address.get_family())) {
       return make_error(ErrorCode::kInvalidArgument, "it has two sockets of one address family");
     }
     link.config.addresses.push_back(address);
@@ -101,18 +101,17 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
 }  // namespace
 
 bool OpenLink::uses_nat64() const {
-  if (config.addresses.size() != 1 || config.is_relay_only) return false;
-  const SocketAddress& address = config.addresses.front();
-  return address.get_family() == AddressFamily::kIpv6 &&
-         (address.get_scope() == AddressScope::kGlobal ||
-          (address.get_scope() == AddressScope::kPrivate && !gateways.empty()));
+  const std::optional<SocketAddress> ipv4 = find_address(AddressFamily::kIpv4);
+  const std::optional<SocketAddress> ipv6 = find_address(AddressFamily::kIpv6);
+  if (!ipv6 || (ipv4 && !is_link_local(*ipv4)) || config.is_relay_only) return false;
+  return ipv6->get_scope() == AddressScope::kGlobal ||
+         (ipv6->get_scope() == AddressScope::kPrivate && !gateways.empty());
 }
 
 LinkConfig OpenLink::get_core_config() const {
   LinkConfig result = config;
-  if (uses_nat64()) {
-    result.addresses.push_back(
-        make_wildcard_address(AddressFamily::kIpv4, config.addresses.front().get_port()));
+  if (const auto ipv6 = find_address(AddressFamily::kIpv6); ipv6 && uses_nat64()) {
+    result.addresses = {*ipv6, make_wildcard_address(AddressFamily::kIpv4, ipv6->get_port())};
   }
   return result;
 }

@@ -31,9 +31,9 @@ struct OpenLink {
   int interface_index = 0;
   std::vector<SocketAddress> gateways;
 
-  /// Returns whether the link has routable IPv6 and no IPv4, so that it tries IPv4 through NAT64.
+  /// Returns whether the link has routable IPv6 and no routable IPv4, so that it tries NAT64.
   [[nodiscard]] bool uses_nat64() const;
-  /// Returns `config`, with a wildcard IPv4 address added for NAT64.
+  /// Returns `config`, with a wildcard as its IPv4 address for NAT64.
   [[nodiscard]] LinkConfig get_core_config() const;
   [[nodiscard]] std::optional<SocketAddress> find_address(AddressFamily family) const;
 

@@ -46,13 +46,20 @@ std::vector<LinkId> LinkTable::get_link_ids() const {
 }
 
 void LinkTable::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
+  has_queued_call_traffic_ |= is_call_traffic(traffic_class);
   Slot& slot = slots_.at(to_underlying(route.link));
   const std::optional<SocketAddress> remote =
       translator_.to_wire_address(route.remote, slot.uses_nat64);
   if (slot.link && remote) slot.link->queue_datagram(*remote, traffic_class, payload);
 }
 
+bool LinkTable::handle_stun_datagram(const Route& route, ByteView datagram, TimePoint now) {
+  std::optional<UdpLink>& link = slots_.at(to_underlying(route.link)).link;
+  return link && link->handle_stun_datagram(route.remote, datagram, now);
+}
+
 TimePoint LinkTable::flush(TimePoint now) {
+  if (std::exchange(has_queued_call_traffic_, false)) call_traffic_time_ = now;
   TimePoint retry_time = kNever;
   for (Slot& slot : slots_) {
     if (slot.link) retry_time = std::min(retry_time, slot.link->flush(now));

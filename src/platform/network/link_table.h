@@ -24,9 +24,14 @@ class LinkTable final : public DatagramSink {
   [[nodiscard]] const OpenLink* find_link(LinkId id) const;
   [[nodiscard]] std::vector<LinkId> get_link_ids() const;
 
+  /// Returns whether a frame or its feedback was sent in the last few seconds.
+  [[nodiscard]] bool has_call_traffic(TimePoint now) const { return now - call_traffic_time_ < 5s; }
+
   void set_translator(AddressTranslator translator) { translator_ = std::move(translator); }
 
   void send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) override;
+  /// See UdpLink::handle_stun_datagram. `route` has the address on the wire.
+  bool handle_stun_datagram(const Route& route, ByteView datagram, TimePoint now);
   /// Writes the queued datagrams. Returns the time at which it must run again, or `kNever`.
   TimePoint flush(TimePoint now);
 
@@ -43,6 +48,8 @@ class LinkTable final : public DatagramSink {
   AddressTranslator translator_;
   std::array<Slot, kMaxPhysicalLinkCount> slots_;
   std::uint64_t removal_count_ = 0;
+  bool has_queued_call_traffic_ = false;
+  TimePoint call_traffic_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

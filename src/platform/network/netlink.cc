@@ -101,8 +101,10 @@ void add_address(const nlmsghdr* message, InterfaceMap& interfaces) {
   const bool is_tentative =
       (header.ifa_flags & (IFA_F_TENTATIVE | IFA_F_OPTIMISTIC)) == IFA_F_TENTATIVE;
   if (!ip || interface == interfaces.end() || is_tentative) return;
+  // For IPv4, the bit of IFA_F_TEMPORARY means a secondary address.
   interface->second.addresses.push_back(
-      {*ip, header.ifa_prefixlen, (header.ifa_flags & IFA_F_DEPRECATED) != 0});
+      {*ip, header.ifa_prefixlen, (header.ifa_flags & IFA_F_DEPRECATED) != 0,
+       header.ifa_family == AF_INET6 && (header.ifa_flags & IFA_F_TEMPORARY) != 0});
 }
 
 void add_route(const nlmsghdr* message, InterfaceMap& interfaces) {

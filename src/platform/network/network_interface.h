@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -8,13 +10,25 @@
 
 namespace roamlink {
 
+[[nodiscard]] inline bool is_link_local(const SocketAddress& address) {
+  return address.get_scope() == AddressScope::kLinkLocal;
+}
+
+[[nodiscard]] inline bool has_family(std::span<const SocketAddress> addresses,
+                                     AddressFamily family) {
+  return std::ranges::count(addresses, family, &SocketAddress::get_family) > 0;
+}
+
 struct InterfaceAddress {
   SocketAddress address;  ///< The port is 0.
   std::uint8_t prefix_length = 0;
   bool is_deprecated = false;
+  bool is_temporary = false;  ///< An IPv6 privacy address (RFC 8981).
 
   /// Returns whether `other` is in the subnet of this address.
   [[nodiscard]] bool has_in_subnet(const SocketAddress& other) const;
+
+  friend bool operator==(const InterfaceAddress&, const InterfaceAddress&) = default;
 };
 
 /// What the kernel reports about one interface.

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/ids.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 
@@ -23,10 +24,30 @@ void UdpLink::queue_datagram(const SocketAddress& remote, TrafficClass traffic_c
                              ByteView payload) {
   SendQueue& queue = queues_.at(to_underlying(remote.get_family()));
   if (queue.socket == nullptr) return;
-  // Expedited forwarding (RFC 3246) selects a priority queue of a Wi-Fi driver.
-  const std::uint8_t type_of_service = traffic_class == TrafficClass::kVoice ? IPTOS_DSCP_EF : 0;
+  DscpPolicy::Decision decision;
+  if (traffic_class == TrafficClass::kVoice && remote.get_scope() != AddressScope::kLoopback) {
+    decision = dscp_policy_.record_voice(remote, read_clock());
+  } else if (is_call_traffic(traffic_class)) {
+    dscp_policy_.record_feedback(remote, read_clock());
+  }
+  const DatagramHeader plain{remote, queue.source};
+  const DatagramHeader marked{remote, queue.source, IPTOS_DSCP_EF};
   SendBatch& batch = traffic_class == TrafficClass::kFile ? queue.bulk : queue.urgent;
-  batch.add_datagram({remote, queue.source, type_of_service}, payload);
+  batch.add_datagram(decision.is_marked ? marked : plain, payload);
+  if (decision.probe) batch.add_datagram(marked, encode_stun_request(*decision.probe));
+}
+
+bool UdpLink::handle_stun_datagram(const SocketAddress& remote, ByteView datagram, TimePoint now) {
+  if (const std::optional<StunTransactionId> id = decode_stun_response(datagram)) {
+    return dscp_policy_.handle_response(remote, *id, now);
+  }
+  std::array<std::uint8_t, kMaxStunResponseSize> buffer{};
+  ByteWriter writer(buffer);
+  if (!write_stun_response(datagram, remote, writer)) return false;
+  if (dscp_policy_.admit_request(remote, now)) {
+    queue_datagram(remote, TrafficClass::kCheck, writer.get_written());
+  }
+  return true;
 }
 
 TimePoint UdpLink::flush(TimePoint now) {

@@ -4,11 +4,16 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "platform/network/dscp_policy.h"
 #include "platform/network/link_sockets.h"
 #include "roamlink/endpoint_options.h"
 #include "roamlink/environment.h"
 
 namespace roamlink {
+
+[[nodiscard]] constexpr bool is_call_traffic(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kFeedback;
+}
 
 /// The send queues of one link's UDP sockets. Not thread-safe.
 ///
@@ -28,6 +33,9 @@ class UdpLink {
 
   /// Drops the datagram if the link has no socket for the family of `remote`.
   void queue_datagram(const SocketAddress& remote, TrafficClass traffic_class, ByteView payload);
+  /// Answers a peer's DSCP probe, or records the answer to this link's. Returns false for any
+  /// other datagram.
+  bool handle_stun_datagram(const SocketAddress& remote, ByteView datagram, TimePoint now);
   /// Returns the time at which `flush` must run again, or `kNever`.
   TimePoint flush(TimePoint now);
 
@@ -47,6 +55,7 @@ class UdpLink {
   OpenLink link_;
   LogFunction log_;
   std::array<SendQueue, 2> queues_;  // By address family.
+  DscpPolicy dscp_policy_;
   TimePoint error_log_time_ = kDistantPast;
   std::size_t failure_count_ = 0;
 };

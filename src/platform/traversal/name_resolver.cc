@@ -1,12 +1,10 @@
 #include "platform/traversal/name_resolver.h"
 
 #include <algorithm>
+#include <future>
 
 #include "platform/io/clock.h"
 #include "platform/io/host_lookup.h"
-#include "platform/io/native_address.h"
-#include "platform/stream/stream_connection.h"
-#include "platform/stream/tcp_socket.h"
 
 namespace roamlink {
 namespace {
@@ -18,7 +16,8 @@ constexpr const char* kNat64DiscoveryName = "ipv4only.arpa";  // RFC 7050.
 
 constexpr Duration kRefreshInterval = 10min;
 constexpr Duration kMinRetryInterval = 5s;
-constexpr Duration kIdentificationTimeout = 2s;
+// Bounds the sockets that one answer can cause.
+constexpr std::size_t kMaxTriedAddressCount = 8;
 
 using MovedAddresses = NameResolver::MovedAddresses;
 
@@ -45,52 +44,75 @@ MovedAddresses decode_moved_addresses(ByteView encoded) {
   return reader.is_complete() ? moved : MovedAddresses();
 }
 
-bool is_server_at_address(const ServerInfo& server, const SocketAddress& address) try {
-  Result<FileDescriptor> socket =
-      connect_tcp_socket(address, make_wildcard_address(address.get_family(), 0), 0);
-  if (!socket) return false;
-  EventLoop loop;
-  Timer timeout(loop, [&] { loop.stop(); });
-  timeout.set_deadline(read_clock() + kIdentificationTimeout);
-  std::optional<StreamConnection> connection;
-  connection.emplace(loop, std::move(*socket), std::nullopt,
-                     encode_stream_preface(server.public_key),
-                     StreamConnection::Listener{.on_frames = [&](auto /*frames*/) { loop.stop(); },
-                                                .on_close =
-                                                    [&] {
-                                                      connection.reset();
-                                                      loop.stop();
-                                                    }});
-  loop.run();
-  return connection && connection->is_established();
-} catch (const std::system_error&) {
-  return false;  // The process has no descriptors left.
-}
+/// The current address of a server, by its signed address. Absent if it answers at none.
+using AddressSearches = std::map<SocketAddress, std::future<std::optional<SocketAddress>>>;
 
-void follow_server(const ServerInfo& server, const std::vector<SocketAddress>& resolved,
-                   MovedAddresses& moved) {
-  for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
-    const std::optional<SocketAddress> original =
-        server.find_address(family, ServerPort::kRegistry);
-    if (!original) continue;
-    const SocketAddress current = moved.contains(*original) ? moved.at(*original) : *original;
-    if (std::ranges::count(resolved, current) > 0) continue;
-    const auto confirmed = std::ranges::find_if(resolved, [&](const SocketAddress& address) {
-      return address.get_family() == family && is_server_at_address(server, address);
-    });
-    if (confirmed != resolved.end()) moved[*original] = *confirmed;
+MovedAddresses apply_searches(AddressSearches searches, MovedAddresses moved) {
+  for (auto& [signed_address, search] : searches) {
+    const std::optional<SocketAddress> address = search.get();
+    if (address == signed_address) {
+      moved.erase(signed_address);
+    } else if (address) {
+      moved[signed_address] = *address;
+    }
   }
+  return moved;
 }
 
-MovedAddresses follow_servers(const ServerIndex& servers, MovedAddresses moved) {
+std::optional<SocketAddress> confirm_address(const ServerInfo& server, const SocketAddress& address,
+                                             const NetworkSnapshot& network) {
+  return find_authentic_address(server, {&address, 1}, Transports::kTcpAndUdp, network);
+}
+
+/// A host in `resolved` gets no data unless it accepts a connection. One that forwards to the
+/// server authenticates too, so `known_address` stays while it works.
+std::optional<SocketAddress> search_address(const ServerInfo& server,
+                                            const SocketAddress& known_address,
+                                            std::vector<SocketAddress> resolved,
+                                            const NetworkSnapshot& network) {
+  resolved.resize(std::min(resolved.size(), kMaxTriedAddressCount));
+  const auto found = find_authentic_address(server, resolved, Transports::kTcp, network);
+  return found && confirm_address(server, known_address, network) ? known_address : found;
+}
+
+/// Returns `moved` without the servers that answer at their signed address.
+MovedAddresses remove_returned_servers(const ServerIndex& servers, const NetworkSnapshot& network,
+                                       const MovedAddresses& moved) {
+  AddressSearches searches;
+  for (const auto& [signed_address, current_address] : moved) {
+    const ServerIndex::Service* const service = servers.find_service(signed_address);
+    if (service == nullptr) continue;
+    searches[signed_address] = std::async(
+        confirm_address, servers.get_servers()[service->server_index], signed_address, network);
+  }
+  return apply_searches(std::move(searches), moved);
+}
+
+MovedAddresses follow_servers(const ServerIndex& servers, const NetworkSnapshot& network,
+                              const MovedAddresses& moved) {
+  AddressSearches searches;
   for (const ServerInfo& server : servers.get_servers()) {
     if (!has_host_name(server)) continue;
     const auto resolved = resolve_host_name(server.host, server.base_port);
-    if (resolved) follow_server(server, *resolved, moved);
     // DNS is down, and every further name would take as long to fail.
     if (!resolved && resolved.error().code == ErrorCode::kUnavailable) break;
+    for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
+      const auto original = server.find_address(family, ServerPort::kRegistry);
+      if (!original || !resolved) continue;
+      const SocketAddress current = moved.contains(*original) ? moved.at(*original) : *original;
+      std::vector<SocketAddress> candidates = *resolved;
+      std::erase_if(candidates,
+                    [=](const auto& address) { return address.get_family() != family; });
+      if (candidates.empty() || std::ranges::count(candidates, current) > 0) continue;
+      searches[*original] =
+          std::async(search_address, server, current, std::move(candidates), network);
+    }
   }
-  return moved;
+  return apply_searches(std::move(searches), moved);
+}
+
+bool needs_nat64_prefix(const NetworkSnapshot& network) {
+  return std::ranges::any_of(network.links, &OpenLink::uses_nat64);
 }
 
 std::optional<Nat64Prefix> discover_nat64_prefix() {
@@ -103,10 +125,12 @@ std::optional<Nat64Prefix> discover_nat64_prefix() {
 
 }  // namespace
 
-NameResolver::NameResolver(EventLoop& loop, StateCache& cache, Listener listener)
+NameResolver::NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdentity& identity,
+                           Listener listener)
     : cache_(cache),
       listener_(std::move(listener)),
       moved_addresses_(decode_moved_addresses(cache.load_value(kCacheKey).value_or(Bytes()))),
+      network_{std::make_shared<const DeviceIdentity>(identity)},
       runner_(loop),
       timer_(loop, [this] { start_resolution(); }) {}
 
@@ -116,8 +140,9 @@ void NameResolver::set_servers(std::shared_ptr<const ServerIndex> servers) {
   timer_.set_deadline(kDistantPast);
 }
 
-void NameResolver::handle_link_change(bool needs_nat64_prefix) {
-  needs_nat64_prefix_ = needs_nat64_prefix;
+void NameResolver::set_links(std::vector<OpenLink> links) {
+  if (links == network_.links) return;
+  network_.links = std::move(links);
   timer_.set_deadline(kDistantPast);
 }
 
@@ -127,30 +152,46 @@ void NameResolver::handle_unanswered_link() {
 
 void NameResolver::start_resolution() {
   is_outdated_ = is_running_;
-  if (is_running_ ||
-      (!needs_nat64_prefix_ && std::ranges::none_of(servers_->get_servers(), has_host_name))) {
+  if (is_running_ || (!needs_nat64_prefix(network_) &&
+                      std::ranges::none_of(servers_->get_servers(), has_host_name))) {
     return;
   }
   start_time_ = read_clock();
   timer_.set_deadline(start_time_ + kRefreshInterval);
-  is_running_ = runner_.start_task(
-      [this, servers = servers_, known = moved_addresses_, needs_prefix = needs_nat64_prefix_] {
-        const auto prefix = needs_prefix ? discover_nat64_prefix() : std::nullopt;
-        return [this, prefix, moved = follow_servers(*servers, known)] {
-          is_running_ = false;
-          nat64_prefix_ = prefix.value_or(nat64_prefix_);
-          if (std::exchange(moved_addresses_, moved) != moved) {
-            cache_.store_value(kCacheKey, encode_moved_addresses(moved));
-          }
-          publish_translator();
-          if (is_outdated_) start_resolution();
+  is_running_ =
+      runner_.start_task([this, servers = servers_, network = network_, known = moved_addresses_] {
+        return [this, moved = remove_returned_servers(*servers, network, known)] {
+          set_moved_addresses(moved);
+          start_lookups();
         };
       });
 }
 
+void NameResolver::start_lookups() {
+  is_running_ = runner_.start_task([this, servers = servers_, network = network_,
+                                    known = moved_addresses_]() mutable {
+    if (needs_nat64_prefix(network)) {
+      network.nat64_prefix = discover_nat64_prefix().value_or(network.nat64_prefix);
+    }
+    return [this, prefix = network.nat64_prefix, moved = follow_servers(*servers, network, known)] {
+      is_running_ = false;
+      network_.nat64_prefix = prefix;
+      set_moved_addresses(moved);
+      if (is_outdated_) start_resolution();
+    };
+  });
+}
+
+void NameResolver::set_moved_addresses(const MovedAddresses& moved) {
+  if (std::exchange(moved_addresses_, moved) != moved) {
+    cache_.store_value(kCacheKey, encode_moved_addresses(moved));
+  }
+  publish_translator();
+}
+
 void NameResolver::publish_translator() {
   AddressTranslator translator;
-  translator.set_nat64_prefix(nat64_prefix_);
+  translator.set_nat64_prefix(network_.nat64_prefix);
   for (const auto& [signed_address, current_address] : moved_addresses_) {
     const ServerIndex::Service* const service = servers_->find_service(signed_address);
     if (service == nullptr) continue;  // A newer pool map has replaced the address.

@@ -6,7 +6,7 @@
 
 #include "base/time_util.h"
 #include "platform/io/background_runner.h"
-#include "platform/network/address_translator.h"
+#include "platform/traversal/server_authentication.h"
 #include "platform/traversal/server_index.h"
 #include "roamlink/environment.h"
 
@@ -16,8 +16,8 @@ namespace roamlink {
 /// prefix. Nothing waits for it: the signed and the cached addresses are used meanwhile.
 /// Used only on its loop's thread.
 ///
-/// A captive portal resolves every name to itself. So a new address is adopted only after the
-/// server's TCP port there has identified that server.
+/// DNS is not trusted. An address is used only if the server authenticates there, and only while it
+/// does not at its signed address on any link.
 class NameResolver {
  public:
   using Listener = std::function<void(AddressTranslator translator)>;
@@ -25,25 +25,28 @@ class NameResolver {
   using MovedAddresses = std::map<SocketAddress, SocketAddress>;
 
   /// References must outlive this object.
-  NameResolver(EventLoop& loop, StateCache& cache, Listener listener);
+  NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdentity& identity,
+               Listener listener);
 
   /// Calls the listener at once, and resolves the names.
   void set_servers(std::shared_ptr<const ServerIndex> servers);
-  /// Resolves the names, since another network may give other answers.
-  void handle_link_change(bool needs_nat64_prefix);
+  /// Resolves the names if `links` differ, since another network may give other answers.
+  void set_links(std::vector<OpenLink> links);
   /// Resolves the names unless that happened recently.
   void handle_unanswered_link();
 
  private:
+  /// Checks the signed addresses of moved servers, which must not wait for DNS, and then resolves.
   void start_resolution();
+  void start_lookups();
+  void set_moved_addresses(const MovedAddresses& moved);
   void publish_translator();
 
   StateCache& cache_;
   Listener listener_;
   std::shared_ptr<const ServerIndex> servers_;
   MovedAddresses moved_addresses_;
-  Nat64Prefix nat64_prefix_;
-  bool needs_nat64_prefix_ = false;
+  NetworkSnapshot network_;
   bool is_running_ = false;
   bool is_outdated_ = false;
   TimePoint start_time_ = kDistantPast;

@@ -136,19 +136,26 @@ std::optional<Mapping> request_mapping(const SocketAddress& local,
   return std::nullopt;  // No thread is available now.
 }
 
-}  // namespace
-
-PortMapper::PortMapper(EventLoop& loop, const OpenLink& link, Listener listener)
-    : local_address_(link.find_address(AddressFamily::kIpv4)),
-      listener_(std::move(listener)),
-      runner_(loop),
-      timer_(loop, [this] { start_request(); }) {
+std::optional<SocketAddress> find_router(const OpenLink& link) {
   const auto gateway = std::ranges::find_if(link.gateways, [](const SocketAddress& address) {
     return address.get_family() == AddressFamily::kIpv4 && !is_wildcard_address(address);
   });
   const bool has_own_router = !link.config.is_tunnel && (link.config.kind == LinkKind::kWifi ||
                                                          link.config.kind == LinkKind::kWired);
-  if (has_own_router && gateway != link.gateways.end()) gateway_ = *gateway;
+  return has_own_router && gateway != link.gateways.end() ? std::optional(*gateway) : std::nullopt;
+}
+
+}  // namespace
+
+PortMapper::PortMapper(EventLoop& loop, const OpenLink& link, Listener listener)
+    : local_address_(link.find_address(AddressFamily::kIpv4)),
+      gateway_(find_router(link)),
+      listener_(std::move(listener)),
+      runner_(loop),
+      timer_(loop, [this] { start_request(); }) {}
+
+bool PortMapper::serves_link(const OpenLink& link) const {
+  return link.find_address(AddressFamily::kIpv4) == local_address_ && find_router(link) == gateway_;
 }
 
 void PortMapper::handle_observed_address(const SocketAddress& address) {

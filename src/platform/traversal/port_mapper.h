@@ -22,6 +22,8 @@ class PortMapper {
   /// it only while it has that IP address. A link that has no
   /// NAT, is not Wi-Fi or wired, or has no IPv4 gateway never sends any.
   void handle_observed_address(const SocketAddress& address);
+  /// Returns whether `link` has the IPv4 address and the router of this mapping.
+  [[nodiscard]] bool serves_link(const OpenLink& link) const;
 
  private:
   void start_request();

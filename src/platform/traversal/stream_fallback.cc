@@ -6,6 +6,8 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kStreamLinkSuffix = "/tcp";
+// The time for which TCP sends may go unanswered before the link's addresses are suspected.
+constexpr Duration kStreamResponseTimeout = 2s;
 
 FramePriority get_priority(TrafficClass traffic_class) {
   switch (traffic_class) {
@@ -37,11 +39,14 @@ StreamFallback::StreamFallback(EventLoop& loop, TraversalHost& host, OpenLink li
       host_(host),
       link_(std::move(link)),
       is_enabled_(is_enabled),
-      timer_(loop, [this] { update_state(); }) {
-  link_.sockets.clear();  // They must not be closed on this thread.
-}
+      timer_(loop, [this] { update_state(); }) {}
 
 StreamFallback::~StreamFallback() { close_tunnel(); }
+
+void StreamFallback::set_link(OpenLink link) {
+  link_ = std::move(link);
+  if (stream_link_) handle_datagrams({});
+}
 
 void StreamFallback::handle_udp_request(const SocketAddress& remote, TimePoint send_time) {
   const ServerIndex::Service* const service = host_.get_servers().find_service(remote);
@@ -100,6 +105,7 @@ void StreamFallback::handle_datagrams(std::span<const ReceivedDatagram> datagram
     if (!id) return;
     stream_link_ = *id;
   }
+  if (!datagrams.empty()) unanswered_send_time_ = kNever;
   host_.deliver_datagrams(*stream_link_, datagrams);
 }
 
@@ -107,6 +113,11 @@ void StreamFallback::send_datagram(const SocketAddress& remote, TrafficClass tra
                                    ByteView payload, TimePoint queue_time) {
   const ServerIndex::Service* const service = host_.get_servers().find_service(remote);
   if (service == nullptr || !tunnel_) return;
+  unanswered_send_time_ = std::min(unanswered_send_time_, queue_time);
+  if (queue_time - unanswered_send_time_ > kStreamResponseTimeout) {
+    unanswered_send_time_ = queue_time;
+    host_.handle_unanswered_link();
+  }
   tunnel_->send_datagram(host_.get_servers().get_servers()[service->server_index], remote,
                          service->channel, get_priority(traffic_class), payload, queue_time);
 }
@@ -115,7 +126,7 @@ void StreamFallback::close_tunnel() {
   if (stream_link_) host_.remove_stream_link(*stream_link_);
   stream_link_.reset();
   tunnel_.reset();
-  close_time_ = kNever;
+  close_time_ = unanswered_send_time_ = kNever;
 }
 
 }  // namespace roamlink

@@ -35,12 +35,15 @@ class StreamFallback {
   /// How long both links exist, so that UDP paths have leases before the TCP paths end.
   static constexpr Duration kOverlap = 2s;
 
-  /// Without `is_enabled`, only reports unanswered links. References must outlive this object.
+  /// Without `is_enabled`, only reports unanswered links. `link` has no sockets. References must
+  /// outlive this object.
   StreamFallback(EventLoop& loop, TraversalHost& host, OpenLink link, bool is_enabled);
   StreamFallback(const StreamFallback&) = delete;
   StreamFallback& operator=(const StreamFallback&) = delete;
   ~StreamFallback();
 
+  /// Applies a change of the UDP link. Established connections stay.
+  void set_link(OpenLink link);
   /// Records a registry request or a bind request that left on the UDP link at `send_time`.
   void handle_udp_request(const SocketAddress& remote, TimePoint send_time);
   /// Records a response of the registry or relay protocol on the UDP link.
@@ -63,6 +66,7 @@ class StreamFallback {
   bool is_enabled_;
   UdpBlockDetector detector_;
   TimePoint close_time_ = kNever;
+  TimePoint unanswered_send_time_ = kNever;  ///< The first send since the tunnel last received.
   std::optional<StreamTunnel> tunnel_;
   std::optional<LinkId> stream_link_;
   Timer timer_;
