@@ -6,7 +6,7 @@ import random
 
 from call_checks import assert_call_continues
 
-from lab import Nat
+from lab import Fleet, Nat
 
 
 @contextlib.contextmanager
@@ -41,3 +41,17 @@ def add_remote_peer(fleet):
 
 def get_link_names(phone):
     return sorted(link["name"] for link in phone.run_command("status")["links"])
+
+
+def create_named_fleet(lab, name_server):
+    """Start dual-stack servers with the host names server1.test and so on."""
+
+    def publish_names(servers):
+        name_server.serve(
+            {f"{server.name}.test": [server.wired.ipv4, server.wired.ipv6] for server in servers}
+        )
+        return [f"{server.name}.test" for server in servers]
+
+    fleet = Fleet(lab, get_hosts=publish_names)
+    fleet.start_servers()
+    return fleet

@@ -8,9 +8,9 @@ from ipaddress import IPv4Address, IPv6Network
 
 import pytest
 from call_checks import assert_call_continues, kill_servers
-from network_checks import add_remote_peer, assert_call_and_files_continue
+from network_checks import add_remote_peer, assert_call_and_files_continue, create_named_fleet
 
-from lab import Fleet, wait_until
+from lab import wait_until
 from lab.fleet import SERVER_PORT
 from lab.services import NameServer, start_nat64_gateway
 
@@ -31,20 +31,6 @@ needs_tayga = pytest.mark.skipif(
     not (shutil.which("tayga", path="/usr/sbin") and os.access("/dev/net/tun", os.W_OK)),
     reason="needs the package tayga and access to /dev/net/tun",
 )
-
-
-def create_named_fleet(lab, name_server):
-    """Start dual-stack servers with the host names server1.test and so on."""
-
-    def publish_names(servers):
-        name_server.serve(
-            {f"{server.name}.test": [server.wired.ipv4, server.wired.ipv6] for server in servers}
-        )
-        return [f"{server.name}.test" for server in servers]
-
-    fleet = Fleet(lab, get_hosts=publish_names)
-    fleet.start_servers()
-    return fleet
 
 
 def start_nat64_with_dns64(lab):

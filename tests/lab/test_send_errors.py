@@ -7,7 +7,8 @@ import time
 
 import pytest
 from call_checks import assert_call_continues, print_gaps, wait_for_direct_path
-from network_checks import (
+from lab.services import NameServer
+from network_checks import create_named_fleet, (
     add_remote_peer,
     assert_call_and_files_continue,
     assert_file_arrives,
@@ -78,7 +79,8 @@ def test_persistent_error_fails_only_its_link_and_is_logged(lab, fleet, faults, 
     assert_call_continues(call)
 
 
-def test_ipv4_error_leaves_ipv6_of_the_same_link_working(lab, fleet, faults):
+def test_ipv4_error_leaves_ipv6_of_the_same_link_working(lab, faults):
+    fleet = create_named_fleet(lab, NameServer(lab))  # Its servers also have IPv6 addresses.
     bob = fleet.add_phone("bob", lte=lab.add_lte(ipv6=True))
     alice = fleet.add_phone("alice", wifi=lab.add_wifi(ipv6=True), start=False)
     faults.start_phone(alice)
