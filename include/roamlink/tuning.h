@@ -7,7 +7,8 @@ namespace roamlink {
 /// How frames are sent while the active path works. Every mode rescues frames after a failure.
 /// journal/redundancy.md has the gap and the bytes of each.
 enum class RedundancyMode : std::uint8_t {
-  /// Copies frames to a standby only as often as the gap and on-time targets require.
+  /// Copies frames to a standby that has spare budget, where a failure would otherwise cost more
+  /// than the gap target. A copy carries the frame's fallback payload if it has one.
   kAdaptive,
   /// Sends no copies. Saves bytes but lengthens gaps; for links that are billed by the byte.
   kSinglePath,
@@ -17,6 +18,10 @@ enum class RedundancyMode : std::uint8_t {
   /// Repeats the previous frame in each packet. Repairs single losses but not a path failure; for
   /// one lossy link with spare capacity.
   kRepeatPrevious,
+  /// As kAdaptive, but ignores fallback payloads.
+  kFullCopies,
+  /// As kFullCopies, but copies one frame in `max_gap_frames` + 1.
+  kSparseCopies,
 };
 
 enum class FileCongestionControl : std::uint8_t {
@@ -35,9 +40,12 @@ struct Tuning {
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
   /// changed. Turn off only to measure its gain; see journal/overload.md.
   bool pairs_frames = true;
-  /// Skips one or two frames in three while a crew's links have a queue after one of them has
-  /// changed. Turn off only to measure its gain; see journal/overload.md.
-  bool thins_frames = true;
+  /// Refuses whole talkspurts when a link cannot carry all at their minimum bitrate. Turn off only
+  /// to measure its gain; see journal/link-budget.md.
+  bool refuses_talkspurts = true;
+  /// Traffic that moves to a link starts at its minimum bitrate. Turn off only to measure its gain;
+  /// see journal/link-budget.md.
+  bool starts_low = true;
   /// Checks every pair every 2.5 s with no budget, as ICE agents do. Finds a better path sooner,
   /// but floods shared links. For experiments only; see journal/check-budget.md.
   bool checks_all_pairs = false;

@@ -3,12 +3,14 @@
 namespace roamlink::sim {
 
 void read_tuning(TableReader& reader, Tuning& tuning) {
-  constexpr std::array<std::string_view, 4> kRedundancyModeNames = {
-      "adaptive", "single_path", "always_duplicate", "repeat_previous"};
+  constexpr std::array<std::string_view, 6> kRedundancyModeNames = {
+      "adaptive",        "single_path", "always_duplicate",
+      "repeat_previous", "full_copies", "sparse_copies"};
   reader.read_choice("redundancy_mode", tuning.redundancy_mode, kRedundancyModeNames);
   reader.read("max_gap_frames", tuning.max_gap_frames);
   reader.read("pairs_frames", tuning.pairs_frames);
-  reader.read("thins_frames", tuning.thins_frames);
+  reader.read("refuses_talkspurts", tuning.refuses_talkspurts);
+  reader.read("starts_low", tuning.starts_low);
   reader.read("checks_all_pairs", tuning.checks_all_pairs);
   reader.read("waits_for_registry", tuning.waits_for_registry);
   reader.read("skips_leases", tuning.skips_leases);

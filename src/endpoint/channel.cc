@@ -29,7 +29,7 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
       peer_serial_(handshake.peer_certificate.serial),
       protector_(std::move(handshake.protector)),
       paths_(context, peer, protector_, std::move(handshake.paths), now),
-      frame_sender_(paths_, calls_, sessions.frames, arrivals_, sessions.events, context.tuning),
+      frame_sender_(paths_, calls_, sessions.frames, arrivals_, sessions.events, context),
       frame_receiver_(paths_, calls_, arrivals_, sessions.events),
       file_channel_(sessions.peer_name, paths_, context.links, sessions.owner) {
   if (handshake.direct_route) {
@@ -89,7 +89,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
 
   const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, now);
   RealtimePayload reply;
-  if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
+  if (candidates) paths_.set_peer_candidates(std::move(*candidates));
   if (call_list) {
     calls_.handle_peer_list(*call_list, now);
     announce_calls(now);
@@ -101,7 +101,6 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (!payload->frames.empty()) record_voice_activity(now);
   const Arrival arrival = paths_.record_arrival(packet.link, packet.source, payload->sender_link);
   arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival, now);
-  if (!payload->frames.empty()) paths_.record_frame_arrival(arrival, send_time, now);
   if (payload->is_urgent) paths_.record_urgent_arrival(arrival, now);
   paths_.handle_answers(*payload, send_time, now);
   if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
@@ -120,7 +119,7 @@ void Channel::announce_calls(TimePoint now) {
 void Channel::update_selection(TimePoint now) {
   if (!paths_.update_selection(get_demand(now), now)) return;
   has_new_selection_ = true;
-  frame_sender_.request_review();
+  frame_sender_.request_reevaluation();
 }
 
 void Channel::send_frames(TimePoint now) {
@@ -133,7 +132,7 @@ bool Channel::advance(TimePoint now) {
   frame_sender_.handle_timeouts(now);
   update_selection(now);
   if (frame_receiver_.advance(now)) {
-    frame_sender_.request_review();
+    frame_sender_.request_reevaluation();
     update_selection(now);
   }
   frame_sender_.send_frames(frame_receiver_.get_peer_activity(), now);

@@ -57,12 +57,28 @@ Result<CallId> Connection::open_call(const CallOptions& options, TimePoint now) 
 
 Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOptions options,
                                     TimePoint now) {
-  if (channel_) {
-    channel_->prefetch_state();
-    channel_->record_voice_activity(now);
-  }
+  if (channel_) channel_->prefetch_state();
   frames_.drop_expired_frames(calls_, now);
-  return frames_.submit_frame(call, payload, options, now);
+  return frames_.validate_frame(payload, options).map([&] {
+    const CallRate::Context context{call.id, call.entry.options, context_.events,
+                                    context_.paths.random};
+    const float share = get_share(now);
+    const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
+    if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),
+                               now)) {
+      ++call.next_sequence;
+      ++call.stats.submitted_frame_count;
+      ++call.stats.refused_frame_count;
+      return;
+    }
+    if (channel_) channel_->record_voice_activity(now);
+    frames_.submit_frame(call, payload, options, now);
+  });
+}
+
+float Connection::get_share(TimePoint now) const {
+  const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr;
+  return active == nullptr ? kMinimumBitrateShare : active->get_share(now);
 }
 
 void Connection::set_retained(bool is_retained) {
@@ -143,7 +159,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
   if (!set) return;
   if (channel_ && context_.paths.tuning.waits_for_registry) {
-    channel_->get_paths().set_peer_candidates(std::move(*set), now);
+    channel_->get_paths().set_peer_candidates(std::move(*set));
     return;
   }
   // The record may be from another start of the peer, so its addresses are only hints.

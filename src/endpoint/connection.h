@@ -62,6 +62,8 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
   [[nodiscard]] Result<void> send_frame(CallState& call, ByteView payload, FrameOptions options,
                                         TimePoint now);
+  /// Returns the share of the budgets on the active path, or that of the minimum bitrate.
+  [[nodiscard]] float get_share(TimePoint now) const;
   /// Sets whether transfers use the connection.
   void set_retained(bool is_retained);
   void close(CloseReason reason, TimePoint now);

@@ -69,9 +69,6 @@ void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   session_connection_count_ -= entry.has_sessions ? 1 : 0;
   entry.has_sessions = connection.has_sessions();
   session_connection_count_ += entry.has_sessions ? 1 : 0;
-  call_connection_count_ -= entry.has_calls ? 1 : 0;
-  entry.has_calls = !connection.get_calls().is_empty();
-  call_connection_count_ += entry.has_calls ? 1 : 0;
   timers_.set_timeout(index, connection.is_finished() ? kNever : timeout);
   if (connection.is_finished()) {
     by_peer_.erase(connection.get_peer());

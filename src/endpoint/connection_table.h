@@ -22,7 +22,6 @@ class ConnectionTable {
 
   [[nodiscard]] std::size_t get_count() const { return by_serial_.size(); }
   [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
-  [[nodiscard]] std::size_t count_call_peers() const { return call_connection_count_; }
   /// Returns all connections, oldest first.
   [[nodiscard]] std::vector<Connection*> list_connections() const;
 
@@ -63,7 +62,6 @@ class ConnectionTable {
     std::unique_ptr<Connection> connection;  ///< Null if the entry is free.
     bool is_requested = false;
     bool has_sessions = false;
-    bool has_calls = false;
   };
 
   template <typename Map, typename Key>
@@ -85,7 +83,6 @@ class ConnectionTable {
   TimerHeap timers_;
   std::vector<std::uint32_t> requested_indices_;
   std::size_t session_connection_count_ = 0;
-  std::size_t call_connection_count_ = 0;
   std::uint32_t last_serial_ = 0;
 };
 

@@ -101,6 +101,8 @@ void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   }
   if (link != nullptr) remove_link(id, now);
   links_.add_link(id, config, now);
+  // The sessions of every device that loses one network may move to the same new one.
+  if (has_sessions_ && tuning_.starts_low) links_.find_link(id)->budget.restart(now, now);
   has_link_change_ = true;
 }
 
@@ -184,7 +186,6 @@ void Device::advance(TimePoint now) {
     gateway_.advance(now);
     process_candidate_change(now);
     connections_.advance(now);
-    path_context_.is_in_group = is_in_group();
     publisher_.advance(now);
     transfers_.advance(now);
     if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {

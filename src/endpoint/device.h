@@ -42,7 +42,6 @@ class Device : private PeerConnector, private GatewayHost {
  private:
   Result<void> retain_peer(std::string_view peer, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
-  [[nodiscard]] bool is_in_group() const { return connections_.count_call_peers() > 1; }
   [[nodiscard]] bool needs_path(DeviceId peer, TimePoint now) const override;
   void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
                           TimePoint now) override;

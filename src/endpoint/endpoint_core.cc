@@ -130,9 +130,11 @@ std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint 
   return open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
 }
 
-Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint /*now*/) const {
-  return find_open_call(implementation_->get_connections(), call).map([](const OpenCall& open) {
-    return open.call.entry.options.max_bitrate;
+Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint now) const {
+  return find_open_call(implementation_->get_connections(), call).map([now](const OpenCall& open) {
+    const CallOptions& options = open.call.entry.options;
+    return allocate_bitrate(open.connection.get_share(now), options.min_bitrate,
+                            options.max_bitrate);
   });
 }
 

@@ -26,7 +26,7 @@ constexpr std::uint8_t kMaxUnansweredCount = 3;
 
 void increment_count(std::uint8_t& count) { count += count < UINT8_MAX ? 1 : 0; }
 
-Duration get_response_timeout(const PathEstimate& estimate) {
+Duration get_response_timeout(const DelayEstimator& estimate) {
   if (!estimate.is_measured()) return std::max(kInitialResponseTimeout, estimate.get_rtt() * 3 / 2);
   return estimate.get_reply_timeout() + estimate.get_rtt() / 8 + kResponseMargin;
 }
@@ -45,7 +45,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   if (path.challenge_timeout != kNever) return;
   path.awaited_challenge_time = now;
   path.challenge_timeout = now + get_response_timeout(path.estimate) +
-                           (path.is_near_congestion(now) ? kQueueAllowance : Duration{}) +
+                           (path.is_congested(now) ? kQueueAllowance : Duration{}) +
                            (payload.allows_deferral || !fails_fast_ ? kMaxDeferral : Duration{});
   timeout_ = std::min(timeout_, path.challenge_timeout);
 }
@@ -60,21 +60,21 @@ void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, Time
   if (is_due || may_lapse) attach_challenge(path, payload, now);
 }
 
-bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTime send_time,
-                                       TimePoint now) {
+Path* ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTime send_time,
+                                        TimePoint now) {
   const auto pending = std::ranges::find(pending_, response.token, &PendingChallenge::token);
-  if (pending == pending_.end()) return false;
+  if (pending == pending_.end()) return nullptr;
   const PendingChallenge challenge = *pending;
   pending_.erase(pending);
   if (pending_.empty() && pending_.capacity() > kMaxIdleCapacity) pending_.shrink_to_fit();
   Path* path = table_.find_path(challenge.path);
-  if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return false;
+  if (path == nullptr || now - challenge.send_time > kChallengeLifetime) return nullptr;
 
-  PathEstimate& estimate = path->estimate;
-  const std::optional<Duration> delay = clock_.record_outbound(
-      challenge.send_time, send_time - response.delay, table_.get_baseline(*path));
-  if (response.delay == Duration{}) estimate.add_rtt_sample(now - challenge.send_time, now);
-  if (delay) path->record_delay(*delay, now);
+  DelayEstimator& estimate = path->estimate;
+  const bool is_immediate = response.delay == Duration{};
+  add_delay_sample(*path, clock_, table_.get_baseline(*path), challenge.send_time,
+                   send_time - response.delay,
+                   is_immediate ? std::optional(now - challenge.send_time) : std::nullopt, now);
   estimate.decay_loss();
 
   const TimePoint expiry_time =
@@ -86,7 +86,7 @@ bool ChallengeTracker::handle_response(const ChallengeResponse& response, PeerTi
   path->unanswered_challenge_count = path->remote->unanswered_challenge_count = 0;
   path->challenge_timeout = kNever;
   update_timeout();
-  return true;
+  return path;
 }
 
 bool ChallengeTracker::handle_timeouts(TimePoint now) {

@@ -23,8 +23,9 @@ class ChallengeTracker {
   /// `is_in_doubt` and unanswered media may soon suspend it.
   void attach_renewal(Path& path, RealtimePayload& payload, TimePoint now, bool is_in_doubt);
   /// Grants the lease of the path that `response` answers, whichever path it arrived on.
-  /// `send_time` is the timestamp of its packet. Returns false if no such challenge is pending.
-  bool handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);
+  /// `send_time` is the timestamp of its packet. Returns that path, or null if no such challenge is
+  /// pending.
+  Path* handle_response(const ChallengeResponse& response, PeerTime send_time, TimePoint now);
   /// With `fails_fast`, timeouts are short, and one of them instead of two makes a path overdue.
   void set_fails_fast(bool fails_fast) { fails_fast_ = fails_fast; }
   /// Counts overdue responses, and returns whether there were any.

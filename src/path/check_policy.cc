@@ -62,16 +62,15 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
           ? escalate_purpose(CheckPurpose::kExploration)
           : CheckPurpose::kExploration;
   const bool is_local = path.priority == PairPriority::kHigh || !path.local->reaches_pool();
-  return {is_local ? plan_exploration(path) : defer_after_disturbance(plan_exploration(path)),
-          purpose};
+  return {is_local ? plan_exploration(path) : defer_after_move(plan_exploration(path)), purpose};
 }
 
-TimePoint CheckPolicy::defer_after_disturbance(TimePoint time) const {
+TimePoint CheckPolicy::defer_after_move(TimePoint time) const {
   // A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
   if (demand_.needs_path && selector_.is_recovering())
-    return std::max(time, table_.get_disturbance_time() + kRelayRecoveryTime);
+    return std::max(time, selector_.get_move_time() + kRelayRecoveryTime);
   return std::max(time,
-                  table_.get_disturbance_time() +
+                  selector_.get_move_time() +
                       (demand_.has_media() ? kBusyExplorationDelay : kSilentExplorationDelay));
 }
 
@@ -110,7 +109,7 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
 PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_))
-    return {path.is_overdue() ? defer_after_disturbance(plan_retry(path, demand_)) : kNever};
+    return {path.is_overdue() ? defer_after_move(plan_retry(path, demand_)) : kNever};
   // Any local link may be the one that has failed, so each of them tries.
   if (demand_.needs_path && selector_.is_recovering() && path.get_lease().has_unanswered_media()) {
     return {path.challenge_time + get_backoff(kValidationBackoff, path.unanswered_challenge_count),
@@ -124,7 +123,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
   const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
   if (is_spare)
-    return {demand_.is_talking ? time : defer_after_disturbance(time),
+    return {demand_.is_talking ? time : defer_after_move(time),
             escalate_purpose(CheckPurpose::kExploration)};
   return {time, escalate_purpose(CheckPurpose::kValidation)};
 }

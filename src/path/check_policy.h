@@ -43,8 +43,8 @@ class CheckPolicy {
   [[nodiscard]] PlannedCheck plan_selected_check(const Path& path) const;
   [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
-  /// Postpones an optional check until a storm has passed.
-  [[nodiscard]] TimePoint defer_after_disturbance(TimePoint time) const;
+  /// Postpones an optional check until the traffic that moved with this connection has settled.
+  [[nodiscard]] TimePoint defer_after_move(TimePoint time) const;
   /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
   [[nodiscard]] CheckPurpose escalate_purpose(CheckPurpose purpose) const;
 

@@ -108,7 +108,7 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   const bool is_heard = now - link.receive_time < kRecentReceptionAge ||
-                        now - link.congestion_time < kCongestionHoldTime;
+                        link.budget.is_congested(now) || link.overload.is_overloaded(now);
   const bool is_rare = is_heard || is_gateway_link(link.get_id());
   if (now - link.probe_time < (is_rare ? kHeardProbeInterval : kMinProbeInterval)) return;
   link.probe_time = now;

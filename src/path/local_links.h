@@ -9,13 +9,12 @@
 #include "base/time_util.h"
 #include "base/token_bucket.h"
 #include "directory/directory_client.h"
+#include "link/link_budget.h"
+#include "link/overload_detector.h"
 #include "roamlink/link.h"
 #include "wire/candidate_set.h"
 
 namespace roamlink {
-
-/// For this long after a queue was measured, silence is more likely the queue than a failure.
-inline constexpr Duration kCongestionHoldTime = 700ms;
 
 /// A link of this device, with the state that all connections share.
 struct LocalLink {
@@ -34,8 +33,8 @@ struct LocalLink {
   TimePoint probe_time = kDistantPast;
   TimePoint poll_time = kDistantPast;
   TimePoint spare_probe_time = kDistantPast;
-  /// When a path of any connection on this link last measured a queue.
-  TimePoint congestion_time = kDistantPast;
+  LocalBudget budget;
+  OverloadDetector overload;
   /// Limits the bytes of all checks except renewals and those of connections that carry voice.
   TokenBucket check_budget{1, 1};
 
@@ -72,24 +71,6 @@ class LocalLinks {
   /// Returns when a link was last removed, fell silent or lost its NAT mappings, or replaced the
   /// last silent link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
-
-  /// Returns the mean difference in transit time between consecutive packets of frames that cross
-  /// the Internet, from the times in which no link had been lost.
-  [[nodiscard]] Duration get_steady_jitter() const { return steady_jitter_; }
-  void add_jitter_sample(Duration difference) {
-    // One stall must not count as jitter.
-    constexpr Duration kMaxDifference = 15ms;
-    constexpr int kSampleCount = 32;
-    steady_jitter_ += (std::min(difference, kMaxDifference) - steady_jitter_) / kSampleCount;
-  }
-
-  /// Records that a connection saw a link fail at `time`, and returns the latest such time of all
-  /// connections. A crew shares its towers; the many peers of a dispatcher do not.
-  [[nodiscard]] TimePoint share_disturbance(TimePoint time) {
-    constexpr std::size_t kMaxCrewConnectionCount = 32;
-    if (connection_count_ > kMaxCrewConnectionCount) return time;
-    return disturbance_time_ = std::max(disturbance_time_, time);
-  }
 
   /// Returns when a binding was last replaced on a link whose addresses had not changed.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
@@ -147,8 +128,6 @@ class LocalLinks {
   /// When a link on which only peers were heard is examined again.
   TimePoint evidence_timeout_ = kNever;
   TimePoint loss_time_ = kDistantPast;
-  Duration steady_jitter_ = 2ms;
-  TimePoint disturbance_time_ = kDistantPast;
   TimePoint rebind_time_ = kDistantPast;
 };
 

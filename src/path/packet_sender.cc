@@ -60,8 +60,29 @@ class PacketSender::Packet {
   ByteWriter writer_;
 };
 
+void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
+  if (path.estimate.is_local()) return;
+  const Duration excess = rtt - path.estimate.get_base_rtt();
+  overload_.record_round_trip(excess, now);
+  path.local->overload.record_round_trip(excess, now);
+}
+
+void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
+  overload_.record_late_packet(now);
+  link.overload.record_late_packet(now);
+}
+
+TimePoint PacketSender::reserve_control(const LocalLink& link, TimePoint now) {
+  if (!is_overloaded(link, now)) return now;
+  const TimePoint time = control_time_ + (has_voice_ ? KNOB_MS(CV, 500) : KNOB_MS(CS, 4000));
+  if (time > now) return std::min(time, now + KNOB_MS(CV, 500));
+  return control_time_ = now;
+}
+
 std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePayload& payload,
                                                          TimePoint now) {
+  // An urgent challenge is answered several times.
+  if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
   Packet packet(*path.local, payload, now);
   return send_on_path(path, packet, now);
 }

@@ -23,7 +23,6 @@ struct PathContext {
   RandomSource& random;
   DirectoryClient& directory;
   LocalLinks& links;
-  bool is_in_group = false;  ///< Whether the device has calls with several peers.
 };
 
 /// Returns the bytes that IP, UDP, the relay and packet protection add to a payload on `path`.
@@ -37,12 +36,22 @@ class PacketSender {
       : context_(context), peer_(peer), protector_(protector) {}
 
   [[nodiscard]] const PathContext& get_context() const { return context_; }
+  [[nodiscard]] DeviceId get_peer() const { return peer_; }
   [[nodiscard]] std::uint64_t get_next_realtime_number() const {
     return protector_.get_next_packet_number(PacketSpace::kRealtime);
   }
 
   /// Sets whether every call has a deadline that suits a path too slow for ordinary voice.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
+
+  /// Sets whether either end talks, which gives control packets a larger part of a full link.
+  void set_has_voice(bool has_voice) { has_voice_ = has_voice; }
+  /// Records that the answer to a packet on `path` took `rtt`.
+  void record_round_trip(const Path& path, Duration rtt, TimePoint now);
+  void record_late_frame(LocalLink& link, TimePoint now);
+  /// Admits one packet that is neither media nor an answer, and returns `now`; or returns when to
+  /// try again. Such packets are limited only while `link` or the way to the peer is overloaded.
+  [[nodiscard]] TimePoint reserve_control(const LocalLink& link, TimePoint now);
 
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);
@@ -61,12 +70,18 @@ class PacketSender {
  private:
   class Packet;
 
+  [[nodiscard]] bool is_overloaded(const LocalLink& link, TimePoint now) const {
+    return overload_.is_overloaded(now) || link.overload.is_overloaded(now);
+  }
   std::optional<std::uint64_t> send_on_path(Path& path, Packet& packet, TimePoint now);
   void send_addressed(const LocalLink& link, Packet& packet, TimePoint now);
 
   const PathContext& context_;
   DeviceId peer_;
   PacketProtector& protector_;
+  OverloadDetector overload_;
+  TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
+  bool has_voice_ = false;
   std::uint8_t addressed_count_ = 0;
   bool has_long_deadline_ = false;
 };

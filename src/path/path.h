@@ -4,9 +4,10 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "link/link_budget.h"
+#include "path/clock_offset.h"
 #include "path/lease.h"
 #include "path/local_links.h"
-#include "path/path_estimate.h"
 #include "roamlink/status.h"
 
 namespace roamlink {
@@ -29,7 +30,6 @@ struct RemoteCandidate {
   /// If `kind` is kRelay: the last challenge from any local link, and how many are unanswered.
   TimePoint challenge_time = kDistantPast;
   std::uint8_t unanswered_challenge_count = 0;
-  TimePoint congestion_time = kDistantPast;
 };
 
 /// How likely a direct pair is to work and to be needed, which sets how often it is checked.
@@ -54,7 +54,8 @@ struct Path {
   TimePoint overdue_time = kNever;
   TimePoint overdue_send_time = kNever;
   Lease direct_lease;
-  PathEstimate estimate;
+  DelayEstimator estimate;
+  LinkBudget budget;  ///< Of whatever bottleneck the path crosses, usually the peer's link.
 
   /// When the checker first saw the path; `kNever` before that.
   TimePoint creation_time = kNever;
@@ -104,24 +105,22 @@ struct Path {
            (remote->link != other.remote->link && other.remote->link_kind != LinkKind::kWired);
   }
 
-  /// Returns when a queue was last measured at either end.
-  [[nodiscard]] TimePoint get_congestion_time() const {
-    return std::max(local->congestion_time, remote->congestion_time);
+  [[nodiscard]] PathBaseline get_baseline() const {
+    return {estimate.get_pool_delay(), estimate.get_lowest_rtt()};
   }
-  [[nodiscard]] bool is_near_congestion(TimePoint now) const {
-    return now - get_congestion_time() < kCongestionHoldTime;
+  [[nodiscard]] PathBudgets get_budgets() {
+    return {budget, estimate.is_local() ? nullptr : &local->budget};
   }
-
-  /// Records the one-way delay of a packet on this path.
-  void record_delay(Duration delay, TimePoint now) {
-    estimate.add_delay_sample(delay, now);
-    if (estimate.is_congested() || estimate.is_return_congested()) record_congestion(now);
+  /// Returns the lower share of the path's and the local link's budgets.
+  [[nodiscard]] float get_share(TimePoint now) const {
+    const float share = budget.get_share(now);
+    return estimate.is_local() ? share : std::min(share, local->budget.get_share(now));
   }
-
-  void record_congestion(TimePoint now) const {
-    remote->congestion_time = now;
-    // A wired link has thousands of peers, one of which is always congested.
-    if (local->config.kind != LinkKind::kWired) local->congestion_time = now;
+  /// Returns whether either budget has just met a queue.
+  [[nodiscard]] bool is_congested(TimePoint now) const {
+    return budget.is_congested(now) ||
+           ((local->budget.is_congested(now) || local->overload.is_overloaded(now)) &&
+            !estimate.is_local());
   }
 
   /// Records that the peer answered a packet that was sent at `send_time`.
@@ -138,5 +137,16 @@ struct Path {
     overdue_send_time = send_time;
   }
 };
+
+/// Tells `clock` and the estimate of `path` that a packet sent at `send_time` arrived at
+/// `arrival_time`. `rtt` is that of its answer, if the peer did not delay it.
+inline void add_delay_sample(Path& path, ClockOffset& clock, const PathBaseline& baseline,
+                             TimePoint send_time, PeerTime arrival_time,
+                             std::optional<Duration> rtt, TimePoint now) {
+  const std::optional<Duration> delay = clock.record_outbound(send_time, arrival_time, baseline);
+  if (!delay) return;
+  path.estimate.add_sample(
+      {send_time, arrival_time.since_origin - send_time.time_since_epoch(), *delay, rtt}, now);
+}
 
 }  // namespace roamlink

@@ -107,17 +107,18 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     // A challenge of the same binding from another link may have been sent in this loop.
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
-    const bool is_congested = due.path->is_near_congestion(now);
+    const bool is_congested = due.path->is_congested(now);
     const bool is_exempt =
         !is_congested && (demand.has_voice || challenge_count_ < kInitialChallengeCount);
     const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
     if (is_congested && check.purpose == CheckPurpose::kExploration)
-      check.time = std::max(check.time, due.path->get_congestion_time() + kCongestionHoldTime);
+      check.time = std::max(check.time, now + kCongestedSearchDelay);
     if (is_budgeted && due.path->local->reaches_pool())
       check.time = std::max(check.time, announcement_end_time_);
     if (is_budgeted && check.time <= now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
+    if (check.time <= now) check.time = sender_.reserve_control(*due.path->local, now);
     if (check.time <= now) {
       send_challenge(*due.path, demand.needs_path && may_have_lost_answer(*due.path), now);
     } else {
@@ -154,9 +155,8 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))
     probe_links(demand.has_voice, now);
-  const bool is_congested = std::ranges::any_of(table_.get_paths(), [now](const Path& path) {
-    return now - path.remote->congestion_time < kCongestionHoldTime;
-  });
+  const bool is_congested = std::ranges::any_of(
+      table_.get_paths(), [now](const Path& path) { return path.budget.is_congested(now); });
   if (demand.needs_path && is_congested && search_round_count_ == 0) {
     // The answers are probably waiting in a queue, which more checks would lengthen.
     search_time_ = now + kCongestedSearchDelay;
@@ -192,7 +192,8 @@ void PathChecker::search_for_voice(TimePoint now) {
     // itself.
     if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
     for (const bool is_relayed : {true, false}) {
-      if (Path* path = select_search_path(*link, is_relayed, now))
+      Path* path = select_search_path(*link, is_relayed, now);
+      if (path != nullptr && sender_.reserve_control(*link, now) <= now)
         send_challenge(*path, /*is_urgent=*/true, now);
     }
   }
@@ -208,13 +209,14 @@ void PathChecker::search_in_background(TimePoint now) {
         (!is_final && link->reserve_check(/*is_optional=*/false, now) > now))
       continue;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, /*is_urgent=*/false, now);
+    if ((is_direct && sender_.reserve_control(*link, now) <= now) || (is_final && path != nullptr))
+      send_challenge(*path, /*is_urgent=*/false, now);
     if (!is_direct || is_final) request_challenge(*link, now);
   }
 }
 
 void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
-  if (!link.reaches_pool()) return;
+  if (!link.reaches_pool() || sender_.reserve_control(link, now) > now) return;
   RealtimePayload payload{.requests_challenge = true};
   announcer_.attach_all_state(payload, now);
   sender_.send_addressed_realtime(link, payload, now);

@@ -12,8 +12,8 @@ constexpr Duration kMaxLeaseSilence = 8s;
 // A peer that is heard while its answers are lost, as through a dead relay, still has a path. The
 // limit lets a call that works in only one direction close within 40 s.
 constexpr Duration kMaxOneWayEvidence = 3s;
-// While a route carries a talkspurt, its packets are at most this far apart.
-constexpr Duration kMaxFrameSpacing = 90ms;
+// The failure of a local link is known this soon after traffic has left it.
+constexpr Duration kMaxMoveDuration = 1s;
 
 }  // namespace
 
@@ -39,7 +39,6 @@ TimePoint PathManager::get_hold_start_time() const {
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
-  table_.mark_disturbance(context_.links.get_loss_time());
   announcer_.handle_candidate_change(change, now);
   if (change == CandidateChange::kReachability) checker_.handle_new_link(now);
 }
@@ -49,9 +48,9 @@ void PathManager::handle_link_event(const LocalLink& link) {
   checker_.restart_search();
 }
 
-void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
+void PathManager::set_peer_candidates(CandidateSet set) {
   if (set.version <= table_.get_remote_set().version) return;
-  if (table_.set_remote_candidates(std::move(set))) table_.mark_disturbance(now);
+  table_.set_remote_candidates(std::move(set));
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
@@ -72,25 +71,6 @@ Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketA
   return arrival;
 }
 
-void PathManager::record_frame_arrival(const Arrival& arrival, PeerTime send_time, TimePoint now) {
-  if (arrival != frame_arrival_) {
-    if (now - frame_arrival_time_ < kMaxFrameSpacing) return;  // A copy over a standby.
-    frame_arrival_ = arrival;
-    inbound_queue_ = {};
-  }
-  frame_arrival_time_ = now;
-  const bool has_queue =
-      inbound_queue_.add_sample(now.time_since_epoch() - send_time.since_origin, now);
-  const std::optional<Duration> difference = inbound_queue_.get_last_difference();
-  const Path* active = selector_.get_active();
-  if (difference && !table_.is_disturbed(now) && active != nullptr && !active->estimate.is_local())
-    context_.links.add_jitter_sample(*difference);
-  if (!has_queue) return;
-  for (Path& path : table_.get_paths()) {
-    if (arrival.has_links_of(path)) path.record_congestion(now);
-  }
-}
-
 void PathManager::record_urgent_arrival(const Arrival& arrival, TimePoint now) {
   for (Path& path : table_.get_paths()) {
     if (arrival.has_links_of(path)) path.urgent_arrival_time = now;
@@ -103,7 +83,11 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
   receive_time_ = now;
   if (payload.acknowledgement) announcer_.handle_acknowledgement(*payload.acknowledgement);
   for (const ChallengeResponse& response : payload.responses) {
-    if (!challenges_.handle_response(response, send_time, now)) continue;
+    Path* path = challenges_.handle_response(response, send_time, now);
+    if (path == nullptr) continue;
+    if (response.delay == Duration{})
+      sender_.record_round_trip(*path, path->estimate.get_latest_rtt(), now);
+    update_budgets(*path, now);
     evidence_time_ = now;
     are_leases_revoked_ = false;
     selector_.invalidate_selection();
@@ -121,6 +105,10 @@ void PathManager::record_timeout(Path& path, TimePoint send_time, TimePoint now)
   const bool was_overdue = path.is_overdue();
   path.record_timeout(send_time, now);
   if (path.is_overdue() != was_overdue) selector_.invalidate_selection();
+}
+
+void PathManager::record_late_frame(LinkId id, TimePoint now) {
+  if (LocalLink* link = context_.links.find_link(id)) sender_.record_late_frame(*link, now);
 }
 
 void PathManager::probe_link(LinkId id, TimePoint now) {
@@ -151,6 +139,7 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   }
   demand_ = demand;
   sender_.set_has_long_deadline(demand.delay_limit > kDefaultFrameDeadline);
+  sender_.set_has_voice(demand.has_voice);
   challenges_.set_fails_fast(demand.needs_path);
   if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();
   if (context_.tuning.skips_leases) {
@@ -158,13 +147,21 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   }
   if (!selector_.update_selection(demand, now)) return false;
   checker_.invalidate_plan();
-  // In a crew, a failover is the first sign of a tower failure, before any link is known to be
-  // lost.
-  if (context_.is_in_group) {
-    table_.mark_disturbance(selector_.get_uplink_failover_time());
-    table_.mark_disturbance(context_.links.share_disturbance(table_.get_disturbance_time()));
-  }
+  if (context_.tuning.starts_low) restart_budgets(now);
   return true;
+}
+
+void PathManager::restart_budgets(TimePoint now) {
+  Path* active = selector_.get_active();
+  const std::optional<PathSelector::Move>& move = selector_.get_move();
+  if (active == nullptr || !move || now - move->time > kMaxMoveDuration) return;
+  active->budget.restart(move->time, now);
+  // Only the loss of a local link moves the traffic of all connections.
+  const bool has_lost_link =
+      std::ranges::none_of(context_.links.get_links(), [&](const LocalLink* link) {
+        return link->generation == move->local_generation && !link->is_silent();
+      });
+  if (has_lost_link) active->local->budget.restart(context_.links.get_loss_time(), now);
 }
 
 void PathManager::send_checks(TimePoint now) {

@@ -6,7 +6,6 @@
 
 #include "path/challenge_tracker.h"
 #include "path/clock_offset.h"
-#include "path/inbound_queue_detector.h"
 #include "path/packet_sender.h"
 #include "path/path_checker.h"
 #include "path/path_selector.h"
@@ -36,12 +35,6 @@ class PathManager {
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
   /// Returns whether the last `update_selection` was told of sessions.
   [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
-  [[nodiscard]] Duration get_steady_jitter() const { return context_.links.get_steady_jitter(); }
-  /// Returns whether the device has calls with several peers.
-  [[nodiscard]] bool is_in_group() const { return context_.is_in_group; }
-  /// Returns whether the device has calls with several peers and no transfer to this one. A queue
-  /// after a link change then comes from the voice of a crew that moved together.
-  [[nodiscard]] bool is_crew_call() const { return context_.is_in_group && !demand_.has_transfers; }
   /// Returns when the peer last answered anything, or when the sessions started if that is later.
   [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
   /// Returns the evidence time or, up to a few seconds later, when the peer was last heard.
@@ -55,16 +48,13 @@ class PathManager {
   /// Checks the failed paths of `link` again, because the system reported a change of it.
   void handle_link_event(const LocalLink& link);
   /// Applies `set` unless a newer one is known.
-  void set_peer_candidates(CandidateSet set, TimePoint now);
+  void set_peer_candidates(CandidateSet set);
   /// Adds `address` as a candidate, on `link` or, if that is null, on every link that can reach it.
   void add_hint(const SocketAddress& address, LocalLink* link);
 
   /// Describes the arrival of an authenticated packet. A new direct source becomes a candidate.
   [[nodiscard]] Arrival record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
                                        LinkId sender_link);
-  /// Records the timestamp of a packet with frames. Crewmates share their links, so a queue on its
-  /// way is probably also on the way back.
-  void record_frame_arrival(const Arrival& arrival, PeerTime send_time, TimePoint now);
   /// Records which links still work for a peer that doubts its paths.
   void record_urgent_arrival(const Arrival& arrival, TimePoint now);
   /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
@@ -86,6 +76,15 @@ class PathManager {
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);
   void record_timeout(Path& path, TimePoint send_time, TimePoint now);
+  /// Applies the samples that were just added to the estimate of `path` to its budgets.
+  void update_budgets(Path& path, TimePoint now) {
+    roamlink::update_budgets(path.get_budgets(), path.estimate, sender_.get_peer(),
+                             demand_.delay_limit, now);
+  }
+  /// Records that a frame arrived on the local link `id` after its deadline.
+  void record_late_frame(LinkId id, TimePoint now);
+  /// Polls a relay on the links that could take over from one that has failed.
+  void probe_spare_links(TimePoint now) { context_.links.probe_spare_links(now); }
   /// Proves the bindings of the local link `id`.
   void probe_link(LinkId id, TimePoint now);
   /// Challenges `path` soon, unless that was done within the last RTT.
@@ -101,6 +100,8 @@ class PathManager {
 
  private:
   void revoke_stale_leases(TimePoint now);
+  /// Restarts the budgets of the active path, to which a failure has moved the traffic.
+  void restart_budgets(TimePoint now);
 
   const PathContext& context_;
   PathTable table_;
@@ -115,9 +116,6 @@ class PathManager {
   TimePoint evidence_time_;
   TimePoint receive_time_ = kDistantPast;
   bool are_leases_revoked_ = false;
-  Arrival frame_arrival_;  ///< The route that `inbound_queue_` watches.
-  TimePoint frame_arrival_time_ = kDistantPast;
-  InboundQueueDetector inbound_queue_;
 };
 
 }  // namespace roamlink

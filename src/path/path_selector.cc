@@ -1,6 +1,7 @@
 #include "path/path_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -11,6 +12,8 @@ constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kFailoverDelay = 60ms;
 // An overdue path stays active this long while no other path is confirmed.
 constexpr Duration kMaxOverdueDuration = 200ms;
+// A longer recovery is no loss burst: a link may have moved to another network under its path.
+constexpr Duration kMinInterruption = 400ms;
 // A path replaces a healthy active one only if it is this much cheaper and answered this recently.
 constexpr Duration kSwitchHysteresis = 10ms;
 constexpr Duration kMaxAnswerAge = 5s;
@@ -86,11 +89,13 @@ Path* PathSelector::find_cheapest_eligible_path(TimePoint now, const Predicate& 
 }
 
 Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
-  const PathEstimate& estimate = path.estimate;
+  drop_removed_paths();
+  const DelayEstimator& estimate = path.estimate;
   const Duration delay_without_queue = estimate.get_optimistic_delay(now) + kTypicalJitter;
   // The queue that a check met long ago says nothing about the path now.
-  const Duration delay = estimate.is_outdated(now) ? delay_without_queue
-                                                   : estimate.get_delay() + estimate.get_jitter();
+  const Duration delay = now - estimate.get_sample_time() > kMaxAnswerAge
+                             ? delay_without_queue
+                             : estimate.get_delay() + estimate.get_jitter();
   const auto loss_cost =
       std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
   Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
@@ -132,6 +137,7 @@ PathSelector::Paths PathSelector::get_link_pair_paths(TimePoint now,
 }
 
 PathSelector::Paths PathSelector::get_fallback_paths(TimePoint now) const {
+  drop_removed_paths();
   Paths paths;
   for (Path& path : table_.get_paths()) {
     const bool has_just_failed = path.is_overdue() && path.overdue_time >= get_recovery_time();
@@ -156,6 +162,16 @@ PathSelector::Paths PathSelector::get_fallback_paths(TimePoint now) const {
   return paths;
 }
 
+void PathSelector::resolve_paths() const {
+  resolved_revision_ = table_.get_revision();
+  if (active_ != nullptr) active_ = table_.find_path(active_id_);
+  standbys_.clear();
+  for (const PathId id : standby_ids_) {
+    Path* standby = table_.find_path(id);
+    if (standby != nullptr && active_ != nullptr) standbys_.push_back(standby);
+  }
+}
+
 bool PathSelector::is_selection_current(const PathDemand& demand, TimePoint now) const {
   if (table_revision_ != table_.get_revision() || now >= std::min(review_time_, failover_time_) ||
       demand != demand_) {
@@ -173,7 +189,7 @@ bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
   review_time_ = now + kReviewInterval;
   failover_time_ = kNever;
   if (last_failure_ && now - last_failure_->time > kFailureMemory) last_failure_.reset();
-  if (active_ != nullptr) active_ = table_.find_path(active_id_);
+  drop_removed_paths();
   select_active(now);
   was_active_healthy_ = active_ != nullptr && active_->is_healthy(now);
   select_standbys(now);
@@ -212,7 +228,7 @@ void PathSelector::recover_active(TimePoint now) {
            path.answered_send_time >= recovery_->failure_time;
   };
   if (active_ != nullptr && is_confirmed(*active_)) {
-    recovery_.reset();
+    end_recovery(now);
     return;
   }
   Path* confirmed = find_cheapest_eligible_path(now, is_confirmed);
@@ -229,7 +245,7 @@ void PathSelector::recover_active(TimePoint now) {
   }
   if (confirmed != nullptr) {
     switch_active(confirmed, now);
-    recovery_.reset();
+    end_recovery(now);
     return;
   }
   if (active_ != nullptr && active_->is_overdue() && active_->was_answered()) {
@@ -239,10 +255,17 @@ void PathSelector::recover_active(TimePoint now) {
   switch_active(find_cheapest_eligible_path(now, has_lease), now);
 }
 
+void PathSelector::end_recovery(TimePoint now) {
+  const bool was_interrupted = now - get_recovery_time() > kMinInterruption;
+  if (was_interrupted && has_confirmed_path_before() && get_move_time() < now)
+    move_ = Move{now, active_->local->generation};
+  recovery_.reset();
+}
+
 void PathSelector::improve_active(TimePoint now) {
   Path* cheapest = find_cheapest_eligible_path(now, [&](const Path& path) {
     // A path over the same radios has the same queue, even if it has not been measured there.
-    const bool shares_queue = &path != active_ && active_->estimate.is_congested() &&
+    const bool shares_queue = &path != active_ && active_->estimate.has_queue() &&
                               !path.avoids_radio_link(*active_) && path.is_relayed();
     return path.is_healthy(now) && !shares_queue;
   });
@@ -271,12 +294,19 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
       }
     }
   }
+  if (path != nullptr && active_ != nullptr && path->has_same_links(*active_))
+    path->budget = active_->budget;
   active_ = path;
-  if (path != nullptr) active_id_ = path->id;
+  if (path == nullptr) return;
+  active_id_ = path->id;
+  const std::pair links(path->local->generation, path->remote->link);
+  const auto previous_links = std::exchange(active_links_, links);
+  if (recovery_ && has_confirmed_path_before() && previous_links && previous_links != links)
+    move_ = Move{now, previous_links->first};
 }
 
 bool PathSelector::has_independent_standby() const {
-  return !standbys_.empty() && !standbys_.front()->uses_neighbor() &&
+  return !get_standbys().empty() && !standbys_.front()->uses_neighbor() &&
          standbys_.front()->avoids_radio_link(*active_);
 }
 
@@ -314,11 +344,13 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
 
 void PathSelector::select_standbys(TimePoint now) {
   standbys_.clear();
+  standby_ids_.clear();
   while (active_ != nullptr && standbys_.size() < kMaxStandbyCount) {
     Path* standby =
         find_cheapest_path(table_, [&](const Path& path) { return get_standby_cost(path, now); });
     if (standby == nullptr) break;
     standbys_.push_back(standby);
+    standby_ids_.push_back(standby->id);
   }
   for (Path& path : table_.get_paths()) path.role = PathRole::kOther;
   for (Path* standby : standbys_) standby->role = PathRole::kStandby;

@@ -36,14 +36,19 @@ class PathSelector {
  public:
   using Paths = absl::InlinedVector<Path*, 3>;
 
+  /// A failure has made the traffic leave a pair of links, or has interrupted it.
+  struct Move {
+    TimePoint time;
+    std::uint32_t local_generation = 0;  ///< Of the link that it used before.
+  };
+
   /// `follows_peer` is true at one end of a connection. That end prefers the paths that its peer
   /// keeps, so that one exchange renews the leases of both directions.
   PathSelector(const PathTable& table, bool follows_peer, TimePoint now)
       : table_(table), follows_peer_(follows_peer), recovery_(Recovery{now, kDistantPast}) {}
 
   /// Selects again if the table, the health of a selected path or `demand` changed, or if the
-  /// selection is old. The getters below are valid only until the table changes.
-  /// Returns whether it selected.
+  /// selection is old. Returns whether it selected.
   bool update_selection(const PathDemand& demand, TimePoint now);
   /// Makes the next `update_selection` select, because a path gained or lost its lease or health.
   void invalidate_selection() { review_time_ = kDistantPast; }
@@ -51,9 +56,15 @@ class PathSelector {
   void restart_recovery(TimePoint now);
 
   /// Returns the path that carries voice, or null if no path has a lease.
-  [[nodiscard]] Path* get_active() const { return active_; }
+  [[nodiscard]] Path* get_active() const {
+    drop_removed_paths();
+    return active_;
+  }
   /// Returns healthy paths that are as independent of the active one as possible, best first.
-  [[nodiscard]] const Paths& get_standbys() const { return standbys_; }
+  [[nodiscard]] const Paths& get_standbys() const {
+    drop_removed_paths();
+    return standbys_;
+  }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
@@ -71,10 +82,8 @@ class PathSelector {
   [[nodiscard]] TimePoint get_failover_time() const {
     return last_failure_ ? last_failure_->time : kDistantPast;
   }
-  /// As above, but ignores paths within a local network, whose losses say nothing about a tower.
-  [[nodiscard]] TimePoint get_uplink_failover_time() const {
-    return last_failure_ && !last_failure_->is_local ? last_failure_->time : kDistantPast;
-  }
+  [[nodiscard]] const std::optional<Move>& get_move() const { return move_; }
+  [[nodiscard]] TimePoint get_move_time() const { return move_ ? move_->time : kDistantPast; }
   /// Returns when the selection changes if nothing is answered, or `kNever`.
   [[nodiscard]] TimePoint get_next_timeout() const { return failover_time_; }
 
@@ -99,10 +108,8 @@ class PathSelector {
   struct Failure {
     FailureDomains domains;
     TimePoint time;
-    bool is_local;
 
-    explicit Failure(const Path& path)
-        : domains(path), time(path.overdue_send_time), is_local(path.estimate.is_local()) {}
+    explicit Failure(const Path& path) : domains(path), time(path.overdue_send_time) {}
   };
 
   /// Returns the path with the lowest `get_cost` among those that satisfy `is_eligible`, or null.
@@ -110,6 +117,13 @@ class PathSelector {
   [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now,
                                                   const Predicate& is_eligible) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
+  /// Forgets the selected paths that the table has removed since the last call.
+  void drop_removed_paths() const {
+    if (resolved_revision_ != table_.get_revision()) resolve_paths();
+  }
+  void resolve_paths() const;
+  /// Ends the recovery, and records a move if it has changed the links or interrupted the traffic.
+  void end_recovery(TimePoint now);
   void select_active(TimePoint now);
   void recover_active(TimePoint now);
   void improve_active(TimePoint now);
@@ -120,9 +134,15 @@ class PathSelector {
   const PathTable& table_;
   bool follows_peer_;
   PathDemand demand_;
-  Path* active_ = nullptr;
+  // Only the ids outlive a change of the table.
   PathId active_id_{};
-  Paths standbys_;
+  absl::InlinedVector<PathId, 3> standby_ids_;
+  mutable Path* active_ = nullptr;
+  mutable Paths standbys_;
+  mutable std::uint32_t resolved_revision_ = 0;
+  /// The links of the last active path.
+  std::optional<std::pair<std::uint32_t, LinkId>> active_links_;
+  std::optional<Move> move_;
   std::optional<Recovery> recovery_;
   std::optional<Failure> last_failure_;
   bool was_active_healthy_ = false;

@@ -60,7 +60,7 @@ void PathTable::remove_candidates(const Predicate& should_remove) {
   ++revision_;
 }
 
-bool PathTable::set_remote_candidates(CandidateSet set) {
+void PathTable::set_remote_candidates(CandidateSet set) {
   for (LinkCandidates& link : set.links) {
     const LinkCandidates* known = link.is_unchanged ? remote_set_.find_link(link.id) : nullptr;
     if (known == nullptr) continue;
@@ -76,16 +76,6 @@ bool PathTable::set_remote_candidates(CandidateSet set) {
     const LinkCandidates* previous = remote_set_.find_link(candidate.link);
     return previous != nullptr && previous->host_addresses != link->host_addresses;
   });
-  const bool has_lost_link =
-      std::ranges::any_of(remote_set_.links,
-                          [&](const LinkCandidates& link) {
-                            const LinkCandidates* current = set.find_link(link.id);
-                            return !link.is_silent &&
-                                   (current == nullptr || current->is_silent ||
-                                    current->host_addresses != link.host_addresses ||
-                                    has_new_mapping(link, *current));
-                          }) ||
-      std::ranges::all_of(remote_set_.links, &LinkCandidates::is_silent);
   remote_set_ = std::move(set);
   for (const LinkCandidates& link : remote_set_.links) {
     for (const RelayBinding& binding : link.bindings) {
@@ -100,7 +90,6 @@ bool PathTable::set_remote_candidates(CandidateSet set) {
   }
   for (const auto& candidate : candidates_) describe_remote_link(*candidate);
   update_pairs();
-  return has_lost_link;
 }
 
 void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate) {

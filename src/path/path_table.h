@@ -29,30 +29,13 @@ class PathTable {
   void set_arrival_links(LinkId local, LinkId remote) { arrival_links_ = {local, remote}; }
   /// Returns the baseline of a round trip that left over `path` and that this packet completes.
   [[nodiscard]] PathBaseline get_baseline(const Path& path) const {
-    PathBaseline baseline = path.estimate.get_baseline();
+    PathBaseline baseline = path.get_baseline();
     baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link);
     return baseline;
   }
 
-  /// Returns when either end last lost or changed a link, as `mark_disturbance` recorded it.
-  [[nodiscard]] TimePoint get_disturbance_time() const { return disturbance_time_; }
-  /// Returns whether the remaining links may still be full from the last disturbance.
-  [[nodiscard]] bool is_disturbed(TimePoint now) const {
-    constexpr Duration kDisturbanceMemory = 15s;
-    return now - disturbance_time_ < kDisturbanceMemory;
-  }
-  /// Returns the first of the disturbances that have followed each other closely up to the last.
-  [[nodiscard]] TimePoint get_disturbance_onset_time() const { return onset_time_; }
-  void mark_disturbance(TimePoint time) {
-    // The system's report of a link failure comes up to this long after the failure was noticed.
-    constexpr Duration kMaxEpisodeGap = 5s;
-    if (time > disturbance_time_ + kMaxEpisodeGap) onset_time_ = time;
-    disturbance_time_ = std::max(disturbance_time_, time);
-  }
-
-  /// Replaces the announced candidates with those of `set`. Returns whether the peer has lost a
-  /// link or its addresses.
-  bool set_remote_candidates(CandidateSet set);
+  /// Replaces the announced candidates with those of `set`.
+  void set_remote_candidates(CandidateSet set);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);
@@ -85,8 +68,6 @@ class PathTable {
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
   std::pair<LinkId, LinkId> arrival_links_;
-  TimePoint disturbance_time_ = kDistantPast;
-  TimePoint onset_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

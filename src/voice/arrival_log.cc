@@ -1,11 +1,14 @@
 #include "voice/arrival_log.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
 
 constexpr std::uint64_t kWindowMask = (std::uint64_t{1} << kFeedbackWindowSize) - 1;
+// The sender takes the least delay of this many packets for the queue.
+constexpr std::ptrdiff_t kMaxRouteSampleCount = 3;
 
 }  // namespace
 
@@ -22,12 +25,13 @@ void ArrivalLog::record_packet(std::uint64_t number, bool has_frames, const Arri
   }
   if (!has_frames) return;
   ++unreported_count_;
-  auto* sample = std::ranges::find(samples_, arrival, &Sample::arrival);
-  if (sample != samples_.end()) {
-    *sample = {arrival, number, now};
-  } else if (samples_.size() < kMaxArrivalCount) {
-    samples_.push_back({arrival, number, now});
+  const auto route_count = std::ranges::count(samples_, arrival, &Sample::arrival);
+  if (route_count == kMaxRouteSampleCount) {
+    samples_.erase(std::ranges::find(samples_, arrival, &Sample::arrival));
+  } else if (samples_.size() == kMaxArrivalCount) {
+    samples_.erase(samples_.begin());
   }
+  samples_.push_back({arrival, number, now});
 }
 
 Feedback ArrivalLog::make_feedback(TimePoint now) {
@@ -39,6 +43,7 @@ Feedback ArrivalLog::make_feedback(TimePoint now) {
           {static_cast<std::uint8_t>(largest_number - sample.number), now - sample.time});
     }
   }
+  feedback.reception = std::exchange(reception_, std::nullopt);
   samples_.clear();
   unreported_count_ = 0;
   return feedback;

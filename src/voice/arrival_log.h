@@ -16,6 +16,8 @@ class ArrivalLog {
   void record_packet(std::uint64_t number, bool has_frames, const Arrival& arrival, TimePoint now);
   /// Returns the number of packets with frames since the last `make_feedback`.
   [[nodiscard]] std::uint32_t get_unreported_count() const { return unreported_count_; }
+  /// Makes `report` part of the next feedback.
+  void set_reception(const ReceptionReport& report) { reception_ = report; }
   [[nodiscard]] Feedback make_feedback(TimePoint now);
 
  private:
@@ -28,7 +30,8 @@ class ArrivalLog {
   std::uint64_t number_limit_ = 0;  ///< One more than the largest number.
   std::uint32_t missing_mask_ = 0;
   std::uint32_t unreported_count_ = 0;
-  absl::InlinedVector<Sample, kMaxArrivalCount> samples_;  ///< The newest of each route.
+  absl::InlinedVector<Sample, 3> samples_;  ///< The newest few of each route.
+  std::optional<ReceptionReport> reception_;
 };
 
 }  // namespace roamlink

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "path/duration_estimator.h"
+#include "link/duration_estimator.h"
 
 namespace roamlink {
 
@@ -14,21 +14,22 @@ class Cadence {
   /// Returns `kNever` outside a talkspurt.
   [[nodiscard]] TimePoint get_overdue_time(Duration margin) const {
     if (!is_in_talkspurt_) return kNever;
-    return frame_time_ + packet_span_ + interval_.get_mean() + 4 * interval_.get_deviation() +
-           margin;
+    return frame_time_ + (precedes_pair_ ? 2 : 1) * interval_.get_mean() +
+           4 * interval_.get_deviation() + margin;
   }
 
   /// `is_consecutive` is false if frames were lost since the last call. `age` is how long the frame
-  /// waited at its sender, which sends two frames per packet at times.
-  void record_frame(bool is_consecutive, TimePoint now, Duration age = {}) {
+  /// waited at its sender. `precedes_pair` says that the next frame waits for its successor.
+  void record_frame(bool is_consecutive, TimePoint now, Duration age = {},
+                    bool precedes_pair = false) {
     // Opus packets hold at most 120 ms, so a longer interval is a pause. Frames that were submitted
     // together count as one.
     const Duration interval = now - age - origin_time_;
     if (is_consecutive && interval > Duration{} && interval <= 130ms)
       interval_.add_sample(interval);
-    packet_span_ = now == frame_time_ ? packet_span_ + interval : Duration{};
     origin_time_ = now - age;
     frame_time_ = now;
+    precedes_pair_ = precedes_pair;
     is_in_talkspurt_ = true;
   }
 
@@ -43,9 +44,9 @@ class Cadence {
 
   DurationEstimator interval_ = make_initial_estimator();
   TimePoint frame_time_ = kDistantPast;
-  TimePoint origin_time_ =
-      kDistantPast;         ///< When the last frame would have come, had it not waited.
-  Duration packet_span_{};  ///< From the oldest to the newest frame of the last packet.
+  /// When the last frame would have come, had it not waited.
+  TimePoint origin_time_ = kDistantPast;
+  bool precedes_pair_ = false;
   bool is_in_talkspurt_ = false;
 };
 

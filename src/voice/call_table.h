@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "voice/cadence.h"
+#include "voice/call_rate.h"
 #include "voice/event_queue.h"
 #include "voice/reorder_buffer.h"
 #include "wire/call_list.h"
@@ -35,9 +36,11 @@ struct CallState {
   TimePoint last_submit_time = kDistantPast;
   /// Consecutive frames that a working path could not have delivered in time.
   std::uint32_t infeasible_frame_count = 0;
-  std::uint8_t skip_count = 0;  ///< How many of the next frames are skipped, in an overload.
+  bool defers_next_frame = false;  ///< The next frame waits for its successor.
+  CallRate rate;
 
   Cadence receive_cadence;
+  TimePoint report_time = kDistantPast;  ///< Of the last ReceptionReport.
   ReorderBuffer reorder_buffer{stats};
 
   [[nodiscard]] bool is_connecting() const {

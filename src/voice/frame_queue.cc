@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -12,12 +13,12 @@ constexpr std::size_t kMaxPendingFrameCount = 512;
 
 }  // namespace
 
-Result<void> FrameQueue::submit_frame(CallState& call, ByteView payload, FrameOptions options,
-                                      TimePoint now) {
-  if (payload.size() > kMaxFrameSize) {
+Result<void> FrameQueue::validate_frame(ByteView payload, const FrameOptions& options) const {
+  const std::size_t size = std::max(payload.size(), options.fallback_payload.size());
+  if (size > kMaxFrameSize) {
     return make_error(
         ErrorCode::kLimitExceeded,
-        fmt::format("frame size {} exceeds the limit of {} bytes", payload.size(), kMaxFrameSize));
+        fmt::format("frame size {} exceeds the limit of {} bytes", size, kMaxFrameSize));
   }
   if (frames_.size() >= kMaxPendingFrameCount) {
     return make_error(ErrorCode::kLimitExceeded,
@@ -25,6 +26,16 @@ Result<void> FrameQueue::submit_frame(CallState& call, ByteView payload, FrameOp
                                   "limit; submit frames at a lower rate",
                                   frames_.size()));
   }
+  return {};
+}
+
+void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOptions& options,
+                              TimePoint now) {
+  // A second encoding that is not smaller saves nothing.
+  const ByteView fallback =
+      options.fallback_payload.size() < payload.size() ? options.fallback_payload : ByteView{};
+  const bool is_deferred = std::exchange(call.defers_next_frame, false) &&
+                           call.send_cadence.is_in_talkspurt() && !options.ends_talkspurt;
   const Duration age = std::clamp(options.age, Duration{}, 2 * kMaxFrameDeadline);
   call.last_submit_time = std::max(call.last_submit_time, now - age);
   call.send_cadence.record_frame(true, now);
@@ -35,8 +46,9 @@ Result<void> FrameQueue::submit_frame(CallState& call, ByteView payload, FrameOp
                      .submit_time = call.last_submit_time,
                      .deadline = call.last_submit_time + call.entry.options.deadline,
                      .ends_talkspurt = options.ends_talkspurt,
-                     .payload = FramePayload(payload.begin(), payload.end())});
-  return {};
+                     .is_deferred = is_deferred,
+                     .payload = FramePayload(payload.begin(), payload.end()),
+                     .fallback_payload = {fallback.begin(), fallback.end()}});
 }
 
 void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {

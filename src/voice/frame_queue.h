@@ -18,19 +18,23 @@ struct PendingFrame {
   bool ends_talkspurt = false;
   bool is_new = true;         ///< No path has been sought for it yet.
   bool is_scheduled = false;  ///< A path was found for it.
-  bool is_skipped = false;    ///< It is never sent, to relieve an overload.
-  bool precedes_skip = false;
+  bool is_deferred = false;   ///< It waits for the next frame, to share its packet.
+  bool awaits_copy = false;   ///< Its copy waits for the next frame's.
+  bool precedes_pair = false;
   /// No earlier frame of the call was sent and can still arrive in time.
   bool has_no_predecessor = false;
   absl::InlinedVector<std::uint64_t, 4> packet_numbers;  ///< Of its copies.
   FramePayload payload;
+  absl::InlinedVector<std::uint8_t, 40> fallback_payload;
 };
 
 /// The submitted frames of all calls with one peer, oldest first. It outlives handshakes.
 class FrameQueue {
  public:
-  [[nodiscard]] Result<void> submit_frame(CallState& call, ByteView payload, FrameOptions options,
-                                          TimePoint now);
+  /// Refuses a frame that exceeds a limit.
+  [[nodiscard]] Result<void> validate_frame(ByteView payload, const FrameOptions& options) const;
+  /// Precondition: `validate_frame` accepts the frame.
+  void submit_frame(CallState& call, ByteView payload, const FrameOptions& options, TimePoint now);
   /// Drops the frames whose deadline has passed, and counts those that were never sent.
   void drop_expired_frames(const CallTable& calls, TimePoint now);
   /// Makes all frames unsent again, because packet numbers start anew.

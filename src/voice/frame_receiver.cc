@@ -8,6 +8,7 @@ namespace {
 
 // Frames are answered within this time even if the packet that requested feedback was lost.
 constexpr Duration kMaxFeedbackDelay = 115ms;
+constexpr Duration kReceptionInterval = 1s;
 // Feedback must not let packets slide out of its window.
 constexpr std::uint32_t kMaxUnreportedCount = kFeedbackWindowSize / 2;
 // A held frame is released one frame interval before it expires, which is when its predecessor
@@ -25,7 +26,8 @@ constexpr Duration kFeedbackTimerMargin = 2ms;
 
 }  // namespace
 
-bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, TimePoint now) {
+bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, bool precedes_pair,
+                                 const Arrival& arrival, TimePoint now) {
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return false;
   call->is_accepted = true;
@@ -37,9 +39,15 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, Ti
 
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
       frame, peer_submit_time, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
+  if (now - call->report_time >= kReceptionInterval || frame.ends_talkspurt) {
+    call->report_time = now;
+    arrivals_.set_reception(call->reorder_buffer.make_report(frame.call));
+  }
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
 
-  call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age);
+  call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
+                                     precedes_pair);
+  if (now > expiry_time) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   check_clock_offset(expiry_time, submit_time + call->entry.options.deadline, now);
   return true;
@@ -52,8 +60,7 @@ void FrameReceiver::check_clock_offset(TimePoint expiry_time, TimePoint deadline
   // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
   const bool is_late_by_margin =
       now > expiry_time && clock.is_distorted_by_queue() && now <= deadline;
-  const bool is_late_by_error =
-      now > expiry_time && clock.is_improvable(active->estimate.get_baseline());
+  const bool is_late_by_error = now > expiry_time && clock.is_improvable(active->get_baseline());
   const bool suspects_step = now > expiry_time + kClockStepLateness || clock.suspects_step();
   if (is_late_by_margin || is_late_by_error || suspects_step) paths_.request_check(*active, now);
 }
@@ -70,7 +77,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
   if (payload.frames.empty()) return;
   bool has_newest_frame = false;
   for (const VoiceFrame& frame : payload.frames) {
-    has_newest_frame |= insert_frame(frame, send_time, now);
+    has_newest_frame |= insert_frame(frame, send_time, payload.precedes_pair, arrival, now);
   }
   // The sender took the report for a failure, and must learn soon that frames arrive again.
   const bool retracts_report = has_newest_frame && report_count_ > 0;
@@ -87,7 +94,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
     return;
   }
   const TimePoint due_time =
-      now + (is_requested ? kFeedbackRideDelay - kFeedbackTimerMargin : kMaxFeedbackDelay);
+      now + (is_requested ? kFeedbackPiggybackDelay - kFeedbackTimerMargin : kMaxFeedbackDelay);
   feedback_time_ =
       arrivals_.get_unreported_count() == 1 ? due_time : std::min(feedback_time_, due_time);
 }
@@ -130,7 +137,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
     if (Path* active = selector.get_active()) paths_.record_timeout(*active, now, now);
     return;
   }
-  paths_.get_sender().get_context().links.probe_spare_links(now);
+  paths_.probe_spare_links(now);
   // This device's own link may have failed, or its NAT may have changed its mappings.
   if (report_count_ == 2) {
     paths_.probe_link(frame_arrival_.link, now);
@@ -138,6 +145,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
       paths_.probe_link(selector.get_standbys().front()->local->get_id(), now);
   }
   for (Path* path : select_report_paths(now)) {
+    if (paths_.get_sender().reserve_control(*path->local, now) > now) continue;
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
     paths_.get_sender().send_realtime(*path, payload, now);
   }

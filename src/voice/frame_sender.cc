@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/knob.h"
+
 namespace roamlink {
 namespace {
 
@@ -27,72 +29,92 @@ bool shares_overdue_link(const Path& path, const FrameSender::PeerActivity& peer
 void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_time,
                                   TimePoint now) {
   const bool reports_overdue_frame = payload.is_urgent && payload.frames.empty();
-  needs_review_ |=
+  needs_reevaluation_ |=
       sent_packets_.handle_feedback(*payload.feedback, reports_overdue_frame, send_time, now);
+  const std::optional<ReceptionReport>& report = payload.feedback->reception;
+  if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
+    call->stats.peer_on_time_frame_count += call->rate.handle_report(call->id, *report, events_);
 }
 
 Duration FrameSender::get_time_left(const PendingFrame& frame, TimePoint now) const {
   return frame.deadline - now - paths_.get_clock().get_deadline_margin();
 }
 
-bool FrameSender::defer_newest_frame(TimePoint now) {
-  const std::vector<PendingFrame>& frames = queue_.get_frames();
-  const PendingFrame& frame = frames.back();
-  const CallState* call = calls_.find_call(frame.call);
-  const bool has_partner = frames.size() > 1 && frames[frames.size() - 2].is_new;
-  if (has_partner || call == nullptr || call->skip_count > 0 ||
-      !call->send_cadence.is_in_talkspurt() || now >= pairing_timeout_)
+bool FrameSender::are_new_frames_deferred(TimePoint now) const {
+  return std::ranges::all_of(queue_.get_frames(), [&](const PendingFrame& frame) {
+    if (!frame.is_new) return true;
+    const CallState* call = calls_.find_call(frame.call);
+    return frame.is_deferred && call != nullptr && call->send_cadence.is_in_talkspurt() &&
+           now < call->send_cadence.get_overdue_time(kTalkspurtEndMargin);
+  });
+}
+
+bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& call,
+                                   const Path& path, TimePoint now) const {
+  if (!tuning_.pairs_frames || frame.sequence + 1 != call.next_sequence ||
+      paths_.get_selector().is_recovering()) {
     return false;
-  if (pairing_timeout_ != kNever) return true;
-  const Duration interval = call->send_cadence.get_interval() + kTalkspurtEndMargin;
-  if (!overload_.should_pair_frame(get_time_left(frame, now), interval, now)) return false;
-  pairing_timeout_ = now + interval;
-  return true;
+  }
+  const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
+  return call.rate.needs_pairing(snapshot.share) && !snapshot.is_local &&
+         can_pair_frames(snapshot, get_time_left(frame, now), call.send_cadence.get_interval());
 }
 
 void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {
-  std::vector<PendingFrame>& frames = queue_.get_frames();
-  const bool has_new_frame = !frames.empty() && frames.back().is_new;
-  const bool defers_frame = has_new_frame && defer_newest_frame(now);
-  if (!defers_frame) pairing_timeout_ = kNever;
-  if (needs_review_ || (has_new_frame && !defers_frame)) {
+  const bool sends_new_frames = !are_new_frames_deferred(now);
+  if (needs_reevaluation_ || sends_new_frames) {
     queue_.drop_expired_frames(calls_, now);
+    std::vector<PendingFrame>& frames = queue_.get_frames();
     Transmissions transmissions;
     for (std::size_t index = 0; index < frames.size(); ++index) {
       PendingFrame& frame = frames[index];
-      if (frame.is_new ? defers_frame : !needs_review_) continue;
+      if (frame.is_new ? !sends_new_frames : !needs_reevaluation_) continue;
       if (frame.packet_numbers.empty()) {
         schedule_first_copy(index, peer, transmissions, now);
       } else {
-        schedule_rescue(frame, peer, transmissions, now);
+        schedule_retransmission(frame, peer, transmissions, now);
       }
     }
-    needs_review_ = false;
+    needs_reevaluation_ = false;
     for (const Transmission& transmission : transmissions)
       send_transmission(transmission, peer, now);
   }
   end_stopped_talkspurts(now);
 }
 
-void FrameSender::add_copy(PendingFrame& frame, const FrameCopy& copy,
+void FrameSender::add_copy(PendingFrame& frame, Path* path, const FrameCopy& copy,
                            Transmissions& transmissions) {
   auto* transmission = std::ranges::find_if(transmissions, [&](const Transmission& other) {
     std::size_t size = estimate_frame_size(frame.payload.size());
     for (const PendingFrame* included : other.frames) {
       size += estimate_frame_size(included->payload.size());
     }
-    return other.copy.path == copy.path && size <= kMaxFrameBytesPerPacket;
+    return other.path == path && size <= kMaxFrameBytesPerPacket;
   });
   if (transmission == transmissions.end()) {
-    transmissions.push_back({copy, {&frame}});
+    transmissions.push_back({path, copy, {&frame}});
     return;
   }
   transmission->copy.requests_feedback |= copy.requests_feedback;
   transmission->copy.is_urgent |= copy.is_urgent;
-  transmission->copy.renews_lease |= copy.renews_lease;
+  transmission->copy.is_small &= copy.is_small;
   if (std::ranges::find(transmission->frames, &frame) == transmission->frames.end()) {
     transmission->frames.push_back(&frame);
   }
+}
+
+void FrameSender::add_precaution(PendingFrame& frame, PendingFrame* previous, Path* path,
+                                 const FrameCopy& copy, Transmissions& transmissions,
+                                 TimePoint now) {
+  if (previous != nullptr && std::exchange(previous->awaits_copy, false) &&
+      FramePlanner::can_meet_deadline(*path, get_time_left(*previous, now), now)) {
+    add_copy(*previous, path, copy, transmissions);
+  }
+  const bool has_packet =
+      std::ranges::find(transmissions, path, &Transmission::path) != transmissions.end();
+  // A frame that precedes a pair would wait for two more.
+  frame.awaits_copy = copy.may_wait && !has_packet && !frame.precedes_pair && !frame.ends_talkspurt;
+  if (!frame.awaits_copy) add_copy(frame, path, copy, transmissions);
 }
 
 void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& peer,
@@ -102,16 +124,10 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   const bool is_new = std::exchange(frame.is_new, false);
   CallState* call = calls_.find_call(frame.call);
   const Path* active = paths_.get_selector().get_active();
-  if (call == nullptr || active == nullptr || frame.is_skipped) return;
-  if (is_new && call->skip_count > 0) {
-    --call->skip_count;
-    frame.is_skipped = true;
-    policy_.record_skipped_frame();
-    return;
-  }
-  const FramePlan plan =
-      policy_.plan_frame(get_time_left(frame, now), shares_overdue_link(*active, peer),
-                         is_new && overload_.is_shedding_allowed(now), now);
+  if (call == nullptr || active == nullptr) return;
+  const auto [paths, plan] =
+      planner_.plan_frame(get_time_left(frame, now), !frame.fallback_payload.empty(),
+                          shares_overdue_link(*active, peer), now);
   if (plan.copies.empty()) {
     if (is_new) report_infeasible_frame(frame, now);
     return;
@@ -123,16 +139,16 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     if (other.call == frame.call && other.is_scheduled) previous = &other;
   }
   frame.is_scheduled = true;
-  frame.has_no_predecessor = previous == nullptr || previous->precedes_skip;
-  if (index + 1 == frames.size() && !frame.ends_talkspurt && plan.copies.front().path == active)
-    call->skip_count = overload_.get_skip_count(frame.sequence, get_time_left(frame, now), now);
-  frame.precedes_skip = call->skip_count > 0;
-  const FrameCopy& first_copy = plan.copies.front();
+  frame.has_no_predecessor = previous == nullptr;
+  frame.precedes_pair = should_pair_next(frame, *call, *paths.front(), now);
+  call->defers_next_frame = frame.precedes_pair;
   if (plan.repeats_previous && previous != nullptr &&
-      RedundancyPolicy::can_meet_deadline(*first_copy.path, get_time_left(*previous, now), now)) {
-    add_copy(*previous, first_copy, transmissions);
+      FramePlanner::can_meet_deadline(*paths.front(), get_time_left(*previous, now), now)) {
+    add_copy(*previous, paths.front(), plan.copies.front(), transmissions);
   }
-  for (const FrameCopy& copy : plan.copies) add_copy(frame, copy, transmissions);
+  add_copy(frame, paths.front(), plan.copies.front(), transmissions);
+  for (const FrameCopy& copy : std::span(plan.copies).subspan(1))
+    add_precaution(frame, previous, paths[copy.path_index], copy, transmissions, now);
 }
 
 void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint now) {
@@ -150,8 +166,8 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
       frame.call, std::chrono::ceil<std::chrono::milliseconds>(required_deadline)});
 }
 
-void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
-                                  Transmissions& transmissions, TimePoint now) {
+void FrameSender::schedule_retransmission(PendingFrame& frame, const PeerActivity& peer,
+                                          Transmissions& transmissions, TimePoint now) {
   const PathSelector& selector = paths_.get_selector();
   if (frame.packet_numbers.size() >= kMaxCopyCount || selector.get_active() == nullptr) return;
   absl::InlinedVector<const Path*, kMaxCopyCount> suspect_paths;
@@ -167,21 +183,17 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
   }
   const Duration time_left = get_time_left(frame, now);
   const auto try_path = [&](Path* path) {
-    if (!RedundancyPolicy::can_meet_deadline(*path, time_left, now) ||
+    if (!FramePlanner::can_meet_deadline(*path, time_left, now) ||
         std::ranges::find(suspect_paths, path) != suspect_paths.end()) {
       return false;
     }
     // Another copy over the same radio links would wait in the same queue, and lengthen it.
     const bool may_be_queued =
         unconfirmed_path != nullptr && !path->avoids_radio_link(*unconfirmed_path);
-    if ((may_be_queued && !path->estimate.is_local()) || path->estimate.is_overloaded())
-      return false;
+    if ((may_be_queued && !path->estimate.is_local()) || path->estimate.has_queue()) return false;
     const bool is_urgent = path != selector.get_active() || path->is_overdue();
-    add_copy(frame,
-             {.path = path,
-              .requests_feedback = is_urgent,
-              .is_urgent = is_urgent,
-              .renews_lease = is_urgent},
+    add_copy(frame, path,
+             {.requests_feedback = is_urgent, .is_urgent = is_urgent, .is_small = is_urgent},
              transmissions);
     return true;
   };
@@ -195,34 +207,36 @@ void FrameSender::schedule_rescue(PendingFrame& frame, const PeerActivity& peer,
 void FrameSender::send_transmission(const Transmission& transmission, const PeerActivity& peer,
                                     TimePoint now) {
   const FrameCopy& copy = transmission.copy;
+  Path& path = *transmission.path;
   RealtimePayload payload{.requests_feedback = copy.requests_feedback, .is_urgent = copy.is_urgent};
   for (const PendingFrame* frame : transmission.frames) {
     CallState* call = calls_.find_call(frame->call);
     if (call == nullptr) continue;
     if (!frame->packet_numbers.empty()) ++call->stats.redundant_copy_count;
-    payload.frames.push_back({.call = call->entry.number,
-                              .sequence = static_cast<std::uint16_t>(frame->sequence),
-                              .ends_talkspurt = frame->ends_talkspurt || frame->precedes_skip,
-                              .has_no_predecessor = frame->has_no_predecessor,
-                              .age = std::chrono::round<TimestampTicks>(now - frame->submit_time),
-                              .payload = frame->payload});
+    const bool is_fallback = copy.is_small && !frame->fallback_payload.empty();
+    payload.frames.push_back(
+        {.call = call->entry.number,
+         .sequence = static_cast<std::uint16_t>(frame->sequence),
+         .ends_talkspurt = frame->ends_talkspurt,
+         .has_no_predecessor = frame->has_no_predecessor,
+         .age = std::chrono::round<TimestampTicks>(now - frame->submit_time),
+         .payload = is_fallback ? ByteView(frame->fallback_payload) : frame->payload,
+         .is_fallback = is_fallback});
+    payload.precedes_pair |= frame->precedes_pair && frame == transmission.frames.back();
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }
   if (payload.frames.empty()) return;
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
-  paths_.attach_renewal(*copy.path, payload, now, copy.renews_lease);
+  paths_.attach_renewal(path, payload, now, copy.is_urgent);
   paths_.get_announcer().attach_call_list(payload);
-  const std::optional<std::uint64_t> number =
-      paths_.get_sender().send_realtime(*copy.path, payload, now);
+  const std::optional<std::uint64_t> number = paths_.get_sender().send_realtime(path, payload, now);
   if (!number) return;
 
   for (PendingFrame* frame : transmission.frames) frame->packet_numbers.push_back(*number);
-  TimePoint timeout = now + copy.path->estimate.get_reply_timeout();
-  if (!copy.is_urgent) {
-    timeout += overload_.get_feedback_allowance(now) + (peer.is_talking ? kFeedbackRideDelay : 0ms);
-  }
+  const TimePoint timeout = now + path.estimate.get_reply_timeout() + KNOB_MS(FBALLOW, 0) +
+                            (peer.is_talking && !copy.is_urgent ? kFeedbackPiggybackDelay : 0ms);
   sent_packets_.record_packet({.number = *number,
-                               .path = copy.path->id,
+                               .path = path.id,
                                .requests_feedback = payload.requests_feedback,
                                .send_time = now,
                                .feedback_timeout = payload.requests_feedback ? timeout : kNever});
@@ -249,7 +263,7 @@ void FrameSender::send_talkspurt_end(Path& path, TimePoint now) {
 }
 
 TimePoint FrameSender::get_next_timeout() const {
-  TimePoint timeout = std::min(sent_packets_.get_next_timeout(), pairing_timeout_);
+  TimePoint timeout = sent_packets_.get_next_timeout();
   for (const CallState& call : calls_.get_calls()) {
     timeout = std::min(timeout, call.send_cadence.get_overdue_time(kTalkspurtEndMargin));
   }

@@ -6,25 +6,24 @@
 #include <optional>
 
 #include "voice/arrival_log.h"
+#include "voice/frame_planner.h"
 #include "voice/frame_queue.h"
-#include "voice/overload_policy.h"
-#include "voice/redundancy_policy.h"
 #include "voice/sent_packet_log.h"
 
 namespace roamlink {
 
-/// Sends the frames of one connection, and rescues those whose copies are lost or in doubt.
+/// Sends the frames of one connection, and retransmits those whose copies are lost or unconfirmed.
 class FrameSender {
  public:
   FrameSender(PathManager& paths, const CallTable& calls, FrameQueue& queue, ArrivalLog& arrivals,
-              EventQueue& events, const Tuning& tuning)
+              EventQueue& events, const PathContext& context)
       : paths_(paths),
         calls_(calls),
         queue_(queue),
         arrivals_(arrivals),
         events_(events),
-        policy_(paths.get_selector(), paths.get_sender().get_context()),
-        overload_(paths, tuning),
+        tuning_(context.tuning),
+        planner_(paths.get_selector(), context.tuning),
         sent_packets_(paths) {}
 
   /// What the peer's own frames say about the paths.
@@ -38,7 +37,7 @@ class FrameSender {
   void handle_feedback(const RealtimePayload& payload, PeerTime send_time, TimePoint now);
   void handle_timeouts(TimePoint now) { sent_packets_.handle_timeouts(now); }
   /// Makes the next `send_frames` reconsider frames that it has already seen.
-  void request_review() { needs_review_ = true; }
+  void request_reevaluation() { needs_reevaluation_ = true; }
 
   /// Precondition: the path selection is current.
   void send_frames(const PeerActivity& peer, TimePoint now);
@@ -46,18 +45,26 @@ class FrameSender {
 
  private:
   struct Transmission {
+    Path* path = nullptr;
     FrameCopy copy;
     absl::InlinedVector<PendingFrame*, 4> frames;
   };
   using Transmissions = absl::InlinedVector<Transmission, 4>;
 
-  static void add_copy(PendingFrame& frame, const FrameCopy& copy, Transmissions& transmissions);
+  static void add_copy(PendingFrame& frame, Path* path, const FrameCopy& copy,
+                       Transmissions& transmissions);
+  /// Adds the precautionary `copy` of `frame`, together with that of `previous` if it has waited.
+  void add_precaution(PendingFrame& frame, PendingFrame* previous, Path* path,
+                      const FrameCopy& copy, Transmissions& transmissions, TimePoint now);
   void schedule_first_copy(std::size_t index, const PeerActivity& peer,
                            Transmissions& transmissions, TimePoint now);
-  void schedule_rescue(PendingFrame& frame, const PeerActivity& peer, Transmissions& transmissions,
-                       TimePoint now);
-  /// Returns whether the newest frame, which is new, waits for the next one.
-  [[nodiscard]] bool defer_newest_frame(TimePoint now);
+  void schedule_retransmission(PendingFrame& frame, const PeerActivity& peer,
+                               Transmissions& transmissions, TimePoint now);
+  /// Returns whether all new frames wait for their successors.
+  [[nodiscard]] bool are_new_frames_deferred(TimePoint now) const;
+  /// Returns whether the frame after `frame`, which takes `path`, should wait for its successor.
+  [[nodiscard]] bool should_pair_next(const PendingFrame& frame, const CallState& call,
+                                      const Path& path, TimePoint now) const;
   void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
   void send_transmission(const Transmission& transmission, const PeerActivity& peer, TimePoint now);
@@ -69,14 +76,13 @@ class FrameSender {
   FrameQueue& queue_;
   ArrivalLog& arrivals_;
   EventQueue& events_;
-  RedundancyPolicy policy_;
-  OverloadPolicy overload_;
+  const Tuning& tuning_;
+  FramePlanner planner_;
   SentPacketLog sent_packets_;
-  bool needs_review_ = false;
-  TimePoint pairing_timeout_ = kNever;
+  bool needs_reevaluation_ = false;
 };
 
 /// How long feedback may wait for a frame to ride on, while its sender talks.
-inline constexpr Duration kFeedbackRideDelay = 24ms;
+inline constexpr Duration kFeedbackPiggybackDelay = 24ms;
 
 }  // namespace roamlink

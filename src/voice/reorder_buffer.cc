@@ -9,6 +9,11 @@ namespace {
 constexpr std::size_t kMaxStoredFrameCount = 1024;
 // Two copies of a frame may state submit times that differ by rounding.
 constexpr Duration kSubmitTimeTolerance = 1s;
+// A fallback waits for its original until that is this much later than recent ones, and is released
+// early enough for the application to take it.
+constexpr Duration kOriginalMargin = 8ms;
+constexpr Duration kDeliveryMargin = 3ms;
+constexpr Duration kAgeDecay = 200us;  // Per frame.
 
 }  // namespace
 
@@ -24,14 +29,24 @@ ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame,
                                                    PeerTime peer_submit_time, const Timing& timing,
                                                    TimePoint now) {
   const std::int64_t sequence = expand_sequence(frame.sequence, peer_submit_time);
-  Outcome outcome = Outcome::kBehind;
   if (sequence > newest_sequence_) {
-    outcome = sequence == newest_sequence_ + 1 ? Outcome::kNext : Outcome::kAhead;
     newest_sequence_ = sequence;
     newest_submit_time_ = peer_submit_time;
   }
+  Outcome outcome = Outcome::kBehind;
+  if (!frame.is_fallback && sequence > newest_original_sequence_) {
+    outcome = sequence == newest_original_sequence_ + 1 ? Outcome::kNext : Outcome::kAhead;
+    newest_original_sequence_ = sequence;
+    original_age_ = std::max(now - timing.submit_time, original_age_ - kAgeDecay);
+  }
   drop_expired_frames(now);
-  const auto position = std::ranges::lower_bound(frames_, sequence, {}, &StoredFrame::sequence);
+  store_frame(frame, sequence, timing, now);
+  return outcome;
+}
+
+void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
+                                const Timing& timing, TimePoint now) {
+  auto position = std::ranges::lower_bound(frames_, sequence, {}, &StoredFrame::sequence);
   const bool is_stored = position != frames_.end() && position->sequence == sequence;
   if (now > timing.expiry_time) {
     ++stats_.late_copy_count;
@@ -39,19 +54,35 @@ ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame,
     if (position == frames_.begin() && !is_stored) {
       release_limit_ = std::max(release_limit_, sequence + 1);
     }
-  } else if (sequence >= release_limit_ && !is_stored && frames_.size() < kMaxStoredFrameCount) {
-    StoredFrame& stored = *frames_.insert(
-        position, {sequence, timing, FramePayload(frame.payload.begin(), frame.payload.end())});
-    if (frame.has_no_predecessor) stored.timing.hold_time = now;
+    return;
   }
-  return outcome;
+  if (!is_stored) {
+    if (sequence < release_limit_ || frames_.size() == kMaxStoredFrameCount) return;
+    position = frames_.insert(position, {.sequence = sequence});
+    ++on_time_count_;
+  } else if (frame.is_fallback || !position->is_fallback) {
+    return;
+  }
+  position->payload.assign(frame.payload.begin(), frame.payload.end());
+  position->is_fallback = frame.is_fallback;
+  position->timing = timing;
+  if (frame.is_fallback) {
+    position->timing.hold_time = std::min(timing.submit_time + original_age_ + kOriginalMargin,
+                                          timing.expiry_time - kDeliveryMargin);
+  } else if (frame.has_no_predecessor) {
+    position->timing.hold_time = now;
+  }
+}
+
+ReceptionReport ReorderBuffer::make_report(CallNumber call) const {
+  return {call, static_cast<std::uint32_t>(newest_sequence_ + 1), on_time_count_};
 }
 
 bool ReorderBuffer::release_frames(TimePoint now) {
   const std::int64_t previous_limit = release_limit_;
   for (const StoredFrame& frame : frames_) {
-    if (frame.sequence == release_limit_ ||
-        (frame.sequence > release_limit_ && now >= frame.timing.hold_time)) {
+    if ((frame.sequence == release_limit_ && !frame.is_fallback) ||
+        (frame.sequence >= release_limit_ && now >= frame.timing.hold_time)) {
       release_limit_ = frame.sequence + 1;
     }
   }
@@ -79,7 +110,8 @@ std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, Ti
   storage = std::move(stored.payload);
   const ReceivedFrame frame{.sequence = static_cast<std::uint64_t>(stored.sequence),
                             .age = std::max(now - stored.timing.submit_time, Duration{}),
-                            .payload = storage};
+                            .payload = storage,
+                            .is_fallback = stored.is_fallback};
   ++stats_.delivered_frame_count;
   stats_.missed_frame_count += stored.sequence - delivery_limit_;
   delivery_limit_ = stored.sequence + 1;

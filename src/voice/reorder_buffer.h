@@ -21,7 +21,7 @@ class ReorderBuffer {
   enum class Outcome : std::uint8_t {
     kNext,   ///< Directly follows the newest frame.
     kAhead,  ///< Is the newest frame, and frames before it are missing.
-    kBehind  ///< Fills a gap, or is a copy.
+    kBehind  ///< Fills a gap, or is a copy or a fallback.
   };
 
   /// The times of a frame on the local clock.
@@ -42,15 +42,19 @@ class ReorderBuffer {
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Returns the next released frame that has not expired. Its payload is kept in `storage`.
   [[nodiscard]] std::optional<ReceivedFrame> take_frame(FramePayload& storage, TimePoint now);
+  [[nodiscard]] ReceptionReport make_report(CallNumber call) const;
 
  private:
   struct StoredFrame {
     std::int64_t sequence = 0;
     Timing timing;
     FramePayload payload;
+    bool is_fallback = false;
   };
 
   [[nodiscard]] std::int64_t expand_sequence(std::uint16_t truncated, PeerTime submit_time) const;
+  void store_frame(const VoiceFrame& frame, std::int64_t sequence, const Timing& timing,
+                   TimePoint now);
   void drop_expired_frames(TimePoint now);
 
   CallStats& stats_;
@@ -58,6 +62,10 @@ class ReorderBuffer {
   std::int64_t release_limit_ = 0;   ///< Frames below this are released or skipped.
   std::int64_t delivery_limit_ = 0;  ///< Frames below this are delivered or counted as missed.
   std::int64_t newest_sequence_ = -1;
+  std::int64_t newest_original_sequence_ = -1;  ///< Ignores fallbacks.
+  std::uint32_t on_time_count_ = 0;
+  /// About the greatest recent age at which a frame that is no fallback arrived.
+  Duration original_age_{};
   PeerTime newest_submit_time_{Duration::min() / 2};
 };
 

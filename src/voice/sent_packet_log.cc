@@ -27,27 +27,24 @@ const SentPacketLog::SentPacket* SentPacketLog::find_packet(std::uint64_t number
   return packet != packets_.end() && packet->number == number ? &*packet : nullptr;
 }
 
-void SentPacketLog::apply_arrival(Path& path, const SentPacket& packet,
-                                  const ArrivalReport& arrival, PeerTime report_time,
-                                  TimePoint now) {
-  const std::optional<Duration> delay = paths_.get_clock().record_outbound(
-      packet.send_time, report_time - arrival.age, paths_.get_table().get_baseline(path));
-  if (!delay) return;
-  if (packet.requests_feedback)
-    path.estimate.add_rtt_sample(now - packet.send_time - arrival.age, now);
-  path.record_delay(*delay, now);
-}
-
 bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedback& feedback,
                                           std::int64_t offset, PeerTime report_time,
-                                          TimePoint now) {
+                                          PathSelector::Paths& sampled_paths, TimePoint now) {
   const auto* arrival = std::ranges::find(feedback.arrivals, offset, &ArrivalReport::number_offset);
   const bool is_reported = arrival != feedback.arrivals.end();
   const bool is_in_mask = offset > 0 && offset <= kFeedbackWindowSize &&
                           (feedback.missing_mask >> (offset - 1) & 1) == 0;
   if (!is_reported && offset != 0 && !is_in_mask) return false;
   if (Path* path = paths_.get_table().find_path(packet.path)) {
-    if (is_reported) apply_arrival(*path, packet, *arrival, report_time, now);
+    if (is_reported) {
+      const Duration rtt = now - packet.send_time - arrival->age;
+      add_delay_sample(*path, paths_.get_clock(), paths_.get_table().get_baseline(*path),
+                       packet.send_time, report_time - arrival->age,
+                       packet.requests_feedback ? std::optional(rtt) : std::nullopt, now);
+      if (packet.requests_feedback) paths_.get_sender().record_round_trip(*path, rtt, now);
+      if (std::ranges::find(sampled_paths, path) == sampled_paths.end())
+        sampled_paths.push_back(path);
+    }
     if (!packet.is_lost) path->estimate.add_loss_sample(false);
     paths_.record_answer(*path, packet.send_time, now);
   }
@@ -64,8 +61,10 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
   const auto get_offset = [largest_number](const SentPacket& packet) {
     return largest_number - static_cast<std::int64_t>(packet.number);
   };
+  PathSelector::Paths sampled_paths;
   std::erase_if(packets_, [&](const SentPacket& packet) {
-    return apply_acknowledgement(packet, feedback, get_offset(packet), report_time, now);
+    return apply_acknowledgement(packet, feedback, get_offset(packet), report_time, sampled_paths,
+                                 now);
   });
 
   const TimePoint local_report_time = paths_.get_clock().to_local_time(report_time);
@@ -91,6 +90,7 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
       path->get_lease().record_loss(packet.send_time);
     paths_.record_timeout(*path, packet.send_time, now);
   }
+  for (Path* path : sampled_paths) paths_.update_budgets(*path, now);
   if (packets_.empty() && packets_.capacity() > kMaxIdleCapacity) packets_.shrink_to_fit();
   update_timeout();
   return has_loss;

@@ -35,11 +35,11 @@ class SentPacketLog {
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
 
  private:
-  /// Returns whether `feedback` acknowledges `packet`, and records that on its path.
+  /// Returns whether `feedback` acknowledges `packet`, and records that on its path. Adds
+  /// the path to `sampled_paths` if `feedback` has the packet's arrival time.
   bool apply_acknowledgement(const SentPacket& packet, const Feedback& feedback,
-                             std::int64_t offset, PeerTime report_time, TimePoint now);
-  void apply_arrival(Path& path, const SentPacket& packet, const ArrivalReport& arrival,
-                     PeerTime report_time, TimePoint now);
+                             std::int64_t offset, PeerTime report_time,
+                             PathSelector::Paths& sampled_paths, TimePoint now);
   void update_timeout();
 
   PathManager& paths_;

@@ -1,5 +1,8 @@
 #include "wire/realtime_payload.h"
 
+#include <bit>
+#include <tuple>
+
 #include "base/ids.h"
 
 namespace roamlink {
@@ -16,16 +19,19 @@ enum Field : unsigned {
   kChallenge = 1 << 2,
   kResponses = 1 << 3,
   kRequestsFeedback = 1 << 4,
-  kIsUrgent = 1 << 5,
+  kPrecedesPair = 1 << 5,
   kAllowsDeferral = 1 << 6,
   kAcknowledgement = 1 << 7,
   kCandidateSet = 1 << 8,
   kCallList = 1 << 9,
   kRequestsChallenge = 1 << 10,
   kEndsTalkspurt = 1 << 11,
-  kClosesConnection = 1 << 12,
-  kFieldLimit = 1 << 13,
+  kIsUrgent = 1 << 12,
+  kReception = 1 << 13,
+  kClosesConnection = 1 << 14,
 };
+// Each higher bit of the mask stands for a sized field of a later release, which is skipped.
+constexpr unsigned kKnownFieldCount = 15;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -33,19 +39,23 @@ enum FrameFlag : unsigned {
   kFrameHasNoPredecessor = 1 << 1,
   kFrameHasAge = 1 << 2,
   kFrameHasSize = 1 << 3,  // Clear in the last frame, which extends to the end of the payload.
+  kFrameIsFallback = 1 << 4,
 };
-constexpr unsigned kFrameFlagBits = 4;
+constexpr unsigned kFrameFlagBits = 5;
 // Feedback has a varint that holds the arrival count below the missing mask.
 constexpr unsigned kArrivalCountBits = 3;
+static_assert(kMaxArrivalCount == (1 << kArrivalCountBits) - 1);
 
 constexpr unsigned select_bit(bool condition, unsigned bit) { return condition ? bit : 0; }
 
 unsigned get_presence_mask(const RealtimePayload& payload) {
   return select_bit(!payload.frames.empty(), kFrames) |
          select_bit(payload.feedback.has_value(), kFeedback) |
+         select_bit(payload.feedback && payload.feedback->reception, kReception) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
          select_bit(payload.requests_feedback, kRequestsFeedback) |
+         select_bit(payload.precedes_pair, kPrecedesPair) |
          select_bit(payload.is_urgent, kIsUrgent) |
          select_bit(payload.allows_deferral, kAllowsDeferral) |
          select_bit(payload.acknowledgement.has_value(), kAcknowledgement) |
@@ -64,17 +74,26 @@ void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
     writer.write(arrival.number_offset);
     writer.write(arrival.age / milliseconds(1), 1);
   }
+  if (!feedback.reception) return;
+  writer.write_varint(to_underlying(feedback.reception->call));
+  writer.write_varint(feedback.reception->frame_count);
+  writer.write_varint(feedback.reception->frame_count - feedback.reception->on_time_count);
 }
 
-Feedback decode_feedback(ByteReader& reader) {
+Feedback decode_feedback(ByteReader& reader, bool has_reception) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
   feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> kArrivalCountBits);
   const std::size_t arrival_count = mask_and_count % (1 << kArrivalCountBits);
-  if (arrival_count > kMaxArrivalCount) reader.invalidate();
   while (reader.is_valid() && feedback.arrivals.size() < arrival_count) {
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
                                  .age = milliseconds(reader.read<std::uint8_t>())});
+  }
+  if (has_reception) {
+    ReceptionReport& report = feedback.reception.emplace();
+    report.call = static_cast<CallNumber>(reader.read_varint());
+    report.frame_count = static_cast<std::uint32_t>(reader.read_varint());
+    report.on_time_count = report.frame_count - static_cast<std::uint32_t>(reader.read_varint());
   }
   return feedback;
 }
@@ -93,6 +112,7 @@ void encode_frame(const VoiceFrame& frame, bool is_last, ByteWriter& writer) {
   writer.write_varint(std::uint64_t{to_underlying(frame.call)} << kFrameFlagBits |
                       select_bit(frame.ends_talkspurt, kFrameEndsTalkspurt) |
                       select_bit(frame.has_no_predecessor, kFrameHasNoPredecessor) |
+                      select_bit(frame.is_fallback, kFrameIsFallback) |
                       select_bit(age_ticks != 0, kFrameHasAge) |
                       select_bit(!is_last, kFrameHasSize));
   writer.write(frame.sequence);
@@ -108,7 +128,8 @@ void decode_frames(ByteReader& reader, RealtimePayload& payload) {
     VoiceFrame frame{.call = static_cast<CallNumber>(flags >> kFrameFlagBits),
                      .sequence = reader.read<std::uint16_t>(),
                      .ends_talkspurt = (flags & kFrameEndsTalkspurt) != 0,
-                     .has_no_predecessor = (flags & kFrameHasNoPredecessor) != 0};
+                     .has_no_predecessor = (flags & kFrameHasNoPredecessor) != 0,
+                     .is_fallback = (flags & kFrameIsFallback) != 0};
     const std::uint64_t age_ticks = (flags & kFrameHasAge) != 0 ? reader.read_varint() : 0;
     frame.age = static_cast<std::uint16_t>(age_ticks) * kTimestampTick;
     frame.payload = has_size ? reader.read_sized_bytes(kMaxFrameSize) : reader.read_remaining();
@@ -120,10 +141,11 @@ void decode_frames(ByteReader& reader, RealtimePayload& payload) {
 }  // namespace
 
 std::size_t estimate_encoded_size(const RealtimePayload& payload) {
-  std::size_t size = kPrefixSize + 2;
+  std::size_t size = kPrefixSize + 3;
   if (payload.challenge) size += sizeof(ChallengeToken);
   if (!payload.responses.empty()) size += 1 + payload.responses.size() * 9;
   if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
+  if (payload.feedback && payload.feedback->reception) size += 15;
   if (payload.acknowledgement) size += 10;
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
@@ -163,6 +185,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->sender_link = static_cast<LinkId>(prefix >> kTimestampBits);
   payload->timestamp = prefix % (1 << kTimestampBits);
   payload->requests_feedback = has_field(kRequestsFeedback);
+  payload->precedes_pair = has_field(kPrecedesPair);
   payload->is_urgent = has_field(kIsUrgent);
   payload->allows_deferral = has_field(kAllowsDeferral);
   payload->requests_challenge = has_field(kRequestsChallenge);
@@ -170,7 +193,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->closes_connection = has_field(kClosesConnection);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
-  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader);
+  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader, has_field(kReception));
   if (has_field(kAcknowledgement)) {
     payload->acknowledgement = {
         .candidate_version = static_cast<std::uint32_t>(reader.read_varint()),
@@ -178,8 +201,11 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kCandidateSet)) payload->candidate_set = reader.read_sized_bytes(encoded.size());
   if (has_field(kCallList)) payload->call_list = reader.read_sized_bytes(encoded.size());
+  for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {
+    std::ignore = reader.read_sized_bytes(encoded.size());
+  }
   if (has_field(kFrames)) decode_frames(reader, *payload);
-  if (!reader.is_complete() || mask >= kFieldLimit) payload.reset();
+  if (!reader.is_complete()) payload.reset();
   return payload;
 }
 

@@ -24,7 +24,7 @@ inline constexpr unsigned kFrameSequenceBits = 16;
 inline constexpr unsigned kFeedbackNumberBits = 16;
 /// The packets below `Feedback::largest_number` that `Feedback::missing_mask` describes.
 inline constexpr unsigned kFeedbackWindowSize = 28;
-inline constexpr std::size_t kMaxArrivalCount = 4;
+inline constexpr std::size_t kMaxArrivalCount = 7;
 inline constexpr std::size_t kMaxResponseCount = 8;
 /// The limit of `ArrivalReport::age` and `ChallengeResponse::delay`.
 inline constexpr Duration kMaxReportedAge = std::chrono::milliseconds(255);
@@ -44,11 +44,19 @@ struct ArrivalReport {
   Duration age{};                  ///< From the arrival to the timestamp, in whole milliseconds.
 };
 
+/// What a listener has received of one call so far.
+struct ReceptionReport {
+  CallNumber call{};
+  std::uint32_t frame_count = 0;  ///< One more than the highest sequence number.
+  std::uint32_t on_time_count = 0;
+};
+
 /// The realtime packets that had arrived at the time of the payload's timestamp.
 struct Feedback {
   std::uint16_t largest_number = 0;  ///< Truncated.
   std::uint32_t missing_mask = 0;    ///< Bit i: packet `largest_number` - 1 - i has not arrived.
-  absl::InlinedVector<ArrivalReport, kMaxArrivalCount> arrivals;
+  absl::InlinedVector<ArrivalReport, kMaxArrivalCount> arrivals;  ///< In the order of arrival.
+  std::optional<ReceptionReport> reception;
 };
 
 struct VoiceFrame {
@@ -59,6 +67,8 @@ struct VoiceFrame {
   bool has_no_predecessor = false;
   Duration age{};  ///< From the submission to the timestamp, in whole ticks.
   ByteView payload;
+  /// `payload` is the smaller encoding, which is used only if the frame itself does not arrive.
+  bool is_fallback = false;
 };
 
 /// The highest versions of the peer's state that the sender has received.
@@ -83,6 +93,8 @@ struct RealtimePayload {
   bool requests_challenge = false;
   /// The sender has stopped submitting frames.
   bool ends_talkspurt = false;
+  /// The frame after the last of `frames` will wait for its successor, and share its packet.
+  bool precedes_pair = false;
   bool closes_connection = false;
 
   std::optional<ChallengeToken> challenge;
@@ -98,7 +110,7 @@ struct RealtimePayload {
 [[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
 /// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
 [[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {
-  return payload_size + 12;
+  return payload_size + 13;
 }
 
 void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer);

@@ -15,9 +15,9 @@ double find_longest_gap_ms(const Summary& summary) {
   return std::ranges::max(list_values(summary, "audio_gap_ms"));
 }
 
-double sum_overload_gaps_ms(const std::string& thins_frames) {
+double sum_overload_gaps_ms(const std::string& starts_low) {
   const Overrides overrides{"links.wifi.shared_voice_load=0.7", "transfers.enabled=false",
-                            "tuning.thins_frames=" + thins_frames};
+                            "tuning.starts_low=" + starts_low};
   double sum = 0;
   for (const std::uint64_t seed : {1, 2, 3})
     sum += find_longest_gap_ms(run_small_crews("stress_overload", overrides, seed));
@@ -29,8 +29,8 @@ TEST(StressTest, SkippingFramesHalvesTheLongestGapOnAFullLink) {
 }
 
 TEST(StressTest, JitterOnAmpleLinksCausesFewSkips) {
-  const auto measure_on_time_ratio = [](const std::string& thins_frames) {
-    Overrides overrides{"transfers.enabled=false", "tuning.thins_frames=" + thins_frames};
+  const auto measure_on_time_ratio = [](const std::string& starts_low) {
+    Overrides overrides{"transfers.enabled=false", "tuning.starts_low=" + starts_low};
     for (const std::string link : {"links.wifi.", "links.lte."}) {
       for (const char* setting : {"shared_voice_load=0.2", "jitter_ms=12", "delay_ms=[15,25]"})
         overrides.push_back(link + setting);

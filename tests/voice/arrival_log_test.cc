@@ -27,17 +27,19 @@ TEST(ArrivalLogTest, MaskMatchesSetOfReceivedNumbers) {
   }
 }
 
-TEST(ArrivalLogTest, ReportsNewestArrivalOfEachRouteOnce) {
+TEST(ArrivalLogTest, ReportsNewestThreeArrivalsOfEachRouteOnce) {
   ArrivalLog log;
-  log.record_packet(0, true, {LinkId{0}}, TimePoint(0ms));
-  log.record_packet(2, true, {LinkId{0}}, TimePoint(20ms));
-  log.record_packet(1, true, {LinkId{1}}, TimePoint(25ms));
+  for (const int number : {0, 1, 2, 4})
+    log.record_packet(number, true, {LinkId{0}}, TimePoint(number * 5ms));
+  log.record_packet(3, true, {LinkId{1}}, TimePoint(25ms));
   const Feedback feedback = log.make_feedback(TimePoint(30ms));
-  ASSERT_EQ(feedback.arrivals.size(), 2);
-  EXPECT_EQ(feedback.arrivals[0].number_offset, 0);
-  EXPECT_EQ(feedback.arrivals[0].age, 10ms);
-  EXPECT_EQ(feedback.arrivals[1].number_offset, 1);
-  EXPECT_EQ(feedback.arrivals[1].age, 5ms);
+  ASSERT_EQ(feedback.arrivals.size(), 4);
+  EXPECT_EQ(feedback.arrivals[0].number_offset, 3);
+  EXPECT_EQ(feedback.arrivals[0].age, 25ms);
+  EXPECT_EQ(feedback.arrivals[2].number_offset, 0);
+  EXPECT_EQ(feedback.arrivals[2].age, 10ms);
+  EXPECT_EQ(feedback.arrivals[3].number_offset, 1);
+  EXPECT_EQ(feedback.arrivals[3].age, 5ms);
   EXPECT_TRUE(log.make_feedback(TimePoint(40ms)).arrivals.empty());
 }
 

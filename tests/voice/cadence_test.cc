@@ -11,13 +11,17 @@ TEST(CadenceTest, PairsDelayTheOverdueTimeByOneFrameOnly) {
   for (int index = 0; index < 50; ++index) cadence.record_frame(true, now += 20ms);
   EXPECT_LE(cadence.get_overdue_time({}), now + 21ms);
 
+  cadence.record_frame(true, now += 20ms, {}, /*precedes_pair=*/true);
+  EXPECT_GE(cadence.get_overdue_time({}), now + 40ms);
   now += 40ms;
   cadence.record_frame(true, now, 20ms);
-  cadence.record_frame(true, now);
+  cadence.record_frame(true, now, {}, /*precedes_pair=*/true);
   EXPECT_GE(cadence.get_overdue_time({}), now + 40ms);
   EXPECT_LE(cadence.get_overdue_time({}), now + 41ms);
 
-  cadence.record_frame(true, now += 20ms);
+  now += 40ms;
+  cadence.record_frame(true, now, 20ms);
+  cadence.record_frame(true, now);
   EXPECT_LE(cadence.get_overdue_time({}), now + 21ms);
 }
 

@@ -1,0 +1,1 @@
+roamlink_add_module(link roamlink_base)

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/time_util.h"
+#include "link/duration_estimator.h"
+
+namespace roamlink {
+
+/// The arrival of one packet, as the peer reported it.
+struct DelaySample {
+  TimePoint send_time;
+  /// The peer's clock at the arrival minus the local clock at `send_time`. It includes the unknown
+  /// clock offset, and is unaffected by changes of its estimate.
+  Duration transit_time{};
+  Duration delay{};             ///< `transit_time` corrected by the estimated clock offset.
+  std::optional<Duration> rtt;  ///< If the peer answered at once.
+};
+
+/// The delay, queue and loss of one path, in the direction from this device to the peer. It takes
+/// the feedback of voice, files and checks alike.
+class DelayEstimator {
+ public:
+  [[nodiscard]] bool is_measured() const { return delay_.has_sample(); }
+  /// Returns when the last sample was added.
+  [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
+  /// Returns the send time of the newest sample's packet.
+  [[nodiscard]] TimePoint get_sample_send_time() const { return send_time_; }
+  /// Returns whether no recent sample exists.
+  [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > kStaleAge; }
+
+  [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
+  [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
+  /// Returns the delay without queues.
+  [[nodiscard]] Duration get_base_delay() const;
+  /// Returns the delay that a packet may achieve.
+  [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const;
+  /// Returns the delay that few packets exceed.
+  [[nodiscard]] Duration get_pessimistic_delay() const;
+  /// Returns whether the path is within one local network, so that it crosses no uplink.
+  [[nodiscard]] bool is_local() const;
+
+  /// Returns the least time that the last few packets spent in queues. It follows a queue with
+  /// little lag, and ignores a delay that only some packets met.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
+  /// Returns the queue delay that jitter can explain.
+  [[nodiscard]] Duration get_queue_threshold() const;
+  /// Returns the growth of the queue delay per unit of time, which is the share by which a
+  /// bottleneck's input exceeds its capacity.
+  [[nodiscard]] float get_queue_gradient() const { return queue_gradient_; }
+  /// Returns whether several packets in a row met a queue. A radio stall or wake-up is no queue:
+  /// it releases its packets together.
+  [[nodiscard]] bool has_queue() const {
+    return queue_delay_ > get_queue_threshold() && recent_count_ > 1 && !is_stalled_;
+  }
+  /// Returns whether the newest packet arrived right behind one that was sent much earlier.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+
+  /// Returns the delay of the route through the pool, if both links have measured their part.
+  [[nodiscard]] std::optional<Duration> get_pool_delay() const {
+    return is_pool_delay_known_ ? std::optional(initial_delay_) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<Duration> get_lowest_rtt() const {
+    return rtt_.has_sample() ? std::optional(lowest_rtt_) : std::nullopt;
+  }
+  [[nodiscard]] Duration get_rtt() const {
+    return rtt_.has_sample() ? rtt_.get_mean() : 2 * get_delay();
+  }
+  [[nodiscard]] Duration get_latest_rtt() const { return latest_rtt_; }
+  /// Returns the RTT without queues.
+  [[nodiscard]] Duration get_base_rtt() const;
+  /// Returns the time after which an immediate reply is overdue.
+  [[nodiscard]] Duration get_reply_timeout() const;
+
+  [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
+  /// Returns whether the recent loss is far above the tolerated loss, as behind a policer.
+  [[nodiscard]] bool has_excess_loss() const;
+  /// Records that the recent loss does not follow the rate.
+  void tolerate_recent_loss() { tolerated_loss_ratio_ = recent_loss_ratio_; }
+
+  /// Sets the delay that is assumed until the first sample.
+  void set_initial_delay(Duration delay, bool is_pool_delay_known);
+  void add_sample(const DelaySample& sample, TimePoint now);
+  void add_loss_sample(bool is_lost);
+  /// Discounts old losses, because a check was answered.
+  void decay_loss();
+
+ private:
+  static constexpr Duration kDefaultDelay = 60ms;  ///< Assumed until anything is measured.
+  static constexpr Duration kStaleAge = 500ms;     ///< Several intervals of feedback.
+
+  void update_base(const DelaySample& sample);
+  void update_queue(const DelaySample& sample);
+
+  DurationEstimator delay_{kDefaultDelay, 3ms};
+  DurationEstimator rtt_{2 * kDefaultDelay, 5ms};
+  Duration initial_delay_ = kDefaultDelay;
+  Duration latest_delay_{};
+  Duration latest_rtt_{};
+  Duration lowest_rtt_ = Duration::max();
+  TimePoint sample_time_ = kDistantPast;
+  TimePoint send_time_ = kDistantPast;
+
+  Duration base_transit_time_{};
+  std::array<Duration, 2> recent_transit_times_{};  ///< Of the last samples, the newest first.
+  Duration queue_delay_{};
+  /// The mean difference between consecutive samples, which a growing queue barely changes.
+  Duration sample_noise_ = 2ms;
+  /// The earlier sample from which the gradient is measured.
+  TimePoint gradient_send_time_ = kDistantPast;
+  Duration gradient_queue_delay_{};
+  /// Since when the queue delay has stayed near `level_queue_delay_`.
+  TimePoint level_send_time_ = kDistantPast;
+  Duration level_queue_delay_{};
+
+  float queue_gradient_ = 0;
+  float loss_ratio_ = 0;
+  float recent_loss_ratio_ = 0;
+  float tolerated_loss_ratio_ = 0;
+  std::uint8_t recent_count_ = 0;  ///< The samples since the last pause; stops at 3.
+  bool is_stalled_ = false;
+  bool is_pool_delay_known_ = false;
+};
+
+}  // namespace roamlink

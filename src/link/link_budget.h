@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+
+#include "base/ids.h"
+#include "link/delay_estimator.h"
+#include "link/link_allocator.h"
+
+namespace roamlink {
+
+/// The share of one bottleneck; see link_allocator.h. It falls by a factor when a queue is
+/// measured, and rises steadily while none is.
+class LinkBudget {
+ public:
+  [[nodiscard]] float get_share(TimePoint now) const;
+  /// Returns when a queue or a policer last lowered the share.
+  [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
+  /// Returns when traffic last moved onto the bottleneck.
+  [[nodiscard]] TimePoint get_restart_time() const { return restart_time_; }
+  /// Returns whether a queue was measured so recently that it explains a late reply.
+  [[nodiscard]] bool is_congested(TimePoint now) const;
+  /// Returns whether a measured queue, and not only a restart, keeps voice below its maximum
+  /// bitrate. Lower classes of traffic then get only a trickle.
+  [[nodiscard]] bool limits_voice(TimePoint now) const {
+    return decrease_time_ > restart_time_ && get_share(now) < kMaximumBitrateShare;
+  }
+
+  /// Starts again from the minimum bitrate, because traffic moved here at `move_time`. A measured
+  /// queue would come too late. Has no effect if the budget has restarted since then.
+  void restart(TimePoint move_time, TimePoint now);
+  /// Records that a packet met no queue.
+  void increase(TimePoint now);
+  /// Lowers the share to `share`, because of a packet that was sent at `send_time`. A packet from
+  /// before the last decrease does not show its effect yet, and only stops the share from rising.
+  void decrease(float share, TimePoint send_time, TimePoint now);
+
+ private:
+  TimePoint update_time_ = kDistantPast;
+  TimePoint decrease_time_ = kDistantPast;
+  TimePoint restart_time_ = kDistantPast;
+  float share_ = kMaxShare;
+};
+
+/// The budget of a local link, which all connections share. A queue on the paths to all peers is
+/// the link's; one on the path to a single peer is that peer's.
+class LocalBudget : public LinkBudget {
+ public:
+  void record_empty_queue(DeviceId peer, TimePoint send_time);
+  /// Returns whether a packet to another peer than `peer` met no queue near `send_time`.
+  [[nodiscard]] bool is_queue_remote(DeviceId peer, TimePoint send_time) const;
+
+ private:
+  struct Witness {
+    DeviceId peer{};
+    TimePoint send_time = kDistantPast;
+  };
+
+  std::array<Witness, 2> witnesses_;  ///< The last two distinct peers, the newest first.
+};
+
+/// The budgets on the way to one peer: of the path, and of the local link unless that is bypassed.
+struct PathBudgets {
+  LinkBudget& path;
+  LocalBudget* local = nullptr;
+
+  [[nodiscard]] float get_share(TimePoint now) const {
+    return std::min(path.get_share(now), local == nullptr ? kMaxShare : local->get_share(now));
+  }
+};
+
+/// Applies the newest samples of `estimate`, which is that of a path to `peer`, to its budgets.
+/// `delay_limit` is the longest delay with which frames are on time.
+void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, DeviceId peer,
+                    Duration delay_limit, TimePoint now);
+
+}  // namespace roamlink

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time_util.h"
+#include "link/knob.h"
+
+namespace roamlink {
+
+/// Tells an overload from a failure. Both make answers overdue, but only in an overload do they
+/// arrive late, and then every attempt to recover lengthens the queue.
+class OverloadDetector {
+ public:
+  [[nodiscard]] bool is_overloaded(TimePoint now) const {
+    return late_count_ >= kMinLateCount && now - late_time_ < kMemory;
+  }
+
+  /// Records a round trip that took `excess` longer than it does without queues.
+  void record_round_trip(Duration excess, TimePoint now) {
+    if (excess > KNOB_MS(LATE, 30)) {
+      record_late_packet(now);
+    } else {
+      late_count_ = 0;
+    }
+  }
+
+  void record_late_packet(TimePoint now) {
+    if (now - late_time_ < kMinSpacing) return;
+    if (now - late_time_ >= kMemory) late_count_ = 0;
+    late_count_ = std::min<std::uint8_t>(late_count_ + 1, kMinLateCount);
+    late_time_ = now;
+  }
+
+ private:
+  // A radio stall or wake-up releases its packets together, so it counts once.
+  static constexpr std::uint8_t kMinLateCount = 2;
+  static constexpr Duration kMinSpacing = 50ms;
+  /// Longer than the time between the checks of a silent phone that is being limited.
+  static constexpr Duration kMemory = 3s;
+
+  TimePoint late_time_ = kDistantPast;
+  std::uint8_t late_count_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,81 @@
+#include "voice/call_rate.h"
+
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "link/link_allocator.h"
+
+namespace roamlink {
+namespace {
+
+// A longer pause than any codec's frame starts a new talkspurt.
+constexpr Duration kMinPause = 200ms;
+// A talkspurt without pauses is tried again after this long. Earlier retries would keep the queue.
+constexpr Duration kRefusalDuration = 5s;
+// A talkspurt that has been carried for this long yields after newer ones.
+constexpr Duration kEstablishedAge = 1s;
+constexpr float kEstablishedFactor = 0.7F;
+// For each CallPriority, the admission ratios between which its talkspurts are refused.
+constexpr std::array<std::array<float, 2>, 4> kRefusalRanges{
+    {{0.85F, 1}, {0.3F, 0.95F}, {0.05F, 0.3F}, {0, 0}}};
+// Smaller changes raise no event.
+constexpr float kMinBitrateChange = 0.25F;
+constexpr float kMinOnTimeChange = 0.05F;
+
+}  // namespace
+
+bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
+  const bool has_paused = now - std::exchange(frame_time_, now) >= kMinPause;
+  if (has_paused || (refusal_end_time_ != kDistantPast && now >= refusal_end_time_)) {
+    talkspurt_time_ = now;
+    refusal_end_time_ = kDistantPast;
+    rank_ = static_cast<float>(generate_random<std::uint16_t>(context.random)) / (UINT16_MAX + 1);
+  }
+  report_bitrate(context, share);
+  if (refusal_end_time_ != kDistantPast) return false;
+  const auto [low, high] = kRefusalRanges.at(to_underlying(context.options.priority));
+  const float rank = now - talkspurt_time_ < kEstablishedAge ? rank_ : rank_ * kEstablishedFactor;
+  if (get_admission_ratio(share) >= low + rank * (high - low)) return true;
+  refusal_end_time_ = now + kRefusalDuration;
+  context.events.emplace_back(TalkspurtRefusedEvent{context.call});
+  return false;
+}
+
+bool CallRate::needs_pairing(float share) const { return get_single_frame_ratio(share) <= rank_; }
+
+void CallRate::report_bitrate(const Context& context, float share) {
+  const CallOptions& options = context.options;
+  const std::uint32_t bitrate = allocate_bitrate(share, options.min_bitrate, options.max_bitrate);
+  if (reported_bitrate_ == 0) reported_bitrate_ = options.max_bitrate;
+  if (bitrate == reported_bitrate_) return;
+  const float change = static_cast<float>(bitrate) / static_cast<float>(reported_bitrate_) - 1;
+  if (std::abs(change) < kMinBitrateChange && bitrate != options.min_bitrate &&
+      bitrate != options.max_bitrate) {
+    return;
+  }
+  reported_bitrate_ = bitrate;
+  context.events.emplace_back(TargetBitrateEvent{context.call, bitrate});
+}
+
+std::uint64_t CallRate::handle_report(CallId call, const ReceptionReport& report,
+                                      EventQueue& events) {
+  if (report.frame_count <= reception_.frame_count ||
+      report.on_time_count < reception_.on_time_count) {
+    return 0;
+  }
+  const std::uint64_t on_time_count = report.on_time_count - reception_.on_time_count;
+  const float ratio = std::min(static_cast<float>(on_time_count) /
+                                   static_cast<float>(report.frame_count - reception_.frame_count),
+                               1.F);
+  reception_ = report;
+  if (std::abs(ratio - reported_on_time_ratio_) >= kMinOnTimeChange) {
+    reported_on_time_ratio_ = ratio;
+    events.emplace_back(ReceptionReportEvent{call, ratio});
+  }
+  return on_time_count;
+}
+
+}  // namespace roamlink

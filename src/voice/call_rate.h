@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time_util.h"
+#include "roamlink/call_types.h"
+#include "voice/event_queue.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+
+class RandomSource;
+
+/// Applies a budget's share to the frames that one call sends, and tells the application.
+class CallRate {
+ public:
+  struct Context {
+    CallId call{};
+    const CallOptions& options;
+    EventQueue& events;
+    RandomSource& random;
+  };
+
+  /// Returns whether the frame that is submitted at `now` is carried. If not, neither is the rest
+  /// of its talkspurt.
+  [[nodiscard]] bool admit_frame(const Context& context, float share, TimePoint now);
+  /// Returns whether the current talkspurt should send two frames per packet.
+  [[nodiscard]] bool needs_pairing(float share) const;
+  /// Returns the frames that `report` adds to those that the peer had reported as on time.
+  std::uint64_t handle_report(CallId call, const ReceptionReport& report, EventQueue& events);
+
+ private:
+  void report_bitrate(const Context& context, float share);
+
+  TimePoint frame_time_ = kDistantPast;
+  TimePoint talkspurt_time_ = kDistantPast;
+  TimePoint refusal_end_time_ = kDistantPast;
+  /// Drawn for each talkspurt, from 0 to 1. The higher it is, the sooner the talkspurt yields, so
+  /// that senders that cannot see each other do not all yield at once.
+  float rank_ = 0;
+  float reported_on_time_ratio_ = 1;
+  std::uint32_t reported_bitrate_ = 0;
+  ReceptionReport reception_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,81 @@
+#include "voice/frame_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+// A path counts as confirmed until its next feedback is due, which is at most this much later.
+constexpr Duration kMaxFeedbackInterval = 140ms;
+
+}  // namespace
+
+PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, TimePoint now) {
+  const DelayEstimator& estimate = path.estimate;
+  return {.delay = estimate.get_delay(),
+          .pessimistic_delay = estimate.get_pessimistic_delay(),
+          .base_rtt = estimate.get_base_rtt(),
+          .reply_timeout = estimate.get_reply_timeout(),
+          .loss_ratio = estimate.get_loss_ratio(),
+          .share = path.get_share(now),
+          .is_independent = path.avoids_radio_link(primary),
+          .is_congested = path.is_congested(now),
+          .is_local = estimate.is_local()};
+}
+
+PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
+                                               TimePoint now) const {
+  PathSelector::Paths paths;
+  Path* active = selector_.get_active();
+  if (can_meet_deadline(*active, time_left, now)) paths.push_back(active);
+  const bool is_queued =
+      paths.empty() && active->has_lease(now) && active->estimate.get_base_delay() <= time_left;
+  for (Path* standby : selector_.get_standbys()) {
+    // The same queue delays a standby on the same radios, even if it has not been measured there.
+    const bool shares_queue = is_queued && !standby->avoids_radio_link(*active);
+    const bool is_spared = standby->uses_neighbor() && !is_recovering && !paths.empty();
+    if (!shares_queue && !is_spared && can_meet_deadline(*standby, time_left, now))
+      paths.push_back(standby);
+  }
+  // The estimate is a round trip old, and the queue may have drained since.
+  if (paths.empty() && is_queued) paths.push_back(active);
+  return paths;
+}
+
+FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallback_payload,
+                                              bool is_active_suspect, TimePoint now) {
+  const bool is_recovering = selector_.is_recovering() || is_active_suspect;
+  Result result{.paths = select_paths(time_left, is_recovering, now)};
+  PathSelector::Paths& paths = result.paths;
+  if (paths.empty()) return result;
+  const Path& primary = *paths.front();
+  const bool is_confirmed = now - primary.answered_send_time <=
+                            primary.estimate.get_reply_timeout() + kMaxFeedbackInterval;
+  const VoicePhase confirmed_phase = is_confirmed ? VoicePhase::kSteady : VoicePhase::kStarting;
+  const VoicePhase phase = is_recovering ? VoicePhase::kRecovering : confirmed_phase;
+  if (std::exchange(phase_, phase) != phase) phase_frame_count_ = 0;
+
+  if (phase != VoicePhase::kStarting && paths.size() > 2) paths.resize(2);
+  const std::size_t standby_count = paths.size() - 1;
+  if (selector_.is_recovering()) {
+    for (Path* path : selector_.get_fallback_paths(now)) {
+      if (can_meet_deadline(*path, time_left, now) && std::ranges::find(paths, path) == paths.end())
+        paths.push_back(path);
+    }
+  }
+  absl::InlinedVector<PathSnapshot, 4> snapshots;
+  for (const Path* path : paths) snapshots.push_back(take_snapshot(*path, primary, now));
+  result.plan = schedule_frame({.phase = phase,
+                                .phase_frame_count = phase_frame_count_++,
+                                .frames_since_request = frames_since_request_,
+                                .time_left = time_left,
+                                .has_fallback_payload = has_fallback_payload,
+                                .paths = snapshots,
+                                .standby_count = standby_count},
+                               tuning_);
+  frames_since_request_ = result.plan.copies[0].requests_feedback ? 0 : frames_since_request_ + 1;
+  return result;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "path/path_selector.h"
+#include "voice/voice_scheduler.h"
+
+namespace roamlink {
+
+/// Connects the voice scheduler to the paths of one connection: selects the paths that may meet a
+/// frame's deadline, and tracks the phase.
+class FramePlanner {
+ public:
+  struct Result {
+    PathSelector::Paths paths;  ///< What `FrameCopy::path_index` refers to.
+    FramePlan plan;             ///< Has no copy if no path can meet the deadline.
+  };
+
+  FramePlanner(const PathSelector& selector, const Tuning& tuning)
+      : selector_(selector), tuning_(tuning) {}
+
+  /// Plans a frame that must arrive within `time_left`. `is_active_suspect` says that the peer's
+  /// frames over the links of the active path are overdue.
+  /// Precondition: there is an active path.
+  [[nodiscard]] Result plan_frame(Duration time_left, bool has_fallback_payload,
+                                  bool is_active_suspect, TimePoint now);
+
+  /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
+  [[nodiscard]] static bool can_meet_deadline(const Path& path, Duration time_left, TimePoint now) {
+    return path.has_lease(now) && path.estimate.get_optimistic_delay(now) <= time_left;
+  }
+  [[nodiscard]] static PathSnapshot take_snapshot(const Path& path, const Path& primary,
+                                                  TimePoint now);
+
+ private:
+  /// Returns the primary path and its standbys.
+  [[nodiscard]] PathSelector::Paths select_paths(Duration time_left, bool is_recovering,
+                                                 TimePoint now) const;
+
+  const PathSelector& selector_;
+  const Tuning& tuning_;
+  VoicePhase phase_ = VoicePhase::kSteady;
+  std::uint32_t phase_frame_count_ = 0;
+  std::uint32_t frames_since_request_ = 0;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,161 @@
+#include "voice/voice_scheduler.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "link/knob.h"
+#include "path/lease.h"
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kFrameInterval = 20ms;
+// How long after its due time a receiver reports a frame as overdue.
+constexpr Duration kOverdueMargin = 10ms;
+// Feedback is requested this often if that lets a retransmission save every frame.
+constexpr std::uint32_t kFastFeedbackPeriod = 2;
+constexpr std::int64_t kMaxFeedbackPeriod = 6;
+// The first standby gets this many frames to answer before a recovery tries further paths.
+constexpr std::uint32_t kFanOutFrameCount = 3;
+// A recovery that outlasts this many frames is more likely an outage or an overload.
+constexpr std::uint32_t kFullRecoveryFrameCount = 10;
+// Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
+constexpr float kMaxUnprotectedLoss = 0.03F;
+
+/// Returns the most frames per feedback with which the lease survives the loss of one feedback.
+std::uint32_t get_slow_feedback_period(const PathSnapshot& path) {
+  const Duration spare_time = kUnansweredMediaLimit - path.base_rtt;
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+      spare_time / (2 * kFrameInterval), kFastFeedbackPeriod + 1, kMaxFeedbackPeriod));
+}
+
+/// Returns the frames that a failure of `primary` costs if `standby` is used only after detection.
+std::int64_t predict_gap_frames(const PathSnapshot& primary, const PathSnapshot& standby,
+                                Duration time_left) {
+  const Duration report_time = primary.delay + kOverdueMargin + standby.delay;
+  const Duration timeout = primary.reply_timeout + kFrameInterval;
+  const Duration lost_time = std::min(report_time, timeout) + standby.delay - time_left;
+  return (std::max(lost_time, Duration{}) + kFrameInterval - 1ns) / kFrameInterval;
+}
+
+/// Adds copies on the paths after the standbys, in rotation.
+void add_fan_out(const FrameConditions& conditions, std::uint32_t round, FramePlan& plan) {
+  const std::size_t first_index = 1 + conditions.standby_count;
+  const std::size_t path_count = conditions.paths.size() - first_index;
+  const PathSnapshot& primary = conditions.paths.front();
+  const bool is_wide =
+      conditions.phase_frame_count < kFullRecoveryFrameCount && primary.share >= kFullShare;
+  const std::size_t width =
+      std::min<std::size_t>(path_count, is_wide ? static_cast<std::size_t>(KNOB(WIDE, 2)) : 1);
+  for (std::size_t offset = 0; offset < width; ++offset) {
+    const std::size_t index = first_index + (round * width + offset) % path_count;
+    // Over the same radios, a copy would wait in the queue that may be the cause.
+    if (conditions.paths[index].is_independent || !primary.is_congested)
+      plan.copies.push_back({.path_index = index, .is_small = true});
+  }
+}
+
+void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
+  const std::uint32_t index = conditions.phase_frame_count;
+  const PathSnapshot& primary = conditions.paths.front();
+  const bool has_standby = conditions.standby_count > 0;
+  const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
+  const bool is_sparse = index >= kFullRecoveryFrameCount || primary.is_congested;
+  const std::uint32_t period = (is_sparse ? 2 : 1) * (has_other_radio ? 1 : 2);
+  if (index % period != 0) return;
+  if (has_other_radio || (has_standby && !primary.is_congested))
+    plan.copies.push_back({.path_index = 1, .is_small = true});
+  const std::uint32_t fan_out_index = has_other_radio ? kFanOutFrameCount : 0;
+  if (index >= fan_out_index) add_fan_out(conditions, (index - fan_out_index) / period, plan);
+  for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
+}
+
+void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePlan& plan) {
+  const std::uint32_t index = conditions.phase_frame_count;
+  plan.copies.front().requests_feedback = index % 3 == 0;
+  plan.copies.front().is_urgent = index == 0;
+  if (conditions.standby_count == 0 || tuning.redundancy_mode == RedundancyMode::kSinglePath ||
+      tuning.redundancy_mode == RedundancyMode::kRepeatPrevious) {
+    return;
+  }
+  // A standby on the same radios guards only against a failed relay or NAT, so one copy tests it.
+  if (!conditions.paths[1].is_independent && (index != 2 || conditions.paths[0].is_congested))
+    return;
+  // The first standby may have failed during the silence too, so the others take turns with it.
+  const std::size_t other_count = conditions.standby_count - 1;
+  plan.copies.push_back(
+      {.path_index = index % 2 == 1 && other_count > 0 ? 2 + index / 2 % other_count : 1,
+       .requests_feedback = index < 2 || index % 3 == 1,
+       .is_small = true});
+}
+
+/// Returns the copy that guards a frame against the failure of the primary path, if it gets one.
+std::optional<FrameCopy> plan_precaution(const FrameConditions& conditions, const Tuning& tuning,
+                                         bool is_lossy) {
+  if (conditions.standby_count == 0) return std::nullopt;
+  const RedundancyMode mode = tuning.redundancy_mode;
+  if (mode == RedundancyMode::kAlwaysDuplicate) return FrameCopy{.path_index = 1};
+  const PathSnapshot& standby = conditions.paths[1];
+  if (mode == RedundancyMode::kSinglePath || mode == RedundancyMode::kRepeatPrevious ||
+      !standby.is_independent || standby.share < KNOB(COPYSHARE, kCopyShare)) {
+    return std::nullopt;
+  }
+  const bool is_small = conditions.has_fallback_payload && mode == RedundancyMode::kAdaptive;
+  const std::int64_t max_gap_frames =
+      is_small ? static_cast<int>(KNOB(SMALLGAP, 2)) : tuning.max_gap_frames;
+  if (!is_lossy &&
+      predict_gap_frames(conditions.paths[0], standby, conditions.time_left) <= max_gap_frames) {
+    return std::nullopt;
+  }
+  if (mode == RedundancyMode::kSparseCopies && !is_lossy &&
+      conditions.phase_frame_count % (tuning.max_gap_frames + 1) != 0) {
+    return std::nullopt;
+  }
+  return FrameCopy{.path_index = 1,
+                   .is_small = is_small,
+                   .may_wait = mode != RedundancyMode::kSparseCopies &&
+                               can_pair_frames(standby, conditions.time_left, kFrameInterval)};
+}
+
+void plan_steady(const FrameConditions& conditions, const Tuning& tuning, FramePlan& plan) {
+  const PathSnapshot& primary = conditions.paths.front();
+  const bool can_retransmit =
+      primary.base_rtt + primary.delay + kFrameInterval < conditions.time_left;
+  const bool is_lossy = !can_retransmit && primary.loss_ratio > kMaxUnprotectedLoss &&
+                        tuning.redundancy_mode != RedundancyMode::kSinglePath;
+  if (const std::optional<FrameCopy> copy = plan_precaution(conditions, tuning, is_lossy)) {
+    plan.copies.push_back(*copy);
+  } else if (is_lossy && primary.share >= kCopyShare) {
+    plan.repeats_previous = true;
+  }
+  const bool has_other_radio = conditions.standby_count > 0 && conditions.paths[1].is_independent;
+  const std::uint32_t period = can_retransmit && has_other_radio && primary.share >= kFullShare
+                                   ? kFastFeedbackPeriod
+                                   : get_slow_feedback_period(primary);
+  plan.copies.front().requests_feedback = conditions.frames_since_request + 1 >= period;
+}
+
+}  // namespace
+
+FramePlan schedule_frame(const FrameConditions& conditions, const Tuning& tuning) {
+  FramePlan plan{.copies = {FrameCopy{}},
+                 .repeats_previous = tuning.redundancy_mode == RedundancyMode::kRepeatPrevious};
+  switch (conditions.phase) {
+    case VoicePhase::kStarting:
+      plan_start(conditions, tuning, plan);
+      break;
+    case VoicePhase::kSteady:
+      plan_steady(conditions, tuning, plan);
+      break;
+    case VoicePhase::kRecovering:
+      plan_recovery(conditions, plan);
+      break;
+  }
+  return plan;
+}
+
+bool can_pair_frames(const PathSnapshot& path, Duration time_left, Duration interval) {
+  return path.pessimistic_delay + interval + KNOB_MS(PAIRM, 0) <= time_left;
+}
+
+}  // namespace roamlink
