@@ -7,16 +7,17 @@ import time
 
 import pytest
 from call_checks import assert_call_continues, print_gaps, wait_for_direct_path
-from lab.services import NameServer
-from network_checks import create_named_fleet, (
+from network_checks import (
     add_remote_peer,
     assert_call_and_files_continue,
     assert_file_arrives,
+    create_named_fleet,
     get_link_names,
 )
 
 from lab import wait_until
 from lab.sandbox import BUILD_DIRECTORY
+from lab.services import NameServer
 
 BUFFER_SHORTAGE_S = 0.05
 BUFFER_SHORTAGE_INTERVAL_S = 0.5
