@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "sim/world/link_conditions.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -123,14 +125,34 @@ std::size_t CallConditions::count_delayed_frames(const Interval& interval) const
     }
     total += longest;
   }
-  return static_cast<std::size_t>(total / kFrameInterval);
+  return static_cast<std::size_t>(total / kFrameInterval) + count_held_frames(interval);
+}
+
+std::size_t CallConditions::count_held_frames(const Interval& interval) const {
+  const auto find_delay = [&](Index phone, const PathEnd& end, Direction direction, RunTime time) {
+    const LinkConditions link(context_.world, phone, end.link, direction, time);
+    return link.get_profile().has_irregular_delay() ? link.find_idle_delay(time) : Duration::zero();
+  };
+  std::size_t count = 0;
+  for (const std::size_t frame : history_.list_lost_frames(interval)) {
+    const RunTime time = history_.get_submit_times()[frame];
+    const PathList& paths = history_.get_period(time).paths;
+    const auto is_held = [&](const TruePath& path) {
+      Duration delay = find_delay(history_.get_sender(), path.sender, Direction::kUplink, time);
+      delay += find_delay(history_.get_receiver(), path.receiver, Direction::kDownlink,
+                          time + delay + path.delay / 2);
+      return delay > Duration::zero() && path.delay + delay > get_delay_budget();
+    };
+    if (!paths.empty() && std::ranges::all_of(paths, is_held)) ++count;
+  }
+  return count;
 }
 
 bool CallConditions::has_radio_delays(RunTime time) const {
   return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
     return std::ranges::any_of(context_.world.phones[phone].links, [&](const Link& link) {
       const LinkProfile& profile = context_.world.get_profile(link.get_epoch(time));
-      return profile.max_stall > Duration::zero() || profile.wake_delay.high > Duration::zero();
+      return profile.has_irregular_delay() || profile.max_stall > Duration::zero() || profile.wake_delay.high > Duration::zero();
     });
   });
 }

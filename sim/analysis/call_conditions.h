@@ -46,6 +46,8 @@ class CallConditions {
   [[nodiscard]] bool has_radio_delays(RunTime time) const;
 
  private:
+  /// Counts the lost frames that traces or heavy-tailed jitter would have made late on every path.
+  [[nodiscard]] std::size_t count_held_frames(const Interval& interval) const;
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const;
   /// Returns the first time from `time` on at which the phones can exchange packets.

@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "sim/fuzz/field_conditions.h"
 #include "sim/fuzz/network_variants.h"
-#include "sim/world/sampler.h"
+#include "sim/fuzz/registry_schedules.h"
 
 namespace roamlink::sim {
 namespace {
@@ -20,25 +21,27 @@ constexpr double kIdleRebindSeconds = 7;
 /// One proof interval, in which a device finds that a binding is lost, and the time to replace it.
 constexpr double kMaxRecoverySeconds = 5;
 
-class ScenarioGenerator {
+class ScenarioGenerator : private ScenarioWriter {
  public:
   explicit ScenarioGenerator(std::uint64_t seed)
-      : sampler_(derive_seed(seed, SeedPurpose::kFuzz)),
+      : ScenarioWriter(derive_seed(seed, SeedPurpose::kFuzz)),
         phone_count_(choose<std::size_t>({2, 2, 3, 3, 4})),
         server_count_(choose<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 5})),
         fault_span_seconds_(choose({0.5, 2.0, 5.0, 12.0})),
-        has_harsh_links_(sampler_.draw_bool(0.35)),
-        has_guests_(seed >= kFirstSeedWithGuests) {}
+        has_harsh_links_(draw_bool(0.35)),
+        has_field_conditions_(seed >= kFirstSeedWithFieldConditions),
+        has_guests_(has_field_conditions_ ? draw_bool(0.3) : seed >= kFirstSeedWithGuests) {}
 
   std::string generate() {
     write_pool();
     write_links();
     write_sessions();
-    const std::size_t fault_count = sampler_.draw(Range<std::size_t>{1, 6});
+    if (has_field_conditions_) write_field_faults();
+    const std::size_t fault_count = draw(Range<std::size_t>{1, 6});
     for (std::size_t index = 0; index < fault_count; ++index) write_fault(index);
-    if (server_count_ >= 3 && sampler_.draw_bool(0.15)) write_update_during_partition();
-    if (sampler_.draw_bool(0.3)) write_successive_link_failures();
-    if (server_count_ >= 3 && sampler_.draw_bool(0.1)) write_successive_relay_failures();
+    if (server_count_ >= 3 && draw_bool(0.15)) write_update_during_partition();
+    if (draw_bool(0.3)) write_successive_link_failures();
+    if (server_count_ >= 3 && draw_bool(0.1)) write_successive_relay_failures();
     if (has_guests_) write_guests(fault_count);
 
     const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
@@ -51,34 +54,18 @@ class ScenarioGenerator {
         "{1:.3f}\nchecks_resume = {2}",
         kFaultStartSeconds, liveness_start, !has_harsh_links_);
     if (!has_harsh_links_) write("max_recovery_s = {}", kMaxRecoverySeconds);
-    return fmt::format("duration_s = {:.3f}\n{}", liveness_start + kLivenessSeconds, text_);
+    return fmt::format("duration_s = {:.3f}\n{}", liveness_start + kLivenessSeconds, get_text());
   }
 
  private:
-  template <typename Value>
-  Value choose(std::initializer_list<Value> values) {
-    return std::data(values)[sampler_.draw_index(values.size())];
-  }
-  double draw(double low, double high) { return sampler_.draw(Range<double>{low, high}); }
-
-  /// Appends lines. The order in which arguments are evaluated is unspecified, so at most one
-  /// argument of a call may draw a random value.
-  template <typename... Arguments>
-  void write(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    const std::string lines = fmt::format(format, std::forward<Arguments>(arguments)...);
-    text_ += fmt::format("{}{}\n", lines.starts_with('[') ? "\n" : "", lines);
-  }
-  void write_flag(std::string_view key, double probability) {
-    if (sampler_.draw_bool(probability)) write("{} = true", key);
-  }
-
   void write_pool() {
     write("[pool]\nserver_count = {}\nfsync_ms = {}", server_count_, choose({0.3, 2.0, 10.0}));
+    if (has_field_conditions_ && draw_bool(0.3)) write_server_distances(*this);
     write("[clocks]\nmax_drift_ppm = {}", choose({0, 100, 100}));
     write("[voice]\ntalk_share = {}", choose({0.1, 0.1, 0.2, 0.2, 0.4}));
     write("talkspurt_median_s = {}", choose({0.3, 1.0, 1.0, 3.0}));
     write("frame_size = {}", choose({20, 80, 80, 80, 400}));
-    write("marks_talkspurt_end = {}\nstart_s = 5", sampler_.draw_bool(0.7));
+    write("marks_talkspurt_end = {}\nstart_s = 5", draw_bool(0.7));
   }
 
   void write_harsh_impairments() {
@@ -90,7 +77,7 @@ class ScenarioGenerator {
     write("rate_mbit_s = {}", choose({2, 5, 20}));
     write("queue_ms = {}", choose({50, 300, 1000}));
     write("path_mtu = {}", choose({1124, 1280, 1500}));
-    if (sampler_.draw_bool(0.25)) write("stall_interval_s = 4\nmax_stall_ms = 300");
+    if (draw_bool(0.25)) write("stall_interval_s = 4\nmax_stall_ms = 300");
   }
 
   void write_link(std::string_view name, std::string_view kind, double share) {
@@ -115,10 +102,11 @@ class ScenarioGenerator {
     write("ipv4_share = {}", choose({1.0, 1.0, 1.0, 0.6}));
     if (kind == "wifi") {
       write("crew_lan_share = 0.5\nhairpin_share = 0.3\nisolation_share = 0.3");
-    } else if (has_harsh_links_ && sampler_.draw_bool(0.3)) {
+    } else if (has_harsh_links_ && draw_bool(0.3)) {
       write("wake_delay_ms = [100, 250]");
     }
     write_flag("is_metered", 0.15);
+    if (has_field_conditions_) write_link_service(*this, has_harsh_links_);
   }
 
   void write_links() {
@@ -135,11 +123,11 @@ class ScenarioGenerator {
     const double fault_end = kFaultStartSeconds + fault_span_seconds_;
     write("[calls.lasting]\nfrom = 'phone'\nstart_s = [0, 2]\ncount = {}",
           phone_count_ == 2 ? 1 : choose({1, 2}));
-    if (sampler_.draw_bool(0.4)) {
+    if (draw_bool(0.4)) {
       write("[calls.short]\nfrom = 'phone'\nis_new_call = true\nduration_s = [0.05, 4]");
       write("start_s = [{}, {}]\ncount = {}", kFaultStartSeconds, fault_end, choose({1, 2}));
     }
-    if (sampler_.draw_bool(0.5)) {
+    if (draw_bool(0.5)) {
       write("[transfers.file]\nfrom = 'phone'\nsize_mb = {}",
             choose({"0", "[0, 0.01]", "[0.1, 0.5]", "[0.1, 0.5]", "[0.5, 1.5]"}));
       write("start_s = [{}, {}]\ncount = {}", kFaultStartSeconds - 0.5, fault_end,
@@ -169,10 +157,10 @@ class ScenarioGenerator {
     write("links = {}", choose({"['lte']", "['lte']", "['wifi']", "['wifi']", "['mesh']",
                                 "['lte', 'wifi']", "[]"}));
     write("direction = '{}'", choose({"both", "both", "both", "uplink", "downlink"}));
-    if (sampler_.draw_bool(0.5)) write("signal_delay_s = {}", choose({"0", "[0, 3]"}));
+    if (draw_bool(0.5)) write("signal_delay_s = {}", choose({"0", "[0, 3]"}));
     write_flag("has_new_address", 0.4);
     write_flag("reassigns_addresses", 0.5);
-    const double kind = sampler_.draw_unit();
+    const double kind = draw_unit();
     if (kind < 0.08) {
       write_times(25, 42);  // Around the hold.
     } else if (kind < 0.25) {
@@ -188,11 +176,11 @@ class ScenarioGenerator {
     write("type = '{}'", type);
     // P4 covers the loss of one disk of three.
     if (type == "server_crash" && server_count_ >= 3 && !has_lost_disk_ &&
-        sampler_.draw_bool(0.6)) {
+        draw_bool(0.6)) {
       has_lost_disk_ = true;
       write("disk = '{}'", choose({"old", "empty"}));
-    } else if (sampler_.draw_bool(0.3)) {
-      write("count = {}", sampler_.draw(Range<std::size_t>{1, server_count_}));
+    } else if (draw_bool(0.3)) {
+      write("count = {}", draw(Range<std::size_t>{1, server_count_}));
     }
     if (type == "slow_disk") write("fsync_ms = {}", choose({50, 500, 3000}));
     if (type == "partition") {
@@ -220,7 +208,7 @@ class ScenarioGenerator {
   /// Each link fails soon after the other has returned, so the remaining path is always a new one.
   void write_successive_link_failures() {
     const std::string victims = fmt::format("indexes = {}", choose({"[0]", "[1]", "[0, 1]"}));
-    const std::size_t first_link = sampler_.draw_index(2);
+    const std::size_t first_link = draw_index(2);
     double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
     for (std::size_t index = 0; index < 3; ++index) {
       const double duration = draw(0.1, choose({1.0, 6.0}));
@@ -228,7 +216,7 @@ class ScenarioGenerator {
             victims);
       write("links = ['{}']", (first_link + index) % 2 == 0 ? "wifi" : "lte");
       write("start_s = {:.3f}\nduration_s = {:.3f}", start, duration);
-      if (sampler_.draw_bool(0.3)) write("signal_delay_s = [0, 1]");
+      if (draw_bool(0.3)) write("signal_delay_s = [0, 1]");
       write_flag("has_new_address", 0.3);
       fault_end_seconds_ = std::max(fault_end_seconds_, start + duration);
       start += duration + draw(0.5, choose({2.0, 6.0}));
@@ -238,8 +226,8 @@ class ScenarioGenerator {
   /// Two servers die before devices have replaced the first, and stay down beyond any recovery.
   void write_successive_relay_failures() {
     constexpr double kOutageSeconds = 12;
-    const std::size_t first_server = sampler_.draw_index(server_count_);
-    const std::size_t distance = 1 + sampler_.draw_index(server_count_ - 1);
+    const std::size_t first_server = draw_index(server_count_);
+    const std::size_t distance = 1 + draw_index(server_count_ - 1);
     double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
     for (std::size_t index = 0; index < 2; ++index) {
       write("[faults.relay{}]\ntype = 'server_crash'\nindexes = [{}]", index,
@@ -250,9 +238,27 @@ class ScenarioGenerator {
     }
   }
 
+  void write_field_faults() {
+    const auto add_fault = [&](const auto& write_tables, auto... arguments) {
+      const double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
+      ScenarioWriter& writer = *this;
+      fault_end_seconds_ = std::max(fault_end_seconds_, write_tables(writer, arguments..., start));
+    };
+    if (draw_bool(0.4)) add_fault(write_shared_rate_changes);
+    const double kind = draw_unit();
+    if (kind < 0.15) {
+      add_fault(write_crash_during_slow_writes, server_count_);
+    } else if (kind < 0.3 && server_count_ >= 3) {
+      has_lost_disk_ = true;
+      add_fault(write_quorum_without_updates, server_count_);
+    } else if (kind < 0.45 && server_count_ >= 2) {
+      add_fault(write_core_partition, server_count_);
+    }
+  }
+
   void write_fault(std::size_t index) {
     write("[faults.fault{}]", index);
-    const double kind = sampler_.draw_unit();
+    const double kind = draw_unit();
     if (kind < 0.42) {
       write_link_failure();
     } else if (kind < 0.52) {
@@ -269,7 +275,7 @@ class ScenarioGenerator {
       const std::string_view type =
           choose({"suspend", "suspend", "power_off", "power_off", "reader_stall", "clock_step"});
       write_phone_fault(type);
-      const bool is_long = (type == "suspend" || type == "power_off") && sampler_.draw_bool(0.1);
+      const bool is_long = (type == "suspend" || type == "power_off") && draw_bool(0.1);
       write_times(0.01, is_long ? 45 : choose({0.3, 2.0}));
     } else {
       write_server_fault();
@@ -279,24 +285,23 @@ class ScenarioGenerator {
   void write_guests(std::size_t first_fault_index) {
     const double start = kFaultStartSeconds + draw(0, fault_span_seconds_);
     const double duration = draw(0.05, 10);
-    text_ += format_network_variant(sampler_.draw_index(kNetworkVariantCount), start, duration);
+    write("{}", format_network_variant(draw_index(kNetworkVariantCount), start, duration));
     fault_end_seconds_ = std::max(fault_end_seconds_, start + duration);
     fault_population_ = "guest";
-    const std::size_t fault_count = sampler_.draw(Range<std::size_t>{0, 3});
+    const std::size_t fault_count = draw(Range<std::size_t>{0, 3});
     for (std::size_t index = 0; index < fault_count; ++index)
       write_fault(first_fault_index + index);
   }
 
-  Sampler sampler_;
   std::size_t phone_count_;
   std::size_t server_count_;
   double fault_span_seconds_;
   bool has_harsh_links_;
+  bool has_field_conditions_;
   bool has_guests_;
   std::string_view fault_population_ = "phone";
   double fault_end_seconds_ = kFaultStartSeconds;
   bool has_lost_disk_ = false;
-  std::string text_;
 };
 
 }  // namespace

@@ -103,6 +103,10 @@ struct LinkProfile {
   double crew_lan_share = 0;
   TimeRange lan_delay{5ms, 5ms};
   double isolation_share = 0;
+
+  [[nodiscard]] bool has_irregular_delay() const {
+    return uplink_trace || downlink_trace || delay_trace || tail_jitter > Duration::zero();
+  }
 };
 
 struct Population {
@@ -229,6 +233,8 @@ struct PoolSettings {
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;
+  bool votes_before_fsync = false;
+  bool skips_recovery = false;
   Duration relay_datagram_cost = 8300ns;
   Duration registry_datagram_cost = 10500ns;
   Duration public_key_cost = 250us;

@@ -14,6 +14,7 @@ class LinkConditions {
   /// With the profile that the link has at `time`.
   LinkConditions(const World& world, Index phone, LinkId link, Direction direction, RunTime time);
 
+  [[nodiscard]] const LinkProfile& get_profile() const { return profile_; }
   /// Null if the link has a constant rate.
   [[nodiscard]] const DeliveryTrace* get_trace() const;
   /// The position in the link's traces at the start of the run.

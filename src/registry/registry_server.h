@@ -15,6 +15,10 @@ struct RegistryOptions {
   Duration commit_interval = 12ms;
   /// Turn off only to reproduce a collapse under overload; see journal/registry-overload.md.
   bool is_shedding_enabled = true;
+  /// These two lose acknowledged updates, and gain an fsync's latency and a faster start. Turn one
+  /// on only to test that the simulator detects it; see journal/link-models.md.
+  bool votes_before_fsync = false;
+  bool skips_recovery = false;
 };
 
 /// The registry of one server. Performs no I/O and reads no clock. Not thread-safe.

@@ -21,6 +21,9 @@ struct ReplicaContext {
   const std::uint64_t start_id;
   /// Random at each start, so that no reply meant for another start or server matches a request.
   std::uint64_t next_request_id;
+  /// See RegistryOptions.
+  const bool votes_before_fsync = false;
+  const bool skips_recovery = false;
 
   std::uint64_t generate_request_id() { return next_request_id++; }
 };

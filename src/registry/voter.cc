@@ -14,7 +14,9 @@ void Voter::handle_forward(ServerId coordinator, const replication::Forward& for
   if (entry == nullptr || !synchronizer_.is_caught_up(entry->placement)) return;
   const PendingVote pending{entry->sequence,
                             {coordinator, {forward.request_id, entry->record->get_version()}}};
-  if (context_.log.is_durable(entry->sequence)) {
+  if (context_.votes_before_fsync) {
+    pending_votes_.push_front({0, pending.vote});
+  } else if (context_.log.is_durable(entry->sequence)) {
     pending_votes_.push_front(pending);
   } else if (pending_votes_.size() < kMaxPendingVoteCount && context_.log.get_error().empty()) {
     pending_votes_.push_back(pending);
