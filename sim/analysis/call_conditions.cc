@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/world/link_conditions.h"
+#include "sim/world/sampler.h"
 
 namespace roamlink::sim {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 /// The most that a receiver subtracts from the deadline for the error of its clock offset, and 1 ms
 /// for the transmission time and the timestamps' resolution, which base delays leave out.
 constexpr Duration kClockMargin = 17ms;
+constexpr Duration kTransmissionAllowance = 1ms;
 /// The time in which a receiver must learn the new offset after either clock has stepped.
 constexpr Duration kClockRecoveryTime = 1s;
 /// A lease on a new address takes one round trip each to learn, announce and challenge it.
@@ -80,8 +82,24 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
     const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
     return context_.world.get_profile(link.get_epoch(interval.start)).jitter;
   };
+  const auto get_transmission_time = [&](Index phone, const PathEnd& end, Direction direction,
+                                         const TruePath& path) {
+    const World& world = context_.world;
+    const LinkConditions link(world, phone, end.link, direction, interval.start);
+    double rate = link.get_line_bits_per_second();
+    const Index shared_link =
+        world.phones[phone].links[to_underlying(end.link)].get_epoch(interval.start).shared_link;
+    if (path.kind != PathKind::kLocal && shared_link != kNoIndex) {
+      rate = std::min(rate, world.shared_links[shared_link].get_bits_per_second(direction, interval.start));
+    }
+    const std::size_t size = get_srtp_size(scenario_.voice.min_frame_size, AddressFamily::kIpv4);
+    return scale_duration(1s, 8 * static_cast<double>(size) / rate);
+  };
   remove_paths("gaps_beyond_clock_margin", [&](const TruePath& path) {
-    return path.delay + get_jitter(history_.get_sender(), path.sender) +
+    const Duration transmission_time =
+        get_transmission_time(history_.get_sender(), path.sender, Direction::kUplink, path) +
+        get_transmission_time(history_.get_receiver(), path.receiver, Direction::kDownlink, path);
+    return path.delay + std::max(transmission_time - kTransmissionAllowance, Duration::zero()) + get_jitter(history_.get_sender(), path.sender) +
                get_jitter(history_.get_receiver(), path.receiver) >
            get_delay_budget();
   });
@@ -157,7 +175,7 @@ bool CallConditions::has_radio_delays(RunTime time) const {
   });
 }
 
-Duration CallConditions::find_max_gateway_asymmetry() const {
+std::set<Index> CallConditions::list_ends_and_neighbors() const {
   const World& world = context_.world;
   std::set<Index> phones = {call_.source, call_.target};
   for (const Index phone : {call_.source, call_.target}) {
@@ -167,6 +185,35 @@ Duration CallConditions::find_max_gateway_asymmetry() const {
         phones.insert(world.lans[lan].phones.begin(), world.lans[lan].phones.end());
     }
   }
+  return phones;
+}
+
+bool CallConditions::has_gateway_capacity(RunTime time) const {
+  const World& world = context_.world;
+  const std::set<Index> phones = list_ends_and_neighbors();
+  std::set<Index> calls;
+  for (const Index phone : phones)
+    calls.insert(world.phones[phone].calls.begin(), world.phones[phone].calls.end());
+  const auto is_full = [&](const LinkQueue& queue) {
+    return context_.demand.is_full(queue, get_bucket(time), 2 * calls.size());
+  };
+  for (const Index phone : phones) {
+    for (Index link = 0; link < world.phones[phone].links.size(); ++link) {
+      const Index shared_link = world.phones[phone].links[link].get_epoch(time).shared_link;
+      for (const Direction direction : kDirections) {
+        if (is_full({phone, link, direction}) ||
+            (shared_link != kNoIndex && is_full({kNoIndex, shared_link, direction}))) {
+          return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
+Duration CallConditions::find_max_gateway_asymmetry() const {
+  const World& world = context_.world;
+  const std::set<Index> phones = list_ends_and_neighbors();
   Duration asymmetry{};
   if (phones.size() == 2) return asymmetry;
   for (const Index phone : phones) {
