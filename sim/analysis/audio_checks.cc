@@ -123,12 +123,13 @@ class AudioChecker {
   /// Returns whether random loss, a stall or a radio's wake-up hit the datagram of `frame`.
   [[nodiscard]] bool is_link_noise(std::size_t frame) const {
     const RunTime time = submit_times_[frame];
-    return std::ranges::any_of(
-        list_incidents({time, time + kFrameInterval}), [&](const VoiceIncident& incident) {
-          return incident.cause ? incident.cause == DropCause::kLoss
-                                : incident.delay > conditions_.get_delay_budget() &&
-                                      conditions_.has_radio_delays(time);
-        });
+    return conditions_.is_held_on_every_path(frame) ||
+           std::ranges::any_of(
+               list_incidents({time, time + kFrameInterval}), [&](const VoiceIncident& incident) {
+                 return incident.cause ? incident.cause == DropCause::kLoss
+                                       : incident.delay > conditions_.get_delay_budget() &&
+                                             conditions_.has_radio_delays(time);
+               });
   }
 
   /// The first 300 ms after a change of the paths belong to `check_spans`.
@@ -138,6 +139,7 @@ class AudioChecker {
     const Interval interval{time - kMaxResumeTime, lifetime.end};
     const Interval& period = history_.get_period(time).interval;
     return period.start <= interval.start && period.end >= interval.end &&
+           !conditions_.is_held_on_every_path(frame) &&
            std::ranges::none_of(list_incidents(lifetime),
                                 [&](const VoiceIncident& incident) {
                                   return incident.cause ||

@@ -99,10 +99,11 @@ class CallChecker {
     if (frame_count >= kMinLivenessFrameCount &&
         static_cast<double>(lost_count) >
             delayed_count + max_loss_ratio * (static_cast<double>(frame_count) - delayed_count) &&
-        (uses_gateway
-             ? gateway_delays->lowest <= std::min(kMaxFeasibleDelay, conditions_.get_delay_budget()) && conditions_.has_gateway_capacity(start)
-             : !conditions_.select_usable_paths(history_.get_period(start).paths, interval)
-                    .empty())) {
+        (uses_gateway ? gateway_delays->lowest <=
+                                std::min(kMaxFeasibleDelay, conditions_.get_delay_budget()) &&
+                            conditions_.has_gateway_capacity(start)
+                      : !conditions_.select_usable_paths(history_.get_period(start).paths, interval)
+                             .empty())) {
       report(Check::kCallStuck, start,
              fmt::format("{} of {} frames were lost", lost_count, frame_count));
     }

@@ -90,7 +90,8 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
     const Index shared_link =
         world.phones[phone].links[to_underlying(end.link)].get_epoch(interval.start).shared_link;
     if (path.kind != PathKind::kLocal && shared_link != kNoIndex) {
-      rate = std::min(rate, world.shared_links[shared_link].get_bits_per_second(direction, interval.start));
+      rate = std::min(
+          rate, world.shared_links[shared_link].get_bits_per_second(direction, interval.start));
     }
     const std::size_t size = get_srtp_size(scenario_.voice.min_frame_size, AddressFamily::kIpv4);
     return scale_duration(1s, 8 * static_cast<double>(size) / rate);
@@ -99,7 +100,8 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
     const Duration transmission_time =
         get_transmission_time(history_.get_sender(), path.sender, Direction::kUplink, path) +
         get_transmission_time(history_.get_receiver(), path.receiver, Direction::kDownlink, path);
-    return path.delay + std::max(transmission_time - kTransmissionAllowance, Duration::zero()) + get_jitter(history_.get_sender(), path.sender) +
+    return path.delay + std::max(transmission_time - kTransmissionAllowance, Duration::zero()) +
+               get_jitter(history_.get_sender(), path.sender) +
                get_jitter(history_.get_receiver(), path.receiver) >
            get_delay_budget();
   });
@@ -143,34 +145,33 @@ std::size_t CallConditions::count_delayed_frames(const Interval& interval) const
     }
     total += longest;
   }
-  return static_cast<std::size_t>(total / kFrameInterval) + count_held_frames(interval);
+  const auto held_count =
+      std::ranges::count_if(history_.list_lost_frames(interval),
+                            [&](std::size_t frame) { return is_held_on_every_path(frame); });
+  return static_cast<std::size_t>(total / kFrameInterval + held_count);
 }
 
-std::size_t CallConditions::count_held_frames(const Interval& interval) const {
+bool CallConditions::is_held_on_every_path(std::size_t frame) const {
   const auto find_delay = [&](Index phone, const PathEnd& end, Direction direction, RunTime time) {
     const LinkConditions link(context_.world, phone, end.link, direction, time);
     return link.get_profile().has_irregular_delay() ? link.find_idle_delay(time) : Duration::zero();
   };
-  std::size_t count = 0;
-  for (const std::size_t frame : history_.list_lost_frames(interval)) {
-    const RunTime time = history_.get_submit_times()[frame];
-    const PathList& paths = history_.get_period(time).paths;
-    const auto is_held = [&](const TruePath& path) {
-      Duration delay = find_delay(history_.get_sender(), path.sender, Direction::kUplink, time);
-      delay += find_delay(history_.get_receiver(), path.receiver, Direction::kDownlink,
-                          time + delay + path.delay / 2);
-      return delay > Duration::zero() && path.delay + delay > get_delay_budget();
-    };
-    if (!paths.empty() && std::ranges::all_of(paths, is_held)) ++count;
-  }
-  return count;
+  const RunTime time = history_.get_submit_times()[frame];
+  const PathList& paths = history_.get_period(time).paths;
+  return !paths.empty() && std::ranges::all_of(paths, [&](const TruePath& path) {
+    Duration delay = find_delay(history_.get_sender(), path.sender, Direction::kUplink, time);
+    delay += find_delay(history_.get_receiver(), path.receiver, Direction::kDownlink,
+                        time + delay + path.delay / 2);
+    return delay > Duration::zero() && path.delay + delay > get_delay_budget();
+  });
 }
 
 bool CallConditions::has_radio_delays(RunTime time) const {
   return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
     return std::ranges::any_of(context_.world.phones[phone].links, [&](const Link& link) {
       const LinkProfile& profile = context_.world.get_profile(link.get_epoch(time));
-      return profile.has_irregular_delay() || profile.max_stall > Duration::zero() || profile.wake_delay.high > Duration::zero();
+      return profile.has_irregular_delay() || profile.max_stall > Duration::zero() ||
+             profile.wake_delay.high > Duration::zero();
     });
   });
 }

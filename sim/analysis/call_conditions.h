@@ -42,18 +42,19 @@ class CallConditions {
   /// asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also
   /// subtracts a margin.
   [[nodiscard]] Duration get_delay_budget() const;
-  /// Returns how many frames of `interval` the links' own delays and a loss burst at each end can cost.
+  /// Returns how many frames of `interval` the links' own delays and a loss burst at each end can
+  /// cost.
   [[nodiscard]] std::size_t count_delayed_frames(const Interval& interval) const;
   /// Returns whether a link of either phone stalls, has irregular delay or a radio that sleeps.
   [[nodiscard]] bool has_radio_delays(RunTime time) const;
+  /// Returns whether traces or heavy-tailed jitter would make `frame` late, however it is sent.
+  [[nodiscard]] bool is_held_on_every_path(std::size_t frame) const;
   /// The true paths leave out gateways. So this returns whether every link of both phones and of
   /// their neighbors has room for all of their calls.
   [[nodiscard]] bool has_gateway_capacity(RunTime time) const;
 
  private:
   [[nodiscard]] std::set<Index> list_ends_and_neighbors() const;
-  /// Counts the lost frames that traces or heavy-tailed jitter would have made late on every path.
-  [[nodiscard]] std::size_t count_held_frames(const Interval& interval) const;
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const;
   /// Returns the first time from `time` on at which the phones can exchange packets.

@@ -87,7 +87,9 @@ void ServerPartition::start_process() {
   registry_idle_time_ = now_;
   relay_.emplace(*identity_, random_);
   registry_.emplace(identity_, disk_, client_sink_, replication_sink_, random_,
-                    RegistryOptions{.is_shedding_enabled = pool_.is_shedding_enabled, .votes_before_fsync = pool_.votes_before_fsync, .skips_recovery = pool_.skips_recovery},
+                    RegistryOptions{.is_shedding_enabled = pool_.is_shedding_enabled,
+                                    .votes_before_fsync = pool_.votes_before_fsync,
+                                    .skips_recovery = pool_.skips_recovery},
                     read_clock());
   registry_->advance(read_clock());
 }

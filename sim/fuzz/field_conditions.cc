@@ -21,7 +21,8 @@ void write_delivery_trace(ScenarioWriter& writer, std::string_view key) {
 }  // namespace
 
 void write_link_service(ScenarioWriter& writer, bool is_harsh) {
-  if (writer.draw_bool(0.3)) writer.write("uplink_rate_mbit_s = {}", writer.choose({0.3, 1.0, 3.0}));
+  if (writer.draw_bool(0.3))
+    writer.write("uplink_rate_mbit_s = {}", writer.choose({0.3, 1.0, 3.0}));
   if (writer.draw_bool(0.2)) {
     writer.write("policer_mbit_s = {}", writer.choose({0.128, 0.6, 2.0}));
     writer.write("policer_burst_kb = {}", writer.choose({8, 50, 300}));

@@ -16,15 +16,16 @@ void write_address_changes(ScenarioWriter& writer, std::string_view name, double
 }
 
 void write_lookups(ScenarioWriter& writer, std::string_view name, double start_s, double end_s) {
-  writer.write("[lookups.{}]\ncount = 20\nfrom = 'phone'\nstart_s = [{:.3f}, {:.3f}]", name, start_s,
-               end_s);
+  writer.write("[lookups.{}]\ncount = 20\nfrom = 'phone'\nstart_s = [{:.3f}, {:.3f}]", name,
+               start_s, end_s);
 }
 
 double write_crash_during_slow_writes(ScenarioWriter& writer, std::size_t server_count,
                                       double start_s) {
   const double crash_s = start_s + writer.draw(1, kUpdateSeconds);
   const double restart_s = crash_s + writer.draw(0.05, 1);
-  writer.write("[faults.slow_disks]\ntype = 'slow_disk'\ncount = {}\nfsync_ms = 3000", server_count);
+  writer.write("[faults.slow_disks]\ntype = 'slow_disk'\ncount = {}\nfsync_ms = 3000",
+               server_count);
   writer.write("start_s = {:.3f}\nduration_s = {:.3f}", start_s, crash_s - start_s);
   write_address_changes(writer, "slow_move", start_s);
   writer.write("[faults.all_crash]\ntype = 'server_crash'\ncount = {}", server_count);

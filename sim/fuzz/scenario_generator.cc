@@ -175,8 +175,7 @@ class ScenarioGenerator : private ScenarioWriter {
         choose({"server_crash", "server_crash", "server_pause", "slow_disk", "partition"});
     write("type = '{}'", type);
     // P4 covers the loss of one disk of three.
-    if (type == "server_crash" && server_count_ >= 3 && !has_lost_disk_ &&
-        draw_bool(0.6)) {
+    if (type == "server_crash" && server_count_ >= 3 && !has_lost_disk_ && draw_bool(0.6)) {
       has_lost_disk_ = true;
       write("disk = '{}'", choose({"old", "empty"}));
     } else if (draw_bool(0.3)) {

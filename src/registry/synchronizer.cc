@@ -12,7 +12,8 @@ constexpr std::size_t kMaxPageCountPerRequest = 96;
 
 }  // namespace
 
-Synchronizer::Synchronizer(ReplicaContext& context, TimePoint now) : context_(context), is_recovered_(context.skips_recovery) {
+Synchronizer::Synchronizer(ReplicaContext& context, TimePoint now)
+    : context_(context), is_recovered_(context.skips_recovery) {
   create_streams(now);
 }
 

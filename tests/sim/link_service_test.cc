@@ -268,5 +268,23 @@ TEST(LinkServiceTest, VoiceFillsOnlyTheDirectionAndTheTimeThatLackCapacity) {
   }
 }
 
+std::uint64_t count_audio_violations(const TestRun& run) {
+  const ViolationLog& log = run.summary.violations;
+  return log.get_count(Check::kImpairedAudio) + log.get_count(Check::kUnexplainedLoss) +
+         log.get_count(Check::kCallStuck);
+}
+
+TEST(LinkServiceTest, CheckersDoNotBlameTheProductForFramesThatNoSenderCouldDeliver) {
+  for (const std::string settings :
+       {// Two transmissions of 12 ms each take a base delay of 80 ms beyond the clock margin.
+        "delay_ms=40, rate_mbit_s=0.09", "policer_mbit_s=0.02, policer_burst_kb=2",
+        "delay_trace=[60]", "uplink_trace=[400, 400, 400, 400]"}) {
+    const TestRun run({"links.wifi={" + settings + "}", "populations.phone.links=['wifi']",
+                       "measurement.liveness_start_s=10", "voice.start_s=5"});
+    EXPECT_LT(run.summary.find_ratio("on_time_ratio").value_or(1), 0.5) << settings;
+    EXPECT_EQ(count_audio_violations(run), 0) << settings;
+  }
+}
+
 }  // namespace
 }  // namespace roamlink::sim
