@@ -40,4 +40,11 @@ Result<bool> hash_next_part(File& file, std::uint64_t end, ContentHasher& hasher
   return part_end == end;
 }
 
+Result<ContentHasher> hash_prefix(File& file, std::uint64_t size) {
+  ContentHasher hasher;
+  Result<bool> is_done = false;
+  while (is_done && !*is_done) is_done = hash_next_part(file, size, hasher);
+  return is_done.map([&](bool /*is_done*/) { return std::move(hasher); });
+}
+
 }  // namespace roamlink

@@ -33,4 +33,7 @@ Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView outp
 /// megabytes, so that other storage tasks can run between calls. Returns whether it reached `end`.
 Result<bool> hash_next_part(File& file, std::uint64_t end, ContentHasher& hasher);
 
+/// Hashes the first `size` bytes of `file` in one call.
+Result<ContentHasher> hash_prefix(File& file, std::uint64_t size);
+
 }  // namespace roamlink

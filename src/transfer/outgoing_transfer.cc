@@ -185,10 +185,14 @@ void OutgoingTransfer::spool_input(TimePoint now) {
     return save_record(now);
   }
   input_.is_appending = true;
+  if (!input_.writer) input_.writer = std::make_shared<SpoolWriter>(record_.path);
   tasks_.run_task(
-      [path = record_.path, offset = record_.size, data = std::exchange(input_.pending, {})](
-          FileSystem& file_system) { return append_to_spool(file_system, path, offset, data); },
-      [this, size = input_.written_size](const TransferResult<void>& result, TimePoint time) {
+      [writer = input_.writer, stored = PrefixDigest{record_.size, record_.acknowledged.hash},
+       data = std::exchange(input_.pending, {})](FileSystem& file_system) {
+        return writer->append(file_system, stored, data).map_error(to_source_error);
+      },
+      [this, size = input_.written_size](const TransferResult<ContentHash>& result,
+                                         TimePoint time) {
         input_.is_appending = false;
         if (has_ended_) return;
         if (!result) {
@@ -196,6 +200,7 @@ void OutgoingTransfer::spool_input(TimePoint now) {
           return fail(result.error(), /*tells_peer=*/true, time);
         }
         record_.size = size;
+        record_.acknowledged.hash = *result;
         activity_time_ = time;
         spool_input(time);
         save_record(time);
@@ -414,6 +419,12 @@ void OutgoingTransfer::read_ahead(TimePoint now) {
 
 void OutgoingTransfer::handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now) {
   if (!chunk) return fail(chunk.error(), /*tells_peer=*/true, now);
+  const ContentHash& written_hash = record_.acknowledged.hash;
+  if (chunk->final_digest && written_hash != ContentHash{} &&
+      chunk->final_digest->hash != written_hash) {
+    return fail({TransferFailure::kSourceChanged, record_.path + " differs from the bytes written"},
+                /*tells_peer=*/true, now);
+  }
   attempt_->is_reading = false;
   attempt_->buffer->append(std::move(chunk->data));
   attempt_->final_digest = chunk->final_digest;

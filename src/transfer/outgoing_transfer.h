@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "transfer/source_reader.h"
+#include "transfer/spool_writer.h"
 #include "transfer/stored_transfer.h"
 #include "transfer/transfer_buffers.h"
 
@@ -87,6 +88,7 @@ class OutgoingTransfer final : public StoredTransfer {
     std::uint64_t written_size = 0;
     bool is_appending = false;
     bool is_finished = false;
+    std::shared_ptr<SpoolWriter> writer;  ///< Used only by tasks. Null before the first append.
   };
 
   void handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now);

@@ -30,7 +30,8 @@ struct TransferRecord {
   bool is_size_final = true;  ///< False while a stream is open.
   std::uint64_t size = 0;
   std::uint64_t source_stamp = 0;  ///< FileInfo::modification_stamp of the source.
-  /// The acknowledged prefix. The sender has its hash only when the transfer is complete.
+  /// The acknowledged prefix. The sender's hash is instead that of all `size` bytes, or zero: a
+  /// file has it on completion, and a stream after each write.
   PrefixDigest acknowledged;
   std::string peer;
   std::string name;

@@ -4,16 +4,8 @@
 
 #include <array>
 
-#include "transfer/file_names.h"
-
 namespace roamlink {
 namespace {
-
-TransferError to_source_error(const Error& error) {
-  const bool is_truncated = error.code == ErrorCode::kCorruptData;
-  return {is_truncated ? TransferFailure::kSourceChanged : TransferFailure::kSourceUnreadable,
-          error.message};
-}
 
 /// Fails unless `file` ends at `info.size`, which the files of /proc and /sys do not.
 TransferResult<void> check_reported_size(File& file, const FileInfo& info,
@@ -35,6 +27,12 @@ TransferResult<void> check_reported_size(File& file, const FileInfo& info,
 
 }  // namespace
 
+TransferError to_source_error(const Error& error) {
+  const bool is_truncated = error.code == ErrorCode::kCorruptData;
+  return {is_truncated ? TransferFailure::kSourceChanged : TransferFailure::kSourceUnreadable,
+          error.message};
+}
+
 TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferRecord record) {
   auto file = file_system.open_file(record.path, OpenMode::kRead);
   const Result<FileInfo> info =
@@ -54,15 +52,6 @@ TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferR
   record.size = is_file ? info->size : 0;
   record.source_stamp = is_file ? info->modification_stamp : 0;
   return record;
-}
-
-TransferResult<void> append_to_spool(FileSystem& file_system, const std::string& path,
-                                     std::uint64_t offset, ByteView data) {
-  return write_durably(file_system, path, offset, data)
-      .and_then([&] {
-        return offset == 0 ? file_system.sync_directory(get_parent_path(path)) : Result<void>();
-      })
-      .map_error(to_source_error);
 }
 
 TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
@@ -116,11 +105,9 @@ TransferResult<std::uint64_t> SourceReader::check_metadata() {
 }
 
 TransferResult<void> SourceReader::verify_whole_source() {
-  ContentHasher hasher;
-  Result<bool> is_done = false;
-  while (is_done && !*is_done) is_done = hash_next_part(*file_, hasher_.get_size(), hasher);
-  if (!is_done) return tl::unexpected(to_source_error(is_done.error()));
-  if (hasher.get_digest() == hasher_.get_digest()) return {};
+  const Result<ContentHasher> hasher = hash_prefix(*file_, hasher_.get_size());
+  if (!hasher) return tl::unexpected(to_source_error(hasher.error()));
+  if (hasher->get_digest() == hasher_.get_digest()) return {};
   return make_transfer_error(TransferFailure::kSourceChanged);
 }
 

@@ -12,9 +12,8 @@ namespace roamlink {
 [[nodiscard]] TransferResult<TransferRecord> inspect_source(FileSystem& file_system,
                                                             TransferRecord record);
 
-/// Durably writes `data` at `offset` of the spool file of an outgoing stream.
-TransferResult<void> append_to_spool(FileSystem& file_system, const std::string& path,
-                                     std::uint64_t offset, ByteView data);
+/// Returns the failure that `error` means for a source or a spool file.
+[[nodiscard]] TransferError to_source_error(const Error& error);
 
 /// Reads a source once, in order, for one attempt, and detects that it changed. All methods block.
 class SourceReader {

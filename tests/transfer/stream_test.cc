@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "support/result_matchers.h"
+#include "transfer/file_operations.h"
 #include "transfer/transfer_fixture.h"
 
 namespace roamlink::test {
@@ -119,6 +120,56 @@ TEST(StreamTest, KeepsWrittenBytesWhileThePeerIsOffline) {
   ASSERT_TRUE(world.wait_for_events<TransferInterruptedEvent>(world.alice));
   world.bob.start();
   world.expect_delivery();
+}
+
+class ChangedSpoolTest : public TransferFixture {
+ protected:
+  /// Starts with 1,000 bytes written to an open stream.
+  void SetUp() override {
+    ASSERT_EQ(alice.get_manager().write_stream(id_, 0, Bytes(1000, 1), get_time()), 1000);
+  }
+
+  void overwrite_spool(TestDevice& device) {
+    const std::string path = get_partial_path(device.get_settings().record_directory, id_);
+    ASSERT_TRUE(write_durably(device.get_disk(), path, 10, Bytes(10, 2)));
+  }
+
+  void finish_stream() {
+    ASSERT_TRUE(alice.get_manager().finish_stream(id_, get_time()));
+    network.run_for(20s);
+  }
+
+  TransferId id_ = alice.get_manager().open_stream("bob", "log", get_time()).value();
+};
+
+TEST_F(ChangedSpoolTest, ReceiverReportsTheLossAndGetsTheBytesAgain) {
+  network.run_for(2s);
+  overwrite_spool(bob);
+  finish_stream();
+  EXPECT_EQ(bob.count_events<TransferDataLostEvent>(), 1);
+  ASSERT_TRUE(bob.get_manager().read_stream(id_, 0, 2000, get_time()));
+  ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob));
+  EXPECT_EQ(bob.get_events<StreamDataEvent>()[0].data, Bytes(1000, 1));
+}
+
+TEST_F(ChangedSpoolTest, SenderFailsInsteadOfCompleting) {
+  bob.kill();
+  network.run_for(2s);
+  overwrite_spool(alice);
+  bob.start();
+  finish_stream();
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+}
+
+TEST_F(ChangedSpoolTest, RestartedSenderFailsAtItsNextWrite) {
+  bob.kill();
+  network.run_for(2s);
+  overwrite_spool(alice);
+  restart_device(alice);
+  ASSERT_EQ(alice.get_manager().write_stream(id_, 1000, Bytes(1, 1), get_time()), 1);
+  network.run_for(20s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
 }
 
 TEST(StreamTest, FailsAboveTheSizeLimit) {
