@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "control/message_codec.h"
+#include "platform/control/message_codec.h"
 #include "platform/io/file_descriptor.h"
 #include "support/fuzz_input.h"
 

@@ -8,11 +8,11 @@
 #include <fstream>
 #include <limits>
 
-#include "control/control_socket.h"
-#include "control/protocol.h"
 #include "crypto/random_sources.h"
 #include "daemon/daemon.h"
 #include "daemon/udp_bridge.h"
+#include "platform/control/control_socket.h"
+#include "platform/control/protocol.h"
 #include "platform/fleet/state_directory.h"
 #include "support/fuzz_input.h"
 #include "support/temporary_directory.h"
@@ -81,6 +81,7 @@ class DaemonClient {
              {"duration_ms", 0}},
             {{"command", "hang_up"}},
             {{"command", "probe"}, {"peer", "bob"}},
+            {{"command", "send_probe_frame"}},
             {{"command", "send_mtu_probe"}, {"link", 0}, {"packet_size", 1400}},
             {{"command", "lookup"}, {"peer", "bob"}},
             {{"command", "send_file"},

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
 
-namespace roamlink {
+#include "platform/control/json.h"
 
-/// Keeps keys in insertion order, so that "event" comes first.
-using Json = nlohmann::ordered_json;
+namespace roamlink {
 
 /// Returns `text` with control characters, bidirectional overrides and invalid UTF-8 replaced by
 /// `\xNN`, so that untrusted text cannot control a terminal or forge a line.

@@ -88,9 +88,6 @@ void CallManager::handle_event(const Event& event) {
 }
 
 void CallManager::answer_call(const IncomingCallEvent& call) {
-  if (call.options.label == kProbeCallLabel) {
-    return;
-  }
   if (!is_allowed_caller(options_, call.peer)) {
     emit_({{"event", "call_declined"},
            {"peer", call.peer},

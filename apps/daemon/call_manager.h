@@ -9,9 +9,6 @@
 
 namespace roamlink {
 
-/// The label of a call that only measures paths. It is answered with no media and no event.
-inline constexpr std::string_view kProbeCallLabel = "probe";
-
 /// Checks that answered calls can use `options`. Returns the Media that serves all of them for
 /// the life of the Daemon, or null if each call opens its own.
 [[nodiscard]] Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options);

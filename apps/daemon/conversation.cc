@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "control/protocol.h"
+#include "platform/control/protocol.h"
 #include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
 

@@ -8,7 +8,7 @@
 #include <future>
 
 #include "base/overloaded.h"
-#include "control/control_socket.h"
+#include "platform/control/control_socket.h"
 #include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
 
@@ -40,6 +40,7 @@ Result<Endpoint> open_endpoint(const DaemonOptions& options) {
   EndpointOptions endpoint_options = options.endpoint;
   endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
   endpoint_options.transfer.is_temporary = options.role != DaemonRole::kResident;
+  endpoint_options.serves_inspection = false;  // The Daemon serves the control socket itself.
   Result<Endpoint> endpoint = Endpoint::open(endpoint_options);
   for (const auto& [peer, address] : options.peer_addresses) {
     if (endpoint) {
@@ -164,11 +165,6 @@ void Daemon::handle_events() {
         emit_device_event({{"event", "registered"},
                            {"version", event.version},
                            {"message", "The pool has this device's current addresses"}});
-      },
-      [this](const LookupCompletedEvent& event) {
-        for (const auto& [key, client] : clients_) {
-          client->handle_lookup_result(event);
-        }
       },
       [this](const TransferEvent& event) { handle_transfer_event(event); },
       [](const auto& /*call_event*/) {}};

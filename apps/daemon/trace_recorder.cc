@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "daemon/status_json.h"
+#include "platform/control/status_json.h"
 
 namespace roamlink {
 namespace {

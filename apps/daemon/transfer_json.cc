@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "base/overloaded.h"
-#include "daemon/status_json.h"
+#include "platform/control/status_json.h"
 #include "platform/io/clock.h"
 
 namespace roamlink {

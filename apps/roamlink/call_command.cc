@@ -4,8 +4,8 @@
 #include <set>
 
 #include "command.h"
-#include "control/protocol.h"
 #include "device_session.h"
+#include "platform/control/protocol.h"
 
 namespace roamlink {
 namespace {

@@ -8,8 +8,8 @@
 #include <array>
 #include <cstdlib>
 
-#include "control/control_socket.h"
-#include "control/protocol.h"
+#include "platform/control/control_socket.h"
+#include "platform/control/protocol.h"
 #include "platform/fleet/state_directory.h"
 
 namespace roamlink {

@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "common/termination_signal.h"
-#include "control/message_codec.h"
 #include "daemon/daemon.h"
 #include "device_options.h"
+#include "platform/control/message_codec.h"
 
 namespace roamlink {
 

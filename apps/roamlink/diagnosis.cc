@@ -14,6 +14,8 @@ namespace {
 constexpr double kMaxVoiceRttMs = 2 * (kDefaultFrameDeadline / std::chrono::milliseconds(1) - 30);
 /// The minimum of IPv6, which handshakes and the largest frames assume.
 constexpr int kMinMtu = 1280;
+/// Above this, losses are audible despite redundant copies, and they slow files down.
+constexpr double kMaxLossRatio = 0.05;
 
 Json add_problem(Json finding, std::string_view severity, std::string_view remedy) {
   finding["severity"] = severity;
@@ -58,8 +60,9 @@ Json diagnose_link(const Json& link) {
   const Json relays = list_candidate_addresses(link, "relay");
   const std::string reachability =
       reaches_pool(link)
-          ? fmt::format("pool RTT {} ms, NAT {}, path MTU {}, {} relay bindings",
-                        format_cell(rtt_ms), nat, format_cell(path_mtu), relays.size())
+          ? fmt::format("pool RTT {} ms, {:.0f}% loss, NAT {}, path MTU {}, {} relay bindings",
+                        format_cell(rtt_ms), 100 * link.at("loss_ratio").get<double>(), nat,
+                        format_cell(path_mtu), relays.size())
           : "no server answers";
   Json finding{{"event", "link"},
                {"severity", "ok"},
@@ -68,12 +71,19 @@ Json diagnose_link(const Json& link) {
                {"reachable", reaches_pool(link)},
                {"nat", nat},
                {"rtt_ms", rtt_ms},
+               {"loss_ratio", link.at("loss_ratio")},
                {"mtu", link.at("mtu")},
                {"path_mtu", path_mtu},
                {"public_addresses", list_candidate_addresses(link, "reflexive")},
                {"relays", relays},
                {"message", fmt::format("link {} ({}): {}", format_cell(link.at("name")),
                                        format_cell(link.at("kind")), reachability)}};
+  if (reaches_pool(link) && link.at("loss_ratio") > kMaxLossRatio) {
+    return add_problem(
+        finding, "warning",
+        "Packet loss causes gaps in calls. Improve the signal, reduce other traffic, or "
+        "enable a second network.");
+  }
   if (reaches_pool(link) && path_mtu < kMinMtu) {
     return add_problem(finding, "warning",
                        fmt::format("Packets of {} bytes are lost, so calls may fail. Raise the MTU "
@@ -167,6 +177,18 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
       fmt::format("peer {}: {} paths; the fastest is {} on {}, RTT {} ms", name, paths.size(),
                   format_cell(best_path.at("kind")), format_cell(best_path.at("link")),
                   format_cell(finding["rtt_ms"]));
+  const auto active_path = std::find_if(
+      paths.begin(), paths.end(), [](const Json& path) { return path.at("role") == "active"; });
+  const double loss_ratio =
+      (active_path == paths.end() ? best_path : *active_path).at("loss_ratio");
+  finding["loss_ratio"] = loss_ratio;
+  if (loss_ratio > kMaxLossRatio) {
+    return add_problem(
+        finding, "warning",
+        fmt::format("The active path loses {:.0f}% of its packets. Run 'roamlink doctor' on both "
+                    "devices to find the link.",
+                    100 * loss_ratio));
+  }
   if (best_path.at("rtt_ms") > kMaxVoiceRttMs) {
     return add_problem(finding, "warning",
                        "Frames may miss their deadline. Call with a longer --deadline.");

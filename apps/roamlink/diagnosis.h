@@ -10,7 +10,7 @@
 namespace roamlink {
 
 /// Returns one "link" finding per link, and a "device" finding about the links as a whole. Each
-/// link also has "path_mtu".
+/// link also has "loss_ratio" and "path_mtu".
 [[nodiscard]] std::vector<Json> diagnose_links(const Json& links);
 /// `record` is the result of a lookup, or {"error": MESSAGE, "is_unknown": BOOLEAN}.
 [[nodiscard]] Json diagnose_registry(const Json& record);

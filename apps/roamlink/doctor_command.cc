@@ -6,6 +6,7 @@
 #include "command.h"
 #include "device_session.h"
 #include "diagnosis.h"
+#include "loss_measurement.h"
 #include "mtu_measurement.h"
 
 namespace roamlink {
@@ -66,9 +67,16 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
   return session.execute_request({{"command", "probe"}, {"peer", name}})
       .and_then([&](const Json& /*reply*/) { return look_up_record(session, name); })
       .and_then([&](const Json& record) {
-        return wait_for_status(session, is_connected).map([&](const Json& status) {
-          return diagnose_peer(name, record, find_peer_status(status, name));
-        });
+        return wait_for_status(session, is_connected)
+            .and_then([&](const Json& status) {
+              return is_connected(status) ? send_probe_frames(session) : Result<void>();
+            })
+            .and_then([&] {
+              return session.execute_request({{"command", "status"}});
+            })
+            .map([&](const Json& status) {
+              return diagnose_peer(name, record, find_peer_status(status, name));
+            });
       });
 }
 
@@ -78,8 +86,13 @@ bool has_link_results(const Json& status) {
                      [](const Json& link) { return !link.at("server_rtt_ms").is_null(); });
 }
 
-/// Returns `status` with "path_mtu" in each link.
-Result<Json> add_path_mtus(DeviceSession& session, Json status) {
+/// Returns `status` with "loss_ratio" and "path_mtu" in each link.
+Result<Json> measure_links(DeviceSession& session, Json status) {
+  Result<Json> links = add_loss_ratios(session, status.at("links"));
+  if (!links) {
+    return links;
+  }
+  status["links"] = std::move(*links);
   for (Json& link : status.at("links")) {
     Result<Json> path_mtu = measure_path_mtu(session, link);
     if (!path_mtu) {
@@ -103,7 +116,7 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
   };
   Result<void> result =
       wait_for_status(session, has_link_results)
-          .and_then([&](const Json& status) { return add_path_mtus(session, status); })
+          .and_then([&](const Json& status) { return measure_links(session, status); })
           .and_then([&](const Json& status) {
             std::ranges::for_each(diagnose_links(status.at("links")), print_finding);
             return look_up_record(session, status.at("name"));
@@ -126,7 +139,8 @@ void add_doctor_command(CLI::App& app) {
   auto options = std::make_shared<DoctorOptions>();
   CLI::App& command = add_command(
       app, {.name = "doctor",
-            .description = "Check each link's NAT, reachability, delay and MTU, and list remedies.",
+            .description =
+                "Check each link's NAT, reachability, delay, loss and MTU, and list remedies.",
             .example = "roamlink doctor --state-dir fleet/devices/alice bob"});
   command.add_option("PEER", options->peer, "Also check the paths to this device")
       ->type_name("")

@@ -1,6 +1,7 @@
 #include "mtu_measurement.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace roamlink {
 namespace {
@@ -8,8 +9,10 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::steady_clock;
 
-/// At 10% loss, a size that passes is misjudged once in 10,000 times.
-constexpr int kAttemptCount = 4;
+/// The accepted probability that random loss takes every probe of a size that passes.
+constexpr double kMaxErrorProbability = 1e-4;
+constexpr double kMinAttemptCount = 4;
+constexpr double kMaxAttemptCount = 12;
 constexpr milliseconds kPollInterval{10};
 /// Added to two round trips, for the time that a full packet takes on a slow link.
 constexpr milliseconds kReplyMargin{60};
@@ -35,7 +38,10 @@ Result<bool> wait_for_probe(DeviceSession& session, const Json& link, int packet
 
 Result<bool> try_packet_size(DeviceSession& session, const Json& link, int packet_size) {
   Result<bool> has_passed = false;
-  for (int attempt = 0; attempt < kAttemptCount && has_passed && !*has_passed; ++attempt) {
+  const double attempt_count =
+      std::clamp(std::log(kMaxErrorProbability) / std::log(link.at("loss_ratio").get<double>()),
+                 kMinAttemptCount, kMaxAttemptCount);
+  for (int attempt = 0; attempt < attempt_count && has_passed && !*has_passed; ++attempt) {
     has_passed = session
                      .execute_request({{"command", "send_mtu_probe"},
                                        {"link", link.at("id")},
@@ -50,21 +56,21 @@ Result<bool> try_packet_size(DeviceSession& session, const Json& link, int packe
 }  // namespace
 
 Result<Json> measure_path_mtu(DeviceSession& session, const Json& link) {
-  if (link.at("server_rtt_ms").is_null()) {
+  if (link.at("loss_ratio").is_null() || link.at("loss_ratio") == 1) {
     return Json();
   }
-  int passed_size = kMinMtuProbeSize - 1;
+  int passed_size = kMinMtuProbeSize;  // The probes that measured the loss had this size.
   int failed_size = std::min(link.at("mtu").get<std::uint16_t>(), kMaxMtuProbeSize) + 1;
-  // The largest size usually passes, and the smallest shows a dead link. Bisection follows.
+  // The largest size usually passes. Bisection follows.
   for (int size = failed_size - 1; passed_size + 1 < failed_size;
-       size = passed_size < kMinMtuProbeSize ? kMinMtuProbeSize : (passed_size + failed_size) / 2) {
+       size = (passed_size + failed_size) / 2) {
     const Result<bool> has_passed = try_packet_size(session, link, size);
     if (!has_passed) {
       return tl::unexpected(has_passed.error());
     }
     (*has_passed ? passed_size : failed_size) = size;
   }
-  return passed_size < kMinMtuProbeSize ? Json() : Json(passed_size);
+  return Json(passed_size);
 }
 
 }  // namespace roamlink

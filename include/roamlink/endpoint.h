@@ -94,6 +94,7 @@ class Endpoint {
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer) const;
 
  private:
+  friend class EndpointDriver;
   explicit Endpoint(std::shared_ptr<EndpointDriver> driver) : driver_(std::move(driver)) {}
 
   std::shared_ptr<EndpointDriver> driver_;

@@ -48,6 +48,9 @@ struct EndpointOptions {
   NetworkOptions network;
   Tuning tuning;
   LogFunction log;
+  /// Lets the same user run `roamlink status`, `lookup` and `doctor` on this Endpoint, through a
+  /// Unix socket in the state directory.
+  bool serves_inspection = true;
 };
 
 /// Returns $ROAMLINK_STATE_DIR, else $XDG_STATE_HOME/roamlink, else $HOME/.local/state/roamlink.

@@ -60,6 +60,8 @@ struct LinkStatus {
   /// The size of the last `send_mtu_probe` on this link, once that probe has returned.
   std::optional<std::uint16_t> returned_probe_size;
   std::vector<CandidateStatus> candidates;
+  /// How many of this link's MTU probes have returned.
+  std::uint64_t returned_probe_count = 0;
 };
 
 struct DropCounters {

@@ -229,7 +229,8 @@ EndpointStatus Device::get_status(TimePoint now) const {
          .has_symmetric_nat = directory_.get_reachability(link->get_id()).has_symmetric_nat,
          .server_rtt = directory_.get_reachability(link->get_id()).server_rtt,
          .returned_probe_size = dispatcher_.get_mtu_prober().get_returned_size(link->get_id()),
-         .candidates = list_candidates(link->candidates, directory_.get_pool_map())});
+         .candidates = list_candidates(link->candidates, directory_.get_pool_map()),
+         .returned_probe_count = dispatcher_.get_mtu_prober().get_returned_count(link->get_id())});
   }
   std::ranges::sort(status.links, {}, &LinkStatus::id);
   for (const Connection* connection : connections_.list_connections()) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/random.h"
 
 namespace roamlink {
@@ -19,8 +21,13 @@ Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimeP
       const std::size_t overhead =
           (relay->get_family() == AddressFamily::kIpv4 ? kIpv4UdpHeaderSize : kIpv6UdpHeaderSize) +
           kRelayHeaderSize + kMtuProbeOverhead;
-      const MtuProbe probe{generate_random<std::uint64_t>(context_.random), packet_size - overhead};
-      probes_[link] = {probe.nonce, packet_size};
+      SentProbe& sent = probes_[link];
+      // Probes of one size share a nonce, so that several can be in flight.
+      if (std::exchange(sent.packet_size, packet_size) != packet_size) {
+        sent.nonce = generate_random<std::uint64_t>(context_.random);
+      }
+      sent.has_returned = false;
+      const MtuProbe probe{sent.nonce, packet_size - overhead};
       context_.directory.send_to_binding(link, binding, TrafficClass::kCheck,
                                          encode_peer_datagram(probe), now);
       return {};
@@ -34,6 +41,7 @@ bool MtuProber::handle_probe(LinkId link, const MtuProbe& probe) {
   const auto entry = probes_.find(link);
   if (entry == probes_.end() || entry->second.nonce != probe.nonce) return false;
   entry->second.has_returned = true;
+  ++entry->second.returned_count;
   return true;
 }
 
@@ -41,6 +49,10 @@ std::optional<std::uint16_t> MtuProber::get_returned_size(LinkId link) const {
   const auto entry = probes_.find(link);
   if (entry == probes_.end() || !entry->second.has_returned) return std::nullopt;
   return entry->second.packet_size;
+}
+
+std::uint64_t MtuProber::get_returned_count(LinkId link) const {
+  return probes_.contains(link) ? probes_.at(link).returned_count : 0;
 }
 
 }  // namespace roamlink

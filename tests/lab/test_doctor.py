@@ -2,7 +2,9 @@
 
 from dataclasses import replace
 
-from lab import LTE, Nat
+import pytest
+
+from lab import LTE, WIFI, Direction, Nat
 
 
 def run_doctor(phone):
@@ -38,3 +40,16 @@ def test_doctor_gives_a_remedy_for_a_dead_link(lab, fleet):
     links = run_doctor(alice)
     assert (links["wlan0"]["reachable"], links["lte0"]["reachable"]) == (False, True)
     assert "firewall" in links["wlan0"]["remedy"]
+
+
+@pytest.mark.parametrize("direction", [Direction.UPLINK, Direction.DOWNLINK])
+def test_doctor_warns_of_loss_on_its_own_link_and_on_that_of_the_peer(lab, fleet, direction):
+    alice, bob = (fleet.add_phone(name, wifi=lab.add_wifi()) for name in ("alice", "bob"))
+    alice.wifi.set_profile(replace(WIFI, loss_ratio=0.3), direction)
+    link = run_doctor(alice)["wlan0"]
+    assert (link["severity"], link["path_mtu"]) == ("warning", 1500)
+    assert 0.1 < link["loss_ratio"] < 0.55
+    if direction is Direction.DOWNLINK:
+        doctor = bob.start_command("doctor", "alice")
+        doctor.wait_for_success(60)
+        assert doctor.get_events("peer")[0]["severity"] == "warning"

@@ -76,16 +76,7 @@ void Endpoint::confirm_transfers(std::span<const TransferId> ids) {
       [&](EndpointCore& core, TimePoint now) { core.get_transfers().confirm_transfers(ids, now); });
 }
 
-std::vector<TransferStatus> Endpoint::list_transfers() const {
-  // Frames pass between the pages.
-  return collect_transfer_pages([this](TransferId first_id) {
-    return driver_->get_core()
-        .read_core([&](EndpointCore& core, TimePoint now) -> Result<TransferPage> {
-          return core.get_transfers().list_transfer_page(first_id, now);
-        })
-        .value_or(TransferPage());
-  });
-}
+std::vector<TransferStatus> Endpoint::list_transfers() const { return driver_->list_transfers(); }
 
 Result<LookupId> Endpoint::start_lookup(std::string_view peer) {
   return driver_->get_core().update_core(
@@ -128,13 +119,7 @@ Result<void> Endpoint::add_peer_candidate(std::string_view peer, const SocketAdd
 
 const std::string& Endpoint::get_name() const { return driver_->get_name(); }
 
-EndpointStatus Endpoint::get_status() const {
-  return driver_->get_core()
-      .read_core([](EndpointCore& core, TimePoint now) -> Result<EndpointStatus> {
-        return core.get_status(now);
-      })
-      .value_or(EndpointStatus{.name = get_name()});
-}
+EndpointStatus Endpoint::get_status() const { return driver_->get_status(); }
 
 std::optional<PeerStatus> Endpoint::get_peer_status(std::string_view peer) const {
   return driver_->get_core()

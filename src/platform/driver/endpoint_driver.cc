@@ -5,7 +5,9 @@
 #include <system_error>
 
 #include "crypto/bulk_primitives.h"
+#include "platform/control/control_socket.h"
 #include "roamlink/core_support.h"
+#include "roamlink/transfer_manager.h"
 
 namespace roamlink {
 namespace {
@@ -34,7 +36,7 @@ Result<std::shared_ptr<EndpointDriver>> EndpointDriver::open(EndpointOptions opt
   make_paths_absolute(options);
   load_bulk_primitives();  // On the media thread, this would delay a frame.
   auto driver = std::make_shared<EndpointDriver>(options, std::move(*identity));
-  return driver->start(options.network).map([&] { return driver; });
+  return driver->start(options).map([&] { return driver; });
 } catch (const std::system_error& error) {
   return make_error(ErrorCode::kIo, fmt::format("cannot open the Endpoint: {}", error.what()));
 }
@@ -54,25 +56,32 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
               {options.transfer, options.tuning, options.gateway});
 }
 
-Result<void> EndpointDriver::start(const NetworkOptions& options) {
+Result<void> EndpointDriver::start(const EndpointOptions& options) {
   const PoolMap pool_map = core_
                                .read_core([](EndpointCore& core, TimePoint /*now*/) {
                                  return Result<PoolMap>(core.get_pool_map());
                                })
                                .value();
   network_.handle_pool_map(pool_map);
-  if (options.discovers_links) {
+  if (options.network.discovers_links) {
     if (Result<void> result = network_.start_discovery(); !result) return result;
   }
   disk_thread_.emplace(disk_loop_, "roamlink-disk");
   network_thread_.emplace(network_loop_, "roamlink-net");
   media_thread_.emplace(media_loop_, "roamlink-media");
+  if (!options.serves_inspection) return {};
+  if (Result<FileDescriptor> listener = listen_on_control_socket(options.state_directory)) {
+    inspection_server_.emplace(*this, options.state_directory, std::move(*listener));
+  } else {
+    log_(LogLevel::kWarning, "'roamlink status' will not work: " + listener.error().message);
+  }
   return {};
 }
 
 void EndpointDriver::close() {
   std::call_once(close_flag_, [this] {
     core_.close();
+    inspection_server_.reset();
     media_thread_.reset();
     network_.close();
     network_thread_.reset();
@@ -80,6 +89,25 @@ void EndpointDriver::close() {
     transfer_storage_.reset();
     disk_thread_.reset();
     identity_.reset();
+  });
+}
+
+EndpointStatus EndpointDriver::get_status() {
+  return core_
+      .read_core([](EndpointCore& core, TimePoint now) -> Result<EndpointStatus> {
+        return core.get_status(now);
+      })
+      .value_or(EndpointStatus{.name = get_name()});
+}
+
+std::vector<TransferStatus> EndpointDriver::list_transfers() {
+  // Frames pass between the pages.
+  return collect_transfer_pages([this](TransferId first_id) {
+    return core_
+        .read_core([&](EndpointCore& core, TimePoint now) -> Result<TransferPage> {
+          return core.get_transfers().list_transfer_page(first_id, now);
+        })
+        .value_or(TransferPage());
   });
 }
 

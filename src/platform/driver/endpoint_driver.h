@@ -7,7 +7,9 @@
 #include "crypto/identity.h"
 #include "platform/driver/device_network.h"
 #include "platform/driver/file_state_cache.h"
+#include "platform/driver/inspection_server.h"
 #include "platform/io/loop_thread.h"
+#include "roamlink/endpoint.h"
 #include "roamlink/transfer_storage.h"
 
 namespace roamlink {
@@ -26,7 +28,14 @@ class EndpointDriver {
   EndpointDriver& operator=(const EndpointDriver&) = delete;
   ~EndpointDriver() { close(); }
 
+  [[nodiscard]] static EndpointDriver& get_driver(const Endpoint& endpoint) {
+    return *endpoint.driver_;
+  }
+
   void close();
+  /// See the methods of Endpoint.
+  [[nodiscard]] EndpointStatus get_status();
+  [[nodiscard]] std::vector<TransferStatus> list_transfers();
 
   [[nodiscard]] GuardedCore& get_core() { return core_; }
   [[nodiscard]] LinkManager& get_link_manager() { return network_.get_link_manager(); }
@@ -34,7 +43,7 @@ class EndpointDriver {
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
-  Result<void> start(const NetworkOptions& options);
+  Result<void> start(const EndpointOptions& options);
   void write_log(LogLevel level, std::string_view message);
 
   std::shared_ptr<const DeviceIdentity> identity_;  // Holds the lock of the state directory.
@@ -51,6 +60,7 @@ class EndpointDriver {
   std::optional<LoopThread> disk_thread_;
   std::optional<LoopThread> network_thread_;
   std::optional<LoopThread> media_thread_;
+  std::optional<InspectionServer> inspection_server_;
   std::once_flag close_flag_;
 };
 

@@ -34,6 +34,7 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
   core.advance(now);
   const TimePoint retry_time = links_.flush(now);
   while (std::optional<Event> event = core.poll_event()) {
+    if (event_filter_.consume_event(*event)) continue;
     if (std::holds_alternative<FrameReadyEvent>(*event) ||
         std::holds_alternative<CallClosedEvent>(*event)) {
       has_call_activity_.notify_all();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <type_traits>
 
+#include "platform/driver/event_filter.h"
 #include "platform/driver/event_queue.h"
 #include "platform/driver/fair_mutex.h"
 #include "platform/io/clock.h"
@@ -59,6 +60,8 @@ class GuardedCore {
 
   /// Only for use inside `update_core` and `read_core`.
   [[nodiscard]] LinkTable& get_links() { return links_; }
+  [[nodiscard]] EventFilter& get_event_filter() { return event_filter_; }
+
   [[nodiscard]] EventQueue& get_events() { return events_; }
 
  private:
@@ -69,6 +72,7 @@ class GuardedCore {
   FairMutex mutex_;
   std::condition_variable_any has_call_activity_;
   LinkTable links_;
+  EventFilter event_filter_;
   std::optional<EndpointCore> core_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "common/output.h"
+#include "platform/control/json.h"
 #include "roamlink/error.h"
 #include "roamlink/types.h"
 

@@ -1,4 +1,4 @@
-#include "control/control_connection.h"
+#include "platform/control/control_connection.h"
 
 #include <sys/socket.h>
 

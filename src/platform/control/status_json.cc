@@ -1,4 +1,4 @@
-#include "daemon/status_json.h"
+#include "platform/control/status_json.h"
 
 #include <algorithm>
 #include <cmath>
@@ -31,6 +31,7 @@ Json describe_link(const LinkStatus& link) {
       {"has_symmetric_nat", link.has_symmetric_nat},
       {"mtu", link.config.mtu},
       {"returned_probe_size", link.returned_probe_size ? Json(*link.returned_probe_size) : Json()},
+      {"returned_probe_count", link.returned_probe_count},
       {"server_rtt_ms", link.server_rtt ? Json(round_to_milliseconds(*link.server_rtt)) : Json()},
       {"addresses", describe_all(link.config.addresses, std::mem_fn(&SocketAddress::to_string))},
       {"candidates", describe_all(link.candidates, describe_candidate)}};
@@ -48,9 +49,8 @@ Json describe_path(const PathStatus& path) {
           {"remote_link_kind", to_string(path.remote.link_kind)}};
 }
 
-Json describe_call(const Call& call) {
-  const CallStats stats = call.get_stats().value_or(CallStats{});
-  return {{"id", call.get_id()},
+Json describe_call(CallId id, const CallStats& stats) {
+  return {{"id", id},
           {"submitted_frames", stats.submitted_frame_count},
           {"unsent_frames", stats.unsent_frame_count},
           {"redundant_copies", stats.redundant_copy_count},
@@ -59,14 +59,15 @@ Json describe_call(const Call& call) {
           {"late_copies", stats.late_copy_count}};
 }
 
-Json describe_peer(const Endpoint& endpoint, const PeerStatus& peer) {
+Json describe_peer(const PeerStatus& peer, const CallStatsGetter& get_call_stats) {
   return {{"name", peer.name},
           {"state", to_string(peer.state)},
           {"handshake_count", peer.handshake_count},
           {"ms_since_answer", peer.time_since_answer / std::chrono::milliseconds(1)},
           {"paths", describe_all(peer.paths, describe_path)},
-          {"calls", describe_all(peer.calls,
-                                 [&](CallId id) { return describe_call(endpoint.get_call(id)); })}};
+          {"calls", describe_all(peer.calls, [&](CallId id) {
+             return describe_call(id, get_call_stats(id));
+           })}};
 }
 
 Json describe_transfer(const TransferStatus& transfer, std::span<const LinkStatus> links) {
@@ -88,15 +89,16 @@ double round_to_milliseconds(Duration duration) {
   return std::round(std::chrono::duration<double, std::milli>(duration).count() * 10) / 10;
 }
 
-Json describe_endpoint(const Endpoint& endpoint) {
-  const EndpointStatus status = endpoint.get_status();
+Json describe_endpoint(const EndpointStatus& status, std::span<const TransferStatus> transfers,
+                       const CallStatsGetter& get_call_stats) {
   const DropCounters& drops = status.dropped_datagrams;
   return {{"name", status.name},
           {"links", describe_all(status.links, describe_link)},
-          {"peers",
-           describe_all(status.peers,
-                        [&](const PeerStatus& peer) { return describe_peer(endpoint, peer); })},
-          {"transfers", describe_all(endpoint.list_transfers(),
+          {"peers", describe_all(status.peers,
+                                 [&](const PeerStatus& peer) {
+                                   return describe_peer(peer, get_call_stats);
+                                 })},
+          {"transfers", describe_all(transfers,
                                      [&](const TransferStatus& transfer) {
                                        return describe_transfer(transfer, status.links);
                                      })},

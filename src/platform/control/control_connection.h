@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "control/message_codec.h"
+#include "platform/control/message_codec.h"
 #include "platform/io/event_loop.h"
 
 namespace roamlink {

@@ -1,4 +1,4 @@
-#include "control/message_codec.h"
+#include "platform/control/message_codec.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

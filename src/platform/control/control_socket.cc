@@ -1,4 +1,4 @@
-#include "control/control_socket.h"
+#include "platform/control/control_socket.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,1 +1,0 @@
-roamlink_add_module(control roamlink_app_common roamlink_platform_io roamlink_wire)

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED GLOBAL)
+roamlink_add_module(control roamlink_platform_io roamlink_wire nlohmann_json::nlohmann_json)
