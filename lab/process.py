@@ -121,7 +121,7 @@ class Process:
         def find_children() -> list[psutil.Process]:
             if not self.is_running:
                 raise psutil.NoSuchProcess(self._wrapper.pid, self.command_line)
-            return psutil.Process(self._wrapper.pid).children()
+            return list(psutil.Process(self._wrapper.pid).children())
 
         return wait_until(find_children, f"the start of {self.command_line}")[0]
 
@@ -145,7 +145,7 @@ class Process:
         self.send_signal(signal.SIGSTOP)
         # nsenter stops itself when its child stops, and continues the child when it continues.
         wrapper = psutil.Process(self._wrapper.pid)
-        wait_until(lambda: wrapper.status() == psutil.STATUS_STOPPED, "the process to stop")
+        wait_until(lambda: bool(wrapper.status() == psutil.STATUS_STOPPED), "the process to stop")
 
     def resume(self) -> None:
         self._wrapper.send_signal(signal.SIGCONT)

@@ -104,7 +104,7 @@ def pin_processes(processes: Sequence[psutil.Process], cores: Sequence[int]) -> 
 
 
 def read_cpu_seconds(processes: Sequence[psutil.Process]) -> float:
-    return sum(sum(process.cpu_times()[:2]) for process in processes)
+    return float(sum(sum(process.cpu_times()[:2]) for process in processes))
 
 
 def measure_relay(name: str, rate: int, thread_count: int = 1) -> float:
