@@ -27,6 +27,8 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
       local_id_(handshake.local_id),
       peer_reset_token_(handshake.peer_reset_token),
       peer_serial_(handshake.peer_certificate.serial),
+      max_peer_priority_(handshake.peer_certificate.allows_emergency ? CallPriority::kEmergency
+                                                                     : CallPriority::kHigh),
       protector_(std::move(handshake.protector)),
       paths_(context, peer, protector_, std::move(handshake.paths), now),
       frame_sender_(paths_, calls_, sessions.frames, arrivals_, sessions.events, context),
@@ -91,6 +93,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates));
   if (call_list) {
+    for (CallEntry& entry : call_list->calls)
+      entry.options.priority = std::min(entry.options.priority, max_peer_priority_);
     calls_.handle_peer_list(*call_list, now);
     announce_calls(now);
   }

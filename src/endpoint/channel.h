@@ -77,6 +77,7 @@ class Channel {
   ConnectionId local_id_;
   ResetToken peer_reset_token_;
   std::uint32_t peer_serial_;
+  CallPriority max_peer_priority_;  ///< Of the calls that the peer opens.
   bool has_transfers_ = false;
   bool has_new_selection_ = false;
   TimePoint voice_end_time_ = kDistantPast;

@@ -19,6 +19,9 @@ class Device : private PeerConnector, private GatewayHost {
   [[nodiscard]] PeerDirectory& get_peers() { return peers_; }
   [[nodiscard]] MtuProber& get_mtu_prober() { return dispatcher_.get_mtu_prober(); }
   [[nodiscard]] TransferManager& get_transfers() { return transfers_; }
+  [[nodiscard]] const Certificate& get_certificate() const {
+    return keys_.get_identity().certificate;
+  }
   [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   /// Refuses a `name` that is invalid or the device's own.

@@ -107,6 +107,12 @@ Result<CallId> EndpointCore::open_call(std::string_view peer, const CallOptions&
                     "both to 0 for frames of a fixed size",
                     options.min_bitrate, options.max_bitrate, kMinCallBitrate, kMaxCallBitrate));
   }
+  if (options.priority == CallPriority::kEmergency &&
+      !implementation_->get_certificate().allows_emergency) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "priority emergency needs a certificate that allows it; enroll this device "
+                      "with `roamlink fleet enroll --emergency`, or use priority high");
+  }
   return normalize_deadline(options.deadline).and_then([&](Duration deadline) {
     CallOptions normalized = options;
     normalized.deadline = deadline;

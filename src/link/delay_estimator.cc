@@ -11,8 +11,17 @@ namespace {
 constexpr Duration kMaxLocalDelay = 20ms;
 // The least margin for jitter, which covers the resolution of reports and timers.
 constexpr Duration kMinJitterMargin = 4ms;
+// The slowest paths that carry voice have about twice this much slack.
+constexpr Duration kMinQueueDelay = 5ms;
+// The least of three delays rarely exceeds the base by this multiple of the noise. A busy link adds
+// some noise by itself, which must not hide its queue.
+constexpr int kNoiseFactor = 9;
+constexpr Duration kLoadNoise = 450us;
 // The base rises by 1 ms per second, which is faster than any clock drifts.
 constexpr int kBaseRiseDivisor = 1000;
+// A stall is remembered for up to a minute: its delay falls by 5 ms per second.
+constexpr int kStallDecayDivisor = 200;
+constexpr Duration kMaxStallDelay = 400ms;
 // Every sender yields to a queue, so a delay that stays level for this long is a slower route.
 constexpr Duration kMaxLevelDuration = 1200ms;
 // A smaller rise of the transit time without a rise of the RTT is taken for jitter.
@@ -49,8 +58,7 @@ Duration DelayEstimator::get_pessimistic_delay() const {
 bool DelayEstimator::is_local() const { return get_base_delay() < kMaxLocalDelay; }
 
 Duration DelayEstimator::get_queue_threshold() const {
-  return std::max(KNOB_MS(QMIN, 6),
-                  std::chrono::duration_cast<Duration>(KNOB(QNOISE, 3) * sample_noise_));
+  return std::max(kMinQueueDelay, kNoiseFactor * (sample_noise_ - kLoadNoise));
 }
 
 Duration DelayEstimator::get_base_rtt() const {
@@ -59,7 +67,11 @@ Duration DelayEstimator::get_base_rtt() const {
 }
 
 Duration DelayEstimator::get_reply_timeout() const {
-  return std::max(get_rtt(), latest_rtt_) + std::max(4 * rtt_.get_deviation(), kMinJitterMargin);
+  const Duration rtt = std::max(get_rtt(), latest_rtt_);
+  // A queue may keep growing, in both directions.
+  const Duration growth =
+      has_queue() ? std::chrono::duration_cast<Duration>(KNOB(GROW, 0.6) * rtt) : Duration{};
+  return rtt + growth + std::max(4 * rtt_.get_deviation(), kMinJitterMargin);
 }
 
 bool DelayEstimator::has_excess_loss() const {
@@ -84,6 +96,9 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   update_base(sample);
   update_queue(sample);
   is_sparse ? delay_.add_sparse_sample(sample.delay) : delay_.add_sample(sample.delay);
+  const Duration stall_delay = is_stalled_ ? std::min(latest_delay_, kMaxStallDelay) : Duration{};
+  stall_delay_ =
+      std::max(stall_delay, stall_delay_ - (sample.send_time - send_time_) / kStallDecayDivisor);
   latest_delay_ = sample.delay;
   send_time_ = sample.send_time;
   sample_time_ = now;
@@ -103,17 +118,24 @@ void DelayEstimator::update_queue(const DelaySample& sample) {
   const Duration spacing = sample.send_time - send_time_;
   const Duration difference = sample.transit_time - recent_transit_times_[0];
   Duration least_transit_time = sample.transit_time;
-  if (recent_count_ > 0) {
+  if (recent_count_ > 0)
     least_transit_time = std::min(least_transit_time, recent_transit_times_[0]);
-    // One stall must not raise the threshold for long.
-    const Duration noise = std::min(std::chrono::abs(difference), 2 * get_queue_threshold());
-    sample_noise_ += (noise - sample_noise_) / kNoiseSampleCount;
-  }
   if (recent_count_ > 1 && spacing <= kMaxFilterSpacing)
     least_transit_time = std::min(least_transit_time, recent_transit_times_[1]);
-  is_stalled_ = recent_count_ > 0 && -difference > std::max(spacing * 3 / 4, kMinJitterMargin);
+  if (recent_count_ > 1 && spacing <= 2 * kMaxFilterSpacing && !has_queue()) {
+    // A queue that grows or drains has no peak or dip. One stall must not raise the noise for long.
+    const auto [low, high] = std::minmax(sample.transit_time, recent_transit_times_[1]);
+    const Duration middle = recent_transit_times_[0];
+    const Duration peak = std::chrono::abs(middle - std::clamp(middle, low, high));
+    sample_noise_ += (std::min(peak, get_queue_threshold()) - sample_noise_) / kNoiseSampleCount;
+  }
+  is_stalled_ =
+      recent_count_ > 0 && -difference > std::max(spacing * 3 / 4, 2 * get_queue_threshold());
+  has_false_queue_ |= is_stalled_;
   recent_transit_times_ = {sample.transit_time, recent_transit_times_[0]};
   queue_delay_ = std::max(least_transit_time - base_transit_time_, Duration{});
+  if (recent_count_ == 0 || queue_delay_ <= get_queue_threshold())
+    empty_send_time_ = sample.send_time;
 
   const Duration gradient_interval = sample.send_time - gradient_send_time_;
   if (recent_count_ == 0 || gradient_interval >= kGradientInterval) {
@@ -131,6 +153,7 @@ void DelayEstimator::update_queue(const DelaySample& sample) {
              sample.send_time - level_send_time_ > kMaxLevelDuration) {
     base_transit_time_ = least_transit_time;
     queue_delay_ = gradient_queue_delay_ = {};
+    has_false_queue_ = true;
   }
   if (recent_count_ < 3) ++recent_count_;
 }

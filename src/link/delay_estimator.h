@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/time_util.h"
 #include "link/duration_estimator.h"
@@ -40,6 +41,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_optimistic_delay(TimePoint now) const;
   /// Returns the delay that few packets exceed.
   [[nodiscard]] Duration get_pessimistic_delay() const;
+  /// Returns the highest delay that a recent stall caused, less the longer ago it was.
+  [[nodiscard]] Duration get_stall_delay() const { return stall_delay_; }
   /// Returns whether the path is within one local network, so that it crosses no uplink.
   [[nodiscard]] bool is_local() const;
 
@@ -56,8 +59,13 @@ class DelayEstimator {
   [[nodiscard]] bool has_queue() const {
     return queue_delay_ > get_queue_threshold() && recent_count_ > 1 && !is_stalled_;
   }
+  /// Returns for how long every packet has met a queue.
+  [[nodiscard]] Duration get_queue_duration() const { return send_time_ - empty_send_time_; }
   /// Returns whether the newest packet arrived right behind one that was sent much earlier.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+
+  /// Returns whether a delay has turned out, since the last call, to be a stall or a slower route.
+  [[nodiscard]] bool poll_false_queue() { return std::exchange(has_false_queue_, false); }
 
   /// Returns the delay of the route through the pool, if both links have measured their part.
   [[nodiscard]] std::optional<Duration> get_pool_delay() const {
@@ -99,6 +107,7 @@ class DelayEstimator {
   DurationEstimator rtt_{2 * kDefaultDelay, 5ms};
   Duration initial_delay_ = kDefaultDelay;
   Duration latest_delay_{};
+  Duration stall_delay_{};
   Duration latest_rtt_{};
   Duration lowest_rtt_ = Duration::max();
   TimePoint sample_time_ = kDistantPast;
@@ -107,8 +116,9 @@ class DelayEstimator {
   Duration base_transit_time_{};
   std::array<Duration, 2> recent_transit_times_{};  ///< Of the last samples, the newest first.
   Duration queue_delay_{};
-  /// The mean difference between consecutive samples, which a growing queue barely changes.
-  Duration sample_noise_ = 2ms;
+  /// The mean distance by which a sample lies outside its two neighbors.
+  Duration sample_noise_ = 1ms;
+  TimePoint empty_send_time_ = kDistantPast;  ///< Of the last packet that met no queue.
   /// The earlier sample from which the gradient is measured.
   TimePoint gradient_send_time_ = kDistantPast;
   Duration gradient_queue_delay_{};
@@ -122,6 +132,7 @@ class DelayEstimator {
   float tolerated_loss_ratio_ = 0;
   std::uint8_t recent_count_ = 0;  ///< The samples since the last pause; stops at 3.
   bool is_stalled_ = false;
+  bool has_false_queue_ = false;
   bool is_pool_delay_known_ = false;
 };
 

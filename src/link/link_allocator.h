@@ -18,9 +18,6 @@ inline constexpr float kMinimumBitrateShare = 0.37F;
 inline constexpr float kMaximumBitrateShare = 0.76F;
 /// One frame per packet.
 inline constexpr float kFullShare = 1;
-/// Precautionary copies of other paths' frames as well.
-inline constexpr float kCopyShare = 1.1F;
-inline constexpr float kMaxShare = 1.2F;
 
 /// Returns how far `share` lies from `low` to `high`, from 0 to 1.
 [[nodiscard]] constexpr float get_share_position(float share, float low, float high) {

@@ -18,43 +18,55 @@ float to_float_seconds(Duration duration) { return static_cast<float>(to_seconds
 float get_decrease_factor(const DelayEstimator& estimate) {
   const float excess = KNOB(KG, 1) * std::max(estimate.get_queue_gradient(), 0.F) +
                        to_float_seconds(estimate.get_queue_delay()) / KNOB(DRAIN, 0.15);
-  return std::clamp(1 / (1 + excess), KNOB(BMIN, 0.5), KNOB(BMAX, 0.85));
+  return std::clamp(1 / (1 + excess), KNOB(BMIN, 0.4), KNOB(BMAX, 0.75));
 }
 
 }  // namespace
 
 float LinkBudget::get_share(TimePoint now) const {
-  if (share_ >= kMaxShare) return kMaxShare;
-  return std::min(share_ + KNOB(IDLE, 0.02) * to_float_seconds(now - update_time_), kMaxShare);
+  if (state_.share >= kFullShare) return kFullShare;
+  const float seconds = to_float_seconds(now - update_time_);
+  const float admission_share =
+      std::min(state_.share + KNOB(IDLE2, 0.06) * seconds, kMinimumBitrateShare);
+  return std::clamp(state_.share + KNOB(IDLE, 0.005) * seconds, admission_share, kFullShare);
 }
 
 bool LinkBudget::is_congested(TimePoint now) const {
-  return now - decrease_time_ < kCongestionDuration;
+  return now - state_.decrease_time < kCongestionDuration;
+}
+
+TimePoint LinkBudget::get_spare_time() const {
+  return std::max(state_.decrease_time, restart_time_) + KNOB_MS(SPARE, 8000);
 }
 
 void LinkBudget::restart(TimePoint move_time, TimePoint now) {
   if (move_time <= restart_time_) return;
-  share_ = std::min(get_share(now), kMinimumBitrateShare);
+  state_.share = std::min(get_share(now), kMinimumBitrateShare);
+  state_.calm_seconds = KNOB(HEAD, 1);
+  undo_state_ = state_;
   update_time_ = restart_time_ = now;
 }
 
 void LinkBudget::increase(TimePoint now) {
-  if (share_ >= kMaxShare) return;
-  const float calm_seconds =
-      to_float_seconds(now - std::max(decrease_time_, restart_time_ - KNOB_MS(HEAD, 1000)));
-  const float rate = std::min(KNOB(R0, 0.02) + KNOB(R1, 0.03) * calm_seconds, KNOB(RMAX, 0.2));
-  share_ =
-      get_share(now) + rate * to_float_seconds(std::min(now - update_time_, kMaxSampleDuration));
+  if (state_.share >= kFullShare) return;
+  const float seconds = to_float_seconds(
+      now - update_time_ <= kMaxSampleDuration ? now - update_time_ : KNOB_MS(SPARSE, 30));
+  state_.calm_seconds += seconds;
+  const float rate =
+      std::min(KNOB(R0, 0.02) + KNOB(R1, 0.03) * state_.calm_seconds, KNOB(RMAX, 0.2));
+  state_.share = get_share(now) + rate * seconds;
+  undo_state_ = state_;
   update_time_ = now;
 }
 
 void LinkBudget::decrease(float share, TimePoint send_time, TimePoint now) {
-  share_ = get_share(now);
+  state_.share = get_share(now);
   update_time_ = now;
-  if (send_time < decrease_time_ + KNOB_MS(DWAIT, 60)) return;
-  share_ = std::min(share_, share);
-  decrease_time_ = now;
+  if (send_time < state_.decrease_time + KNOB_MS(DWAIT, 60)) return;
+  state_ = {.decrease_time = now, .share = std::min(state_.share, share)};
 }
+
+void LinkBudget::undo_decreases() { state_ = undo_state_; }
 
 void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time) {
   if (witnesses_[0].peer != peer) witnesses_[1] = witnesses_[0];
@@ -68,25 +80,36 @@ bool LocalBudget::is_queue_remote(DeviceId peer, TimePoint send_time) const {
 void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, DeviceId peer,
                     Duration delay_limit, TimePoint now) {
   const TimePoint send_time = estimate.get_sample_send_time();
-  const float share = std::min(budgets.get_share(now), kFullShare);
+  const float share = budgets.get_share(now);
+  const bool is_empty = estimate.get_queue_delay() <= estimate.get_queue_threshold();
+  if (estimate.poll_false_queue() && KNOB(UNDO1, 1) > 0) {
+    budgets.path.undo_decreases();
+    if (budgets.local != nullptr) budgets.local->undo_decreases();
+  }
   if (estimate.has_queue()) {
     const bool is_draining = estimate.get_queue_gradient() < -KNOB(GDRAIN, 0.03);
     const float lower_share = is_draining ? share : share * get_decrease_factor(estimate);
     const float carried_share = std::max(lower_share, kMinimumBitrateShare);
     // Whole talkspurts go only if the minimum bitrate has not stopped a harmful queue.
-    const bool is_harmful = estimate.get_queue_gradient() > KNOB(GREF, 0.03) ||
+    const bool is_harmful = estimate.get_queue_gradient() > KNOB(GREF, 0.05) ||
                             estimate.get_optimistic_delay(now) > delay_limit;
-    const bool is_persistent =
-        budgets.path.is_congested(now) && share < kMinimumBitrateShare * 1.1F;
+    const bool is_persistent = estimate.get_queue_duration() > KNOB_MS(PERSIST, 600) &&
+                               share < kMinimumBitrateShare * 1.1F;
     budgets.path.decrease(is_harmful && is_persistent ? lower_share : carried_share, send_time,
                           now);
     if (budgets.local != nullptr && !budgets.local->is_queue_remote(peer, send_time))
-      budgets.local->decrease(carried_share, send_time, now);
+      budgets.local->decrease(
+          is_harmful && is_persistent && KNOB(LREF, 0) > 0 ? lower_share : carried_share, send_time,
+          now);
   } else if (estimate.has_excess_loss()) {
     if (send_time < budgets.path.get_decrease_time() + kLossDecreaseInterval) return;
-    if (share < kMinimumBitrateShare * 1.1F) estimate.tolerate_recent_loss();
+    if (share < kMinimumBitrateShare * 1.1F) {
+      estimate.tolerate_recent_loss();
+      budgets.path.undo_decreases();
+      return;
+    }
     budgets.path.decrease(std::max(share * 0.7F, kMinimumBitrateShare), send_time, now);
-  } else if (estimate.get_queue_delay() <= estimate.get_queue_threshold()) {
+  } else if (is_empty) {
     budgets.path.increase(now);
     if (budgets.local == nullptr) return;
     budgets.local->increase(now);

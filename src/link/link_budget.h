@@ -14,7 +14,7 @@ class LinkBudget {
  public:
   [[nodiscard]] float get_share(TimePoint now) const;
   /// Returns when a queue or a policer last lowered the share.
-  [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
+  [[nodiscard]] TimePoint get_decrease_time() const { return state_.decrease_time; }
   /// Returns when traffic last moved onto the bottleneck.
   [[nodiscard]] TimePoint get_restart_time() const { return restart_time_; }
   /// Returns whether a queue was measured so recently that it explains a late reply.
@@ -22,8 +22,12 @@ class LinkBudget {
   /// Returns whether a measured queue, and not only a restart, keeps voice below its maximum
   /// bitrate. Lower classes of traffic then get only a trickle.
   [[nodiscard]] bool limits_voice(TimePoint now) const {
-    return decrease_time_ > restart_time_ && get_share(now) < kMaximumBitrateShare;
+    return state_.decrease_time > restart_time_ && get_share(now) < kMaximumBitrateShare;
   }
+
+  /// Returns from when the bottleneck has room for traffic below voice in priority: precautionary
+  /// copies and exploration.
+  [[nodiscard]] TimePoint get_spare_time() const;
 
   /// Starts again from the minimum bitrate, because traffic moved here at `move_time`. A measured
   /// queue would come too late. Has no effect if the budget has restarted since then.
@@ -33,12 +37,20 @@ class LinkBudget {
   /// Lowers the share to `share`, because of a packet that was sent at `send_time`. A packet from
   /// before the last decrease does not show its effect yet, and only stops the share from rising.
   void decrease(float share, TimePoint send_time, TimePoint now);
+  /// Takes back the decreases since the last increase, because their cause did not follow the rate.
+  void undo_decreases();
 
  private:
+  struct State {
+    TimePoint decrease_time = kDistantPast;
+    float share = kFullShare;
+    float calm_seconds = 0;  ///< The time that samples without a queue have covered since then.
+  };
+
+  State state_;
+  State undo_state_;  ///< Before the decreases since the last increase.
   TimePoint update_time_ = kDistantPast;
-  TimePoint decrease_time_ = kDistantPast;
   TimePoint restart_time_ = kDistantPast;
-  float share_ = kMaxShare;
 };
 
 /// The budget of a local link, which all connections share. A queue on the paths to all peers is
@@ -64,7 +76,7 @@ struct PathBudgets {
   LocalBudget* local = nullptr;
 
   [[nodiscard]] float get_share(TimePoint now) const {
-    return std::min(path.get_share(now), local == nullptr ? kMaxShare : local->get_share(now));
+    return std::min(path.get_share(now), local == nullptr ? kFullShare : local->get_share(now));
   }
 };
 

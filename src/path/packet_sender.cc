@@ -65,6 +65,8 @@ void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint n
   const Duration excess = rtt - path.estimate.get_base_rtt();
   overload_.record_round_trip(excess, now);
   path.local->overload.record_round_trip(excess, now);
+  if (path.local->overload.is_overloaded(now) && KNOB(OVL, 1) > 0)
+    path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);
 }
 
 void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {

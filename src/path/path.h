@@ -49,6 +49,7 @@ struct Path {
 
   /// The send time of the newest packet that the peer answered.
   TimePoint answered_send_time = kDistantPast;
+  TimePoint first_answer_time = kNever;
   /// When the path became overdue, and the send time of the packet that went unanswered.
   /// `kNever` while the path is not overdue.
   TimePoint overdue_time = kNever;
@@ -105,6 +106,12 @@ struct Path {
            (remote->link != other.remote->link && other.remote->link_kind != LinkKind::kWired);
   }
 
+  /// Returns whether a queue on a radio link of `other` may delay this path as well.
+  [[nodiscard]] bool shares_radio_link(const Path& other) const {
+    return (local == other.local && local->config.kind != LinkKind::kWired) ||
+           (remote->link == other.remote->link && remote->link_kind != LinkKind::kWired);
+  }
+
   [[nodiscard]] PathBaseline get_baseline() const {
     return {estimate.get_pool_delay(), estimate.get_lowest_rtt()};
   }
@@ -116,6 +123,11 @@ struct Path {
     const float share = budget.get_share(now);
     return estimate.is_local() ? share : std::min(share, local->budget.get_share(now));
   }
+  /// Returns from when both budgets have room for precautionary copies and exploration.
+  [[nodiscard]] TimePoint get_spare_time() const {
+    const TimePoint time = budget.get_spare_time();
+    return estimate.is_local() ? time : std::max(time, local->budget.get_spare_time());
+  }
   /// Returns whether either budget has just met a queue.
   [[nodiscard]] bool is_congested(TimePoint now) const {
     return budget.is_congested(now) ||
@@ -125,6 +137,7 @@ struct Path {
 
   /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time, TimePoint now) {
+    first_answer_time = std::min(first_answer_time, now);
     answered_send_time = std::max(answered_send_time, send_time);
     get_lease().record_answer(send_time, now);
     if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;

@@ -17,6 +17,7 @@ constexpr Duration kMinInterruption = 400ms;
 // A path replaces a healthy active one only if it is this much cheaper and answered this recently.
 constexpr Duration kSwitchHysteresis = 10ms;
 constexpr Duration kMaxAnswerAge = 5s;
+constexpr Duration kMinDriftSwitchInterval = 60s;
 // The two ends estimate the clock offset separately, so the receiver may find a frame this much
 // later.
 constexpr Duration kDelayLimitMargin = 3ms;
@@ -269,12 +270,17 @@ void PathSelector::improve_active(TimePoint now) {
                               !path.avoids_radio_link(*active_) && path.is_relayed();
     return path.is_healthy(now) && !shares_queue;
   });
-  if (get_cost(*cheapest, now) + kSwitchHysteresis >= get_cost(*active_, now)) return;
+  // Paths that were compared at the last change differ by drift, unless they differ a lot.
+  const bool is_drift = now - improvement_time_ < kMinDriftSwitchInterval &&
+                        cheapest->first_answer_time < improvement_time_;
+  const Duration hysteresis = is_drift ? kMaxLossCost : kSwitchHysteresis;
+  if (get_cost(*cheapest, now) + hysteresis >= get_cost(*active_, now)) return;
   // Beside a crewmate's path, even the untried paths of the link that has just failed are cheap.
   const bool may_have_failed =
       active_->uses_neighbor() && cheapest->answered_send_time < get_failover_time();
   if (now - cheapest->answered_send_time < kMaxAnswerAge && !may_have_failed) {
     switch_active(cheapest, now);
+    improvement_time_ = now;
   } else if (cheapest->unanswered_challenge_count == 0) {
     cheapest->is_check_requested = true;
   }
@@ -285,6 +291,7 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
       active_ != nullptr && active_ != path && active_->is_overdue() && active_->was_answered();
   if (has_failed) {
     last_failure_.emplace(*active_);
+    improvement_time_ = kDistantPast;
     const Duration remaining = std::max(active_->penalty_end_time - now, Duration{});
     const TimePoint end_time = now + std::min(2 * remaining + kPenaltyStep, kMaxPenaltyDuration);
     const bool have_links_failed = path == nullptr || !path->has_same_links(*active_);

@@ -143,6 +143,7 @@ class PathSelector {
   /// The links of the last active path.
   std::optional<std::pair<std::uint32_t, LinkId>> active_links_;
   std::optional<Move> move_;
+  TimePoint improvement_time_ = kDistantPast;  ///< When a healthy active path was last replaced.
   std::optional<Recovery> recovery_;
   std::optional<Failure> last_failure_;
   bool was_active_healthy_ = false;

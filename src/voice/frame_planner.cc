@@ -14,14 +14,15 @@ constexpr Duration kMaxFeedbackInterval = 140ms;
 PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, TimePoint now) {
   const DelayEstimator& estimate = path.estimate;
   return {.delay = estimate.get_delay(),
-          .pessimistic_delay = estimate.get_pessimistic_delay(),
+          .unloaded_delay = estimate.get_base_delay() + estimate.get_queue_threshold(),
+          .stall_delay = estimate.get_stall_delay(),
           .base_rtt = estimate.get_base_rtt(),
           .reply_timeout = estimate.get_reply_timeout(),
           .loss_ratio = estimate.get_loss_ratio(),
-          .share = path.get_share(now),
+          .has_spare_budget = now >= path.get_spare_time(),
           .is_independent = path.avoids_radio_link(primary),
           .is_congested = path.is_congested(now),
-          .is_local = estimate.is_local()};
+          .is_full = path.is_congested(now) && path.get_share(now) <= kMinimumBitrateShare * 1.1F};
 }
 
 PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
@@ -33,7 +34,8 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
       paths.empty() && active->has_lease(now) && active->estimate.get_base_delay() <= time_left;
   for (Path* standby : selector_.get_standbys()) {
     // The same queue delays a standby on the same radios, even if it has not been measured there.
-    const bool shares_queue = is_queued && !standby->avoids_radio_link(*active);
+    const bool shares_queue =
+        is_queued && standby->shares_radio_link(*active) && standby->estimate.is_stale(now);
     const bool is_spared = standby->uses_neighbor() && !is_recovering && !paths.empty();
     if (!shares_queue && !is_spared && can_meet_deadline(*standby, time_left, now))
       paths.push_back(standby);

@@ -55,9 +55,9 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
       paths_.get_selector().is_recovering()) {
     return false;
   }
-  const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
-  return call.rate.needs_pairing(snapshot.share) && !snapshot.is_local &&
-         can_pair_frames(snapshot, get_time_left(frame, now), call.send_cadence.get_interval());
+  return call.rate.needs_pairing(path.get_share(now)) && !path.estimate.is_local() &&
+         can_pair_frames(FramePlanner::take_snapshot(path, path, now), get_time_left(frame, now),
+                         call.send_cadence.get_interval());
 }
 
 void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {

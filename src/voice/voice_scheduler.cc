@@ -23,8 +23,8 @@ constexpr std::uint32_t kFullRecoveryFrameCount = 10;
 constexpr float kMaxUnprotectedLoss = 0.03F;
 
 /// Returns the most frames per feedback with which the lease survives the loss of one feedback.
-std::uint32_t get_slow_feedback_period(const PathSnapshot& path) {
-  const Duration spare_time = kUnansweredMediaLimit - path.base_rtt;
+std::uint32_t get_slow_feedback_period(Duration rtt) {
+  const Duration spare_time = kUnansweredMediaLimit - rtt;
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
       spare_time / (2 * kFrameInterval), kFastFeedbackPeriod + 1, kMaxFeedbackPeriod));
 }
@@ -44,7 +44,7 @@ void add_fan_out(const FrameConditions& conditions, std::uint32_t round, FramePl
   const std::size_t path_count = conditions.paths.size() - first_index;
   const PathSnapshot& primary = conditions.paths.front();
   const bool is_wide =
-      conditions.phase_frame_count < kFullRecoveryFrameCount && primary.share >= kFullShare;
+      conditions.phase_frame_count < kFullRecoveryFrameCount && primary.has_spare_budget;
   const std::size_t width =
       std::min<std::size_t>(path_count, is_wide ? static_cast<std::size_t>(KNOB(WIDE, 2)) : 1);
   for (std::size_t offset = 0; offset < width; ++offset) {
@@ -60,8 +60,9 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const PathSnapshot& primary = conditions.paths.front();
   const bool has_standby = conditions.standby_count > 0;
   const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
-  const bool is_sparse = index >= kFullRecoveryFrameCount || primary.is_congested;
-  const std::uint32_t period = (is_sparse ? 2 : 1) * (has_other_radio ? 1 : 2);
+  const std::uint32_t period =
+      primary.is_congested ? static_cast<int>(KNOB(RP, 4))
+                           : (index >= kFullRecoveryFrameCount ? 2 : 1) * (has_other_radio ? 1 : 2);
   if (index % period != 0) return;
   if (has_other_radio || (has_standby && !primary.is_congested))
     plan.copies.push_back({.path_index = 1, .is_small = true});
@@ -78,6 +79,7 @@ void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePl
       tuning.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
+  if (conditions.paths[1].is_congested && index % 3 != 0) return;
   // A standby on the same radios guards only against a failed relay or NAT, so one copy tests it.
   if (!conditions.paths[1].is_independent && (index != 2 || conditions.paths[0].is_congested))
     return;
@@ -96,15 +98,20 @@ std::optional<FrameCopy> plan_precaution(const FrameConditions& conditions, cons
   const RedundancyMode mode = tuning.redundancy_mode;
   if (mode == RedundancyMode::kAlwaysDuplicate) return FrameCopy{.path_index = 1};
   const PathSnapshot& standby = conditions.paths[1];
+  const PathSnapshot& primary = conditions.paths.front();
+  // Against stalls, copies are no precaution: the frames need them to be on time.
+  const bool has_stalls = primary.stall_delay > conditions.time_left * 2 / 3;
+  const bool has_room = has_stalls ? !standby.is_full : standby.has_spare_budget;
   if (mode == RedundancyMode::kSinglePath || mode == RedundancyMode::kRepeatPrevious ||
-      !standby.is_independent || standby.share < KNOB(COPYSHARE, kCopyShare)) {
+      !standby.is_independent || !has_room) {
     return std::nullopt;
   }
+  const bool is_unreliable = is_lossy || has_stalls;
   const bool is_small = conditions.has_fallback_payload && mode == RedundancyMode::kAdaptive;
   const std::int64_t max_gap_frames =
       is_small ? static_cast<int>(KNOB(SMALLGAP, 2)) : tuning.max_gap_frames;
-  if (!is_lossy &&
-      predict_gap_frames(conditions.paths[0], standby, conditions.time_left) <= max_gap_frames) {
+  if (!is_unreliable &&
+      predict_gap_frames(primary, standby, conditions.time_left) <= max_gap_frames) {
     return std::nullopt;
   }
   if (mode == RedundancyMode::kSparseCopies && !is_lossy &&
@@ -123,15 +130,18 @@ void plan_steady(const FrameConditions& conditions, const Tuning& tuning, FrameP
       primary.base_rtt + primary.delay + kFrameInterval < conditions.time_left;
   const bool is_lossy = !can_retransmit && primary.loss_ratio > kMaxUnprotectedLoss &&
                         tuning.redundancy_mode != RedundancyMode::kSinglePath;
+  Duration rtt = primary.base_rtt;
   if (const std::optional<FrameCopy> copy = plan_precaution(conditions, tuning, is_lossy)) {
     plan.copies.push_back(*copy);
-  } else if (is_lossy && primary.share >= kCopyShare) {
+    // The same feedback keeps the standby's lease.
+    rtt = std::max(rtt, conditions.paths[1].base_rtt);
+  } else if (is_lossy && primary.has_spare_budget) {
     plan.repeats_previous = true;
   }
   const bool has_other_radio = conditions.standby_count > 0 && conditions.paths[1].is_independent;
-  const std::uint32_t period = can_retransmit && has_other_radio && primary.share >= kFullShare
+  const std::uint32_t period = can_retransmit && has_other_radio && primary.has_spare_budget
                                    ? kFastFeedbackPeriod
-                                   : get_slow_feedback_period(primary);
+                                   : get_slow_feedback_period(rtt);
   plan.copies.front().requests_feedback = conditions.frames_since_request + 1 >= period;
 }
 
@@ -155,7 +165,7 @@ FramePlan schedule_frame(const FrameConditions& conditions, const Tuning& tuning
 }
 
 bool can_pair_frames(const PathSnapshot& path, Duration time_left, Duration interval) {
-  return path.pessimistic_delay + interval + KNOB_MS(PAIRM, 0) <= time_left;
+  return path.unloaded_delay + interval + KNOB_MS(PAIRM, 5) <= time_left;
 }
 
 }  // namespace roamlink

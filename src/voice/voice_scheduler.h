@@ -7,7 +7,6 @@
 #include <span>
 
 #include "base/time_util.h"
-#include "link/link_allocator.h"
 #include "roamlink/tuning.h"
 
 namespace roamlink {
@@ -15,16 +14,18 @@ namespace roamlink {
 /// What the scheduler knows of a leased path.
 struct PathSnapshot {
   Duration delay{};
-  Duration pessimistic_delay{};
+  /// The delay that few packets exceed without a queue.
+  Duration unloaded_delay{};
+  Duration stall_delay{};
   Duration base_rtt{};
   Duration reply_timeout{};
   float loss_ratio = 0;
-  float share = kMaxShare;  ///< Of its budget.
+  bool has_spare_budget = true;
   /// The path avoids a radio link of the primary path, so a copy on it guards against a likely
   /// failure and adds no load to the link that carries the original.
   bool is_independent = false;
   bool is_congested = false;
-  bool is_local = false;
+  bool is_full = false;  ///< A lasting queue has brought its voice to the minimum bitrate.
 };
 
 enum class VoicePhase : std::uint8_t {

@@ -27,6 +27,7 @@ struct Delivery {
   CallId call{};
   std::uint64_t sequence = 0;
   TimePoint time;
+  bool is_fallback = false;
 };
 
 struct Phone {

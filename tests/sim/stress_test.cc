@@ -15,29 +15,35 @@ double find_longest_gap_ms(const Summary& summary) {
   return std::ranges::max(list_values(summary, "audio_gap_ms"));
 }
 
-double sum_overload_gaps_ms(const std::string& starts_low) {
+double measure_on_time_ratio(const Overrides& overrides, std::uint64_t seed) {
+  return run_small_crews("stress_overload", overrides, seed)
+      .find_ratio("on_time_ratio")
+      .value_or(0);
+}
+
+double sum_overload_gaps_ms(const std::string& min_frame_size) {
   const Overrides overrides{"links.wifi.shared_voice_load=0.7", "transfers.enabled=false",
-                            "tuning.starts_low=" + starts_low};
+                            "voice.min_frame_size=" + min_frame_size};
   double sum = 0;
   for (const std::uint64_t seed : {1, 2, 3})
     sum += find_longest_gap_ms(run_small_crews("stress_overload", overrides, seed));
   return sum;
 }
 
-TEST(StressTest, SkippingFramesHalvesTheLongestGapOnAFullLink) {
-  EXPECT_LT(2 * sum_overload_gaps_ms("true"), sum_overload_gaps_ms("false"));
+TEST(StressTest, ElasticFramesHalveTheLongestGapOnAFullLink) {
+  EXPECT_LT(2 * sum_overload_gaps_ms("20"), sum_overload_gaps_ms("80"));
 }
 
-TEST(StressTest, JitterOnAmpleLinksCausesFewSkips) {
-  const auto measure_on_time_ratio = [](const std::string& starts_low) {
-    Overrides overrides{"transfers.enabled=false", "tuning.starts_low=" + starts_low};
-    for (const std::string link : {"links.wifi.", "links.lte."}) {
-      for (const char* setting : {"shared_voice_load=0.2", "jitter_ms=12", "delay_ms=[15,25]"})
-        overrides.push_back(link + setting);
-    }
-    return run_small_crews("stress_overload", overrides).find_ratio("on_time_ratio").value_or(0);
-  };
-  EXPECT_GT(measure_on_time_ratio("true"), measure_on_time_ratio("false") - 0.03);
+TEST(StressTest, JitterOnAmpleLinksCostsFewFrames) {
+  Overrides overrides{"transfers.enabled=false"};
+  for (const std::string link : {"links.wifi.", "links.lte."}) {
+    for (const char* setting : {"shared_voice_load=0.2", "jitter_ms=12", "delay_ms=[15,25]"})
+      overrides.push_back(link + setting);
+  }
+  const double ratio = measure_on_time_ratio(overrides, 1);
+  overrides.insert(overrides.end(),
+                   {"tuning.pairs_frames=false", "tuning.refuses_talkspurts=false"});
+  EXPECT_GT(ratio, measure_on_time_ratio(overrides, 1) - 0.03);
 }
 
 TEST(StressTest, CallsSurviveALinkAndARelayThatFailTogether) {

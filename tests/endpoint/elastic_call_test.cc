@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct ElasticFixture {
+  explicit ElasticFixture(std::vector<Segment> segments = {{LinkKind::kWifi, 30ms}},
+                          CallPriority priority = CallPriority::kNormal)
+      : network(std::move(segments)) {
+    const CallOptions options{.min_bitrate = 8000, .max_bitrate = 32000, .priority = priority};
+    call = alice.core->open_call("bob", options, network.now).value();
+    network.run_for(5s);
+  }
+
+  [[nodiscard]] std::uint32_t get_bitrate() const {
+    return alice.core->get_target_bitrate(call, network.now).value();
+  }
+
+  /// Talks at the target bitrate. The delay of the first segment grows by `step` with each frame.
+  void talk(int frame_count, Duration step = {}) {
+    for (int index = 0; index < frame_count; ++index) {
+      const Bytes fallback(20, 2);
+      ASSERT_TRUE(alice.core->send_frame(call, Bytes(get_bitrate() / 400, 1),
+                                         {.fallback_payload = fallback}, network.now));
+      network.segments[0].delay += step;
+      network.run_for(20ms);
+    }
+  }
+
+  LocalNetwork network;
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  CallId call{};
+};
+
+TEST(ElasticCallTest, RefusesAnInvalidRangeAndAnUncertifiedEmergency) {
+  ElasticFixture fixture;
+  const auto get_error_code = [&](const CallOptions& options) {
+    return fixture.alice.core->open_call("bob", options, fixture.network.now).error().code;
+  };
+  EXPECT_EQ(get_error_code({.min_bitrate = 9000, .max_bitrate = 8000}),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code({.max_bitrate = 8000}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code({.min_bitrate = 8000, .max_bitrate = kMaxCallBitrate + 1}),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code({.priority = CallPriority::kEmergency}), ErrorCode::kPermissionDenied);
+}
+
+TEST(ElasticCallTest, CalleeLearnsTheRangeAndThePriority) {
+  const ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kHigh);
+  const CallOptions options = fixture.bob.get_events<IncomingCallEvent>().at(0).options;
+  EXPECT_EQ(options.min_bitrate, 8000);
+  EXPECT_EQ(options.max_bitrate, 32000);
+  EXPECT_EQ(options.priority, CallPriority::kHigh);
+}
+
+TEST(ElasticCallTest, TargetFollowsAQueueAndIsReported) {
+  ElasticFixture fixture;
+  fixture.talk(100);
+  EXPECT_EQ(fixture.get_bitrate(), 32000);
+  EXPECT_THAT(fixture.alice.get_events<TargetBitrateEvent>(), IsEmpty());
+  fixture.talk(30, 1ms);
+  EXPECT_LT(fixture.get_bitrate(), 16000);
+  fixture.talk(15, -2ms);
+  fixture.talk(250);
+  EXPECT_EQ(fixture.get_bitrate(), 32000);
+  const auto events = fixture.alice.get_events<TargetBitrateEvent>();
+  ASSERT_THAT(events, SizeIs(testing::AllOf(testing::Ge(2), testing::Le(12))));
+  EXPECT_EQ(events.back().bitrate, 32000);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
+}
+
+TEST(ElasticCallTest, LastingQueueRefusesTheRestOfTheTalkspurtAndCountsIt) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  fixture.talk(70, 1500us);
+  ASSERT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(1));
+  fixture.network.segments[0].delay = 30ms;
+  const CallStats stats = fixture.alice.core->get_call_stats(fixture.call).value();
+  fixture.talk(50);
+  EXPECT_EQ(fixture.alice.core->get_call_stats(fixture.call)->refused_frame_count,
+            stats.refused_frame_count + 50);
+
+  fixture.network.run_for(5s);
+  const std::size_t delivery_count = fixture.bob.deliveries.size();
+  fixture.talk(50);
+  fixture.network.run_for(200ms);
+  EXPECT_EQ(fixture.bob.deliveries.size(), delivery_count + 50);
+}
+
+TEST(ElasticCallTest, SpeakerLearnsWhatTheListenerReceives) {
+  ElasticFixture fixture;
+  fixture.talk(110);
+  EXPECT_THAT(fixture.alice.get_events<ReceptionReportEvent>(), IsEmpty());
+  EXPECT_GE(fixture.alice.core->get_call_stats(fixture.call)->peer_on_time_frame_count, 100);
+  fixture.network.segments[0].is_up = false;
+  fixture.talk(10);
+  fixture.network.segments[0].is_up = true;
+  fixture.talk(150);
+  const auto events = fixture.alice.get_events<ReceptionReportEvent>();
+  ASSERT_THAT(events, SizeIs(2));
+  EXPECT_NEAR(events[0].on_time_ratio, 0.75, 0.1);
+  EXPECT_EQ(events[1].on_time_ratio, 1);
+}
+
+TEST(ElasticCallTest, FallbacksBridgeAFailureAndReplaceNoOriginal) {
+  ElasticFixture fixture({{LinkKind::kWifi, 50ms}, {LinkKind::kMesh, 65ms}});
+  const auto count_fallbacks = [&] {
+    return std::ranges::count_if(fixture.bob.deliveries, &Delivery::is_fallback);
+  };
+  fixture.talk(100);
+  EXPECT_EQ(count_fallbacks(), 0);
+  fixture.network.segments[0].is_up = false;
+  fixture.talk(50);
+  fixture.network.run_for(200ms);
+  EXPECT_GT(count_fallbacks(), 3);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(150));
+  EXPECT_LT(fixture.get_bitrate(), 16000) << "traffic that moves starts low";
+}
+
+TEST(ElasticCallTest, RemovingAnUnusedLinkAndASlowerRouteCostNothing) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}, {LinkKind::kMesh, 80ms}});
+  fixture.talk(50);
+  fixture.alice.core->remove_link(LinkId{1}, fixture.network.now);
+  fixture.talk(10);
+  EXPECT_EQ(fixture.get_bitrate(), 32000);
+  fixture.network.segments[0].delay = 50ms;
+  fixture.talk(140);
+  EXPECT_EQ(fixture.get_bitrate(), 32000);
+  fixture.network.run_for(200ms);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(200));
+}
+
+TEST(PathSelectionTest, DriftingDelaysChangeThePathOncePerMinute) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}, {LinkKind::kMesh, 55ms}});
+  std::string link = "link0";
+  int change_count = 0;
+  for (int period = 0; period < 11; ++period) {
+    for (int index = 0; index < 10; ++index) {
+      fixture.talk(50, period % 2 == 0 ? 100us : -100us);
+      const PeerStatus status = fixture.alice.core->get_status(fixture.network.now).peers.at(0);
+      change_count += status.paths.at(0).link_name != link ? 1 : 0;
+      link = status.paths.at(0).link_name;
+    }
+  }
+  EXPECT_GE(change_count, 1);
+  EXPECT_LE(change_count, 2);
+}
+
+// AddressSanitizer detects a read of the removed path.
+TEST(PathSelectionTest, InputBetweenTheRemovalOfTheActiveLinkAndTheNextAdvance) {
+  ElasticFixture fixture({{LinkKind::kWifi, 10ms}, {LinkKind::kMesh, 30ms}});
+  fixture.talk(50);
+  fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+  EXPECT_EQ(fixture.get_bitrate(), 8000);
+  fixture.talk(20);
+  fixture.network.run_for(200ms);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(70));
+}
+
+}  // namespace
+}  // namespace roamlink::test

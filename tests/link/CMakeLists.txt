@@ -1,0 +1,1 @@
+roamlink_add_test(link roamlink_link)

@@ -1,0 +1,123 @@
+#include "link/link_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "link/overload_detector.h"
+#include "link/simulated_path.h"
+
+namespace roamlink::test {
+namespace {
+
+TEST(LinkBudgetTest, QueueLowersTheShareOncePerRoundTrip) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  EXPECT_EQ(path.get_share(), kFullShare);
+  path.add_packets(100ms, 4ms, 2ms);
+  EXPECT_NEAR(path.get_share(), 0.75, 0.01);
+  EXPECT_TRUE(path.budget.limits_voice(path.now));
+  EXPECT_GT(path.budget.get_spare_time(), path.now + 5s);
+}
+
+TEST(LinkBudgetTest, ReturnsToTheMaximumBitrateWithinFiveSeconds) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  path.add_packets(600ms, 2ms, 2ms);
+  path.add_packets(200ms, 60ms, -6ms);
+  EXPECT_LT(allocate_bitrate(path.get_share(), 8000, 32000), 9000U);
+  path.add_packets(4800ms);
+  EXPECT_EQ(allocate_bitrate(path.get_share(), 8000, 32000), 32000U);
+}
+
+TEST(LinkBudgetTest, RestartsOncePerMove) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  const TimePoint move_time = path.now;
+  path.budget.restart(move_time, path.now);
+  EXPECT_EQ(path.get_share(), kMinimumBitrateShare);
+  EXPECT_FALSE(path.budget.limits_voice(path.now));
+  path.add_packets(4500ms);
+  path.budget.restart(move_time, path.now);
+  EXPECT_GE(path.get_share(), kMaximumBitrateShare);
+}
+
+TEST(LinkBudgetTest, SlowerRouteUndoesItsReduction) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  path.add_packets(1s, 20ms);
+  EXPECT_LT(path.get_share(), kMaximumBitrateShare);
+  EXPECT_EQ(get_admission_ratio(path.get_share()), 1);
+  path.add_packets(500ms, 20ms);
+  EXPECT_EQ(path.get_share(), kFullShare);
+}
+
+TEST(LinkBudgetTest, RefusesOnlyForAQueueThatKeepsGrowingAtTheMinimumBitrate) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  path.add_packets(400ms, 3ms, 3ms);
+  EXPECT_EQ(get_admission_ratio(path.get_share()), 1);
+  path.add_packets(1s, 63ms, 3ms);
+  EXPECT_LT(get_admission_ratio(path.get_share()), 0.5);
+}
+
+TEST(LinkBudgetTest, OnePeersQueueSparesTheOtherPeers) {
+  LocalBudget local_budget;
+  SimulatedPath slow_path{.peer = DeviceId{1}, .local_budget = &local_budget};
+  SimulatedPath other_path{.peer = DeviceId{2}, .local_budget = &local_budget};
+  for (int index = 0; index < 100; ++index) {
+    other_path.add_packet({});
+    slow_path.add_packet(std::max(index - 50, 0) * 2ms);
+  }
+  EXPECT_LE(slow_path.get_share(), kMinimumBitrateShare * 1.05);
+  EXPECT_EQ(other_path.get_share(), kFullShare);
+}
+
+TEST(LinkBudgetTest, QueueToEveryTalkingPeerLimitsTheNextTalkspurt) {
+  LocalBudget local_budget;
+  SimulatedPath path{.local_budget = &local_budget};
+  path.add_packets(1s);
+  path.add_packets(500ms, 2ms, 2ms);
+  LinkBudget silent_budget;
+  EXPECT_LT((PathBudgets{silent_budget, &local_budget}.get_share(path.now + 1s)), 0.5);
+}
+
+/// Returns the mean share over 20 s in which packets are lost with `get_loss_ratio(share)`.
+template <typename LossFunction>
+float measure_mean_share(const LossFunction& get_loss_ratio) {
+  constexpr int kPacketCount = 1000;
+  SimulatedPath path;
+  float loss_credit = 0;
+  float share_sum = 0;
+  for (int index = 0; index < kPacketCount; ++index) {
+    share_sum += path.get_share();
+    loss_credit += get_loss_ratio(path.get_share());
+    if (loss_credit < 1) {
+      path.add_packet({});
+      continue;
+    }
+    loss_credit -= 1;
+    path.send_time += 20ms;
+    path.estimate.add_loss_sample(true);
+  }
+  return share_sum / kPacketCount;
+}
+
+TEST(LinkBudgetTest, YieldsToAPolicerButNotToRandomLoss) {
+  EXPECT_LT(measure_mean_share([](float share) { return std::max(1 - 0.55F / share, 0.F); }), 0.65);
+  EXPECT_GT(measure_mean_share([](float /*share*/) { return 0.2F; }), 0.9);
+}
+
+TEST(OverloadDetectorTest, NeedsTwoSeparateLateAnswersAndEndsWithATimelyOne) {
+  OverloadDetector detector;
+  const TimePoint start_time{100s};
+  detector.record_round_trip(200ms, start_time);
+  detector.record_round_trip(180ms, start_time + 1ms);
+  EXPECT_FALSE(detector.is_overloaded(start_time + 1ms));
+  detector.record_round_trip(200ms, start_time + 100ms);
+  EXPECT_TRUE(detector.is_overloaded(start_time + 1s));
+  EXPECT_FALSE(detector.is_overloaded(start_time + 4s));
+  detector.record_round_trip(5ms, start_time + 200ms);
+  EXPECT_FALSE(detector.is_overloaded(start_time + 200ms));
+}
+
+}  // namespace
+}  // namespace roamlink::test
