@@ -1,46 +1,48 @@
 # Estimating the clock offset
 
 The receiver must never deliver a late frame, and has no synchronized clock. Each inbound packet bounds the offset from above and
-each acknowledged outbound one from below; the bounds widen by 200 ppm. That was right on the first day for idle links, and wrong
-in three ways that the peak scenario and the fuzzer found.
+each acknowledged outbound one from below; the bounds widen by 200 ppm. The first design used their middle, less a margin of at
+most 15 ms. An inbound queue in every sample raises that middle by half of the queue, and frames were delivered after up to 156 ms.
 
-| Fault | What failed | What works |
-|---|---|---|
-| A call set up during an overload has only queued samples. Frames were delivered after up to 156 ms. | The fixed 15 ms cap. | Whatever the half-width exceeds the links' measured delays to the pool is added to the margin. A new link measures the pool through the same queue, so for 6 s a base delay over 70 ms is not trusted. |
-| A route became slower than its measured pool delay, and the added margin dropped every frame for good. | Applying that rule forever. | It ends 15 s after the handshake. |
-| A clock step shorter than the RTT moved one bound only, and the estimate was off by half the step for minutes. | Comparing the width with the lowest RTT ever seen: useless once that was a LAN. Forgetting that RTT after 5.5 s: it took a lasting queue for a step, and caused late frames itself. Starting anew from the next round trip after a bound jumps, and widening unexplained bounds by 2 ms per second: 20 of 100,000 fuzz seeds delivered a late frame. | The rules below: 0 of those 20. |
+## First repair: rules with time limits
 
-## Clock steps
+Whatever exceeded the delays to the pool was added to the margin, for 15 s after the handshake; a base delay over 70 ms was
+distrusted for 6 s; bounds that no round trip explained were replaced after 5 or 15 s. Each limit existed because its rule, applied
+forever, dropped every frame on some route. Every queue that outlasted a limit made frames late again, by up to 38 ms, and one delayed
+round trip could replace good bounds, after which timely frames were dropped for 2.5 s.
 
-I assumed that the remaining late frames were small steps that look like asymmetry. They had two other causes.
+## The trusted offset
 
-- The round trip from which the estimate started anew contained the step. A report's age is measured on the peer's clock, so a
-  step of 130 to 220 ms between the arrival and the report made the RTT look like 0. That value also became the path's lowest
-  RTT, which then explained any bounds.
-- A new, faster link also makes a bound jump, with no step at all. The estimate then started anew from one queued round trip.
+Only an outbound sample says anything in the safe direction. So deadlines use the highest *outbound bound + known base delay*, which
+decays by drift and never exceeds the middle of the bounds. No rule depends on the connection's age.
 
-The rules now only ever err toward dropping a frame:
-
-| Observation | Reaction |
+| Question | Rule |
 |---|---|
-| An inbound packet brings the bounds closer than the path's RTT | The lower bound moves down with the upper one, so frames look older until the next round trip. Reports of earlier arrivals are discarded. |
-| After a jump, or for 5 s (15 s if that would raise the estimate), the bounds are closer than the RTT of every round trip | They are widened to that RTT without queues. The estimate moves only as far as this round trip requires, so a queue does not move it. |
+| What is base delay? | The least of half the RTT, half the path's lowest RTT and the delay through the pool. |
+| The pool was measured in the same queue | Up to 30 ms are in doubt until the lowest delay has held for 450 ms. A pool delay far above the path's is replaced by the connection's lowest. |
+| The route is slower than was measured | Each second of constant delay adds 10 ms. |
+| The lowest delay falls by over 5 ms | A faster path, a drained queue and a clock step look alike, so the lower bound and the trusted offset fall as far. |
+| The estimate is too low | A round trip without queues, on a constant delay, raises it: at once on a path no slower than one that agreed before. |
+| A frame is dropped | The receiver asks for a round trip: at once if it could help, otherwise once per second. |
 
-The first version of the second rule had two faults at the peak. It fired for a silent receiver on a LAN, whose round trips are
-4.4 s apart, and the next frame then looked like a step; it now waits while packets confirm the upper bound. And a new link whose
-every sample met a queue raised the estimate, which made one frame late.
 
-Round trips that leave over one path and return over another caused three more failures in 200,000 seeds. They look like an
-asymmetric path, and lower the recorded RTT of the slower path for good. Recognizing them by their RTT alone failed
-again and again, so the links of the answer are now compared with those of the path. Bounds are replaced only from a round trip over
-one pair of links that repeats its earlier RTT or matches the delays to the pool. A faster outbound sample counts as a step only on the
-path that set the bounds, and only if a later round trip agrees: one packet that was in flight during a route change imitated a
-step exactly. A mixed round trip may not raise the estimate at all.
+## What failed
 
-The 6 s in which a base delay over 70 ms is distrusted silenced new calls on 80 ms paths. They now end once the inbound delay
-has stayed within 10 ms for 600 ms, which the queue of an overload does not do.
+| Attempt | Result |
+|---|---|
+| A delay that is constant for 500 ms is base delay | A full tail-drop queue is constant too. 57 late frames at load 2.5, against 96 before. |
+| Capping the trusted offset at the middle after subtracting the doubt | One queued sample with a large base delay lifted it to the middle. 26 late frames. |
+| Counting a plateau from its first sample to its last | Four packets in 5 s looked like 5 s of evidence. Each now counts for at most 150 ms. |
+| 20 ms of trust per second of plateau, and no substitute for a useless pool delay | 104 packets in one run at load 2.5 looked timely and were not. |
+| Starting anew from the next round trip after every fall of the lowest delay | That round trip often met a stall or a wake-up. 323 to 344 of 15,000 fuzz seeds failed for lost frames, against 275 before and 257 with a shift by the fall alone. |
+| No trust from round trips that return over other links | Some calls have no others, and dropped every frame. They count, with the full doubt. |
+| Doubt that ends only with repeated RTTs | Links with 10 ms of jitter never repeat one: 6 stuck calls in 20,000 seeds. |
+| The sender subtracting its own margin | Its doubt concerns the other direction, and it withheld the frames that would have resolved the peer's. It assumes 16 ms. |
 
-Rejected on paper: a second estimate from the last 10 s only, and the more conservative of the two. When Wi-Fi fails in one
-direction and then in both, a round trip that came back over Wi-Fi would drop every frame on LTE for 10 s.
+From the first design: a report's age is measured on the peer's clock, so one that spans a step gives an RTT near 0, and is discarded.
 
-Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up, and frames that would be on time are dropped.
+## Limits
+
+- A queue that is constant within 5 ms for many seconds, in every sample and every measurement of the pool, cannot be told from asymmetry.
+- A step that an equal rise of the path's delay hides looks exactly like an outbound queue, until the path recovers.
+- Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up, and frames that would be on time are dropped.

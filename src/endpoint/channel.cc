@@ -65,7 +65,7 @@ PathDemand Channel::get_demand(TimePoint now) const {
     deadline = std::min(deadline, call.entry.options.deadline);
     is_connecting |= call.is_connecting();
   }
-  const Duration delay_limit = deadline - paths_.get_clock().get_deadline_margin();
+  const Duration delay_limit = deadline - paths_.get_clock().get_peer_margin();
   return {.has_sessions = has_transfers_ || !calls_.is_empty(),
           .has_transfers = has_transfers_,
           .is_talking = is_talking(),

@@ -10,27 +10,38 @@ namespace {
 
 // Two clocks that each drift by 100 ppm diverge by one part in 5,000.
 constexpr std::int64_t kDriftDivisor = 5000;
-// Bounds that no path has explained for longer than a renewal interval may predate a clock step.
-constexpr Duration kMaxUnexplainedDuration = 5s;
-// Jitter lets the bounds come this fraction of the lowest RTT closer than that RTT.
-constexpr std::int64_t kJitterDivisor = 16;
 // Covers directions whose delays differ by up to 30 ms.
-constexpr Duration kMaxErrorMargin = 15ms;
+constexpr Duration kAsymmetryMargin = 15ms;
 constexpr Duration kDeliveryMargin = 1ms;
-// A bound that tightens by more than jitter explains has met a faster path or a clock step.
-constexpr Duration kMinJump = 15ms;
-// A link that came up during an overload has measured the pool through the same queue as the
-// connection's first samples. At first, a base delay is therefore trusted only up to a usual value.
-constexpr Duration kSettlingDuration = 6s;
-// The queue of an overload grows or drains, so a delay that stays within jitter ends that early.
-constexpr Duration kMaxStableJitter = 10ms;
-constexpr Duration kMinStableDuration = 600ms;
-constexpr std::uint16_t kMinStablePacketCount = 4;
-constexpr Duration kMaxQueueDuration = 15s;
+// What jitter adds to one direction, and to a round trip.
+constexpr Duration kJitter = DelayPlateau::kTolerance;
+constexpr Duration kRttJitter = 2 * kJitter;
+// A link that comes up in an overload measures the pool through the same queue as the connection.
+// So a base delay is doubted beyond the usual one, and if it is far below the pool's.
 constexpr Duration kUsualBaseDelay = 70ms;
-constexpr Duration kMaxSettlingMargin = 30ms;
+constexpr Duration kMaxDoubt = 30ms;
+// The doubt ends once packets have confirmed the lowest delay for this long.
+constexpr Duration kMinFloorDuration = 450ms;
+// A silent connection has a packet every few seconds, and no single one may end the doubt.
+constexpr Duration kMaxFloorInterval = 300ms;
+// A route may be slower than every earlier measurement, but a full queue is constant too. Each
+// second of a plateau therefore counts only another 10 ms as base delay.
+constexpr std::int64_t kPlateauDivisor = 100;
+// Limits the round trips for frames that a queue has made late, since they add to that queue.
+constexpr Duration kMinRoundTripInterval = 1s;
+
+/// Returns the one-way delay without queues of a round trip that took `rtt`.
+Duration get_base_delay(Duration rtt, const PathBaseline& baseline) {
+  const Duration delay = std::min(rtt / 2, baseline.pool_delay.value_or(rtt));
+  // The lowest RTT may be that of an answer over a faster path.
+  if (baseline.pool_delay && std::chrono::abs(rtt / 2 - *baseline.pool_delay) <= kJitter)
+    return delay;
+  return std::min(delay, baseline.lowest_rtt.value_or(rtt) / 2);
+}
 
 }  // namespace
+
+bool ClockOffset::RoundTrip::has_queue() const { return get_rtt() / 2 > base_delay + kRttJitter; }
 
 std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
   return static_cast<std::uint32_t>(
@@ -39,186 +50,160 @@ std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
 
 PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   if (!update_time_) {
-    upper_bound_ = now.time_since_epoch() - timestamp * kTimestampTick;
+    upper_bound_ = floor_ = now.time_since_epoch() - timestamp * kTimestampTick;
     lower_bound_ = upper_bound_ - (now - handshake_time_);
-    update_time_ = now;
+    last_trip_ = {lower_bound_, upper_bound_, (now - handshake_time_) / 2, kMaxDoubt};
+    trusted_offset_ = lower_bound_;
+    update_time_ = floor_time_ = now;
   }
-  const Duration drift = (now - *update_time_) / kDriftDivisor;
-  update_time_ = now;
-  upper_bound_ += drift;
-  lower_bound_ -= drift;
-  if (max_mixed_offset_) *max_mixed_offset_ += drift;
+  apply_drift((now - *std::exchange(update_time_, now)) / kDriftDivisor);
 
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   inbound_bound_ = now.time_since_epoch() - time.since_origin;
-  if (inbound_bound_ < upper_bound_ + kMinJump / 2) fast_packet_time_ = now;
-  if (!is_settled_) track_stability(now);
-  if (inbound_bound_ < upper_bound_) tighten_upper_bound(time);
+  if (inbound_bound_ < upper_bound_) lower_upper_bound(time);
+  if (is_at_floor())
+    floor_duration_ += std::min(now - std::exchange(floor_time_, now), kMaxFloorInterval);
+  inbound_plateau_.add_sample(inbound_bound_, now);
+  has_plateau_trip_ &= inbound_plateau_.is_stable();
+  update_trusted_offset();
   return time;
 }
 
-void ClockOffset::tighten_upper_bound(PeerTime send_time) {
-  // A packet that is faster than the known RTT allows took a faster path, or the peer's clock has
-  // stepped forward. Only the second would make frames late, so the lower bound moves along.
-  const Duration width = std::min(upper_bound_ - lower_bound_, get_min_width());
-  const Duration shift = lower_bound_ + width - inbound_bound_;
-  if (shift > kMinJump && !offset_before_step_) offset_before_step_ = get_offset();
+void ClockOffset::apply_drift(Duration drift) {
+  // Bounds from a path that is gone widen evenly, so their middle would not follow the drift.
+  const Duration rise = get_supported_offset() > get_estimate() ? 3 * drift : drift;
+  upper_bound_ += rise;
+  floor_ += rise;
+  lower_bound_ -= drift;
+  trusted_offset_ -= drift;
+  last_trip_.lower_bound -= drift;
+}
+
+void ClockOffset::lower_upper_bound(PeerTime send_time) {
   upper_bound_ = inbound_bound_;
-  if (shift <= Duration{}) return;
-  lower_bound_ -= shift;
-  if (shift > kMinJump / 4) shift_time_ = send_time;
+  const bool is_step = upper_bound_ < lower_bound_;
+  const Duration decrease = floor_ - upper_bound_;
+  if (decrease <= kJitter && !is_step) return;
+  // The packet took a faster path, a queue has drained, or the peer's clock has stepped forward.
+  // The last two make frames late, so a step is assumed until round trips show otherwise.
+  lower_bound_ -= decrease;
+  trusted_offset_ -= decrease;
+  last_trip_.lower_bound -= decrease;
+  floor_ = upper_bound_;
+  floor_duration_ = {};
+  floor_time_ = *update_time_;
+  step_time_ = send_time;
+  suspects_step_ = true;
+  // A path that became slower at the same time hides a part of the step.
+  needs_restart_ |= is_step;
 }
-
-Duration ClockOffset::get_min_width() const { return path_rtt_ - path_rtt_ / kJitterDivisor; }
-
-void ClockOffset::track_stability(TimePoint now) {
-  if (inbound_bound_ < upper_bound_ - kMinJump / 4 ||
-      inbound_bound_ > upper_bound_ + kMaxStableJitter) {
-    stable_time_ = now;
-    stable_packet_count_ = 0;
-  }
-  is_settled_ |=
-      now - handshake_time_ >= kSettlingDuration ||
-      (++stable_packet_count_ >= kMinStablePacketCount && now - stable_time_ >= kMinStableDuration);
-}
-
-/// An outbound packet and the packet that reported its arrival.
-struct ClockOffset::RoundTrip {
-  TimePoint send_time;
-  Duration bound;  ///< The lower bound that it gives.
-  Duration rtt;
-  const PathBaseline& baseline;
-
-  [[nodiscard]] Duration get_pool_rtt() const { return 2 * baseline.pool_delay.value_or(rtt); }
-  /// If so, it met no queue that the links did not also meet when they measured the pool.
-  [[nodiscard]] bool matches_pool() const {
-    return baseline.pool_delay && std::chrono::abs(rtt - get_pool_rtt()) <= kMinJump;
-  }
-  [[nodiscard]] bool repeats_lowest_rtt() const {
-    return baseline.lowest_rtt && std::chrono::abs(rtt - *baseline.lowest_rtt) <= kMinJump &&
-           rtt <= get_pool_rtt() + kMinJump;
-  }
-  /// Returns the RTT without queues. The lowest RTT may be that of an answer over a faster path.
-  [[nodiscard]] Duration get_base_rtt() const {
-    return std::min(
-        {rtt, get_pool_rtt(), matches_pool() ? rtt : baseline.lowest_rtt.value_or(rtt)});
-  }
-};
 
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                                      const PathBaseline& baseline) {
-  if (arrival_time < shift_time_) return std::nullopt;
+  if (arrival_time < step_time_) return std::nullopt;
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
-  const RoundTrip trip{send_time, bound, std::max(inbound_bound_ - bound, Duration{}), baseline};
-  path_rtt_ = trip.get_base_rtt();
-  if (bound > lower_bound_ || !base_delay_) base_delay_ = baseline.pool_delay;
-  if ((baseline.is_mixed || has_inbound_queue(trip)) && bound <= upper_bound_) {
-    // A fast way out and a slow way back would raise the estimate, which makes frames late.
-    const Duration limit = max_mixed_offset_ ? 2 * *max_mixed_offset_ - upper_bound_ : bound;
-    lower_bound_ = std::max(lower_bound_, std::min(bound, limit));
-    offset_before_step_.reset();
-  } else {
-    apply_round_trip(trip);
-    max_mixed_offset_ = get_offset();
-  }
+  const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
+  const RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
+  const bool has_stepped = proves_step(trip, baseline);
+  if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
+  if (std::exchange(needs_restart_, false) || has_stepped) lower_bound_ = trusted_offset_ = bound;
+  suspects_step_ = false;
+  // A fast way out with a slow way back raises the estimate, so the floor must be confirmed anew.
+  if (bound > lower_bound_ + kRttJitter && baseline.is_mixed) floor_duration_ = {};
+  lower_bound_ = std::max(lower_bound_, bound);
+  round_trip_time_ = *update_time_;
+  has_plateau_trip_ |= is_on_stable_plateau(trip);
+  if (!baseline.is_mixed) raise_upper_bound(trip);
+  record_last_trip(trip, baseline);
+  update_trusted_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
-bool ClockOffset::has_inbound_queue(const RoundTrip& trip) const {
-  // On a new connection the estimate itself may be distorted, so every sample must count.
-  return *update_time_ - handshake_time_ > kMaxQueueDuration && !suspects_step() &&
-         trip.rtt > path_rtt_ + 2 * kMinJump && inbound_bound_ > upper_bound_ + 2 * kMinJump;
+bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
+  if (trip.lower_bound > upper_bound_) return true;
+  // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
+  // directions would otherwise differ by more than the supported asymmetry.
+  const Duration highest_offset = trip.upper_bound - trip.base_delay + kAsymmetryMargin + kJitter;
+  return highest_offset < std::max(lower_bound_, trusted_offset_) && !baseline.is_mixed &&
+         baseline.lowest_rtt &&
+         std::chrono::abs(trip.get_rtt() - *baseline.lowest_rtt) <= kRttJitter;
 }
 
-void ClockOffset::apply_round_trip(const RoundTrip& trip) {
-  const bool has_local_step = detect_local_step(trip);
-  lower_bound_ = std::max(lower_bound_, trip.bound);
-  if (upper_bound_ - lower_bound_ >= get_min_width()) {
-    explained_time_ = *update_time_;
-  } else if (lower_bound_ > upper_bound_ || suspects_step() || has_local_step ||
-             are_bounds_outdated(trip)) {
-    replace_bounds(trip);
-  }
-  offset_before_step_.reset();
-  if (trip.baseline.pool_delay) {
-    const bool has_faster_path = upper_bound_ - lower_bound_ < path_rtt_ - kMinJump;
-    excess_offset_ = has_faster_path ? get_excess_offset() : Duration{};
-  }
+bool ClockOffset::is_at_floor() const { return inbound_bound_ <= upper_bound_ + kRttJitter; }
+
+bool ClockOffset::is_on_stable_plateau(const RoundTrip& trip) const {
+  return inbound_plateau_.is_stable() && inbound_plateau_.contains(trip.upper_bound);
 }
 
-bool ClockOffset::detect_local_step(const RoundTrip& trip) {
-  // A step of the local clock leaves the RTT of the fastest path as it was, unlike a new route.
-  const bool has_same_rtt = trip.repeats_lowest_rtt() || !trip.baseline.pool_delay;
-  if (trip.bound > lower_bound_ + kMinJump && has_same_rtt &&
-      std::chrono::abs(upper_bound_ - lower_bound_ - trip.rtt) <= kMinJump) {
-    jump_time_ = *update_time_;
-    return false;
-  }
-  // One packet that is in flight while a route changes looks the same, so a later one must agree.
-  if (trip.send_time < jump_time_) return false;
-  jump_time_ = kNever;
-  return has_same_rtt && trip.bound > lower_bound_ - kMinJump;
+void ClockOffset::raise_upper_bound(const RoundTrip& trip) {
+  if (trip.has_queue()) return;
+  const Duration offset = trip.lower_bound + trip.base_delay;
+  const Duration increase = offset - get_estimate();
+  if (std::chrono::abs(increase) <= kAsymmetryMargin)
+    max_verified_delay_ = std::max(max_verified_delay_, trip.base_delay);
+  // A path that is slower than all that agreed with the estimate may have been queued from the
+  // start.
+  const bool is_credible = trip.base_delay <= max_verified_delay_ + kJitter ||
+                           increase <= inbound_plateau_.get_duration() / kPlateauDivisor;
+  if (increase > kJitter && is_credible && is_on_stable_plateau(trip))
+    upper_bound_ = floor_ = std::min(2 * offset - lower_bound_, trip.upper_bound);
 }
 
-void ClockOffset::replace_bounds(const RoundTrip& trip) {
-  // A queue in this round trip may be in either direction, so the estimate moves no further than it
-  // must.
-  lower_bound_ =
-      std::clamp(get_offset() - path_rtt_ / 2, trip.bound, trip.bound + trip.rtt - path_rtt_);
-  // A packet that was too fast is no reason to raise the estimate.
-  if (offset_before_step_)
-    lower_bound_ = std::min(lower_bound_, *offset_before_step_ - path_rtt_ / 2);
-  upper_bound_ = lower_bound_ + path_rtt_;
-  base_delay_ = trip.baseline.pool_delay;
-  explained_time_ = *update_time_;
+void ClockOffset::record_last_trip(RoundTrip trip, const PathBaseline& baseline) {
+  const std::optional<Duration>& pool_delay = baseline.pool_delay;
+  lowest_pool_delay_ = std::min(lowest_pool_delay_, pool_delay.value_or(Duration::max()));
+  // A pool delay far above the path's met a queue or a radio's wake-up, so another one stands in.
+  const Duration half_width = get_estimate() - trip.lower_bound;
+  const bool matches_pool =
+      pool_delay && *pool_delay <= std::min(trip.base_delay, half_width) + kMaxDoubt;
+  if (!matches_pool) trip.base_delay = std::min(trip.base_delay, lowest_pool_delay_);
+  const Duration delay = std::min(trip.base_delay, half_width);
+  const Duration excess = delay - std::min(lowest_pool_delay_, kUsualBaseDelay);
+  trip.doubt =
+      matches_pool && !baseline.is_mixed ? std::clamp(excess, Duration{}, kMaxDoubt) : kMaxDoubt;
+  // Doubt applies to what the estimate uses of the base delay, not to what it has rejected already.
+  if (trip.doubt > Duration{}) trip.doubt += trip.base_delay - delay;
+  last_trip_ = trip;
 }
 
-Duration ClockOffset::get_excess_offset() const {
-  return get_offset() - (inbound_bound_ - path_rtt_ / 2);
+Duration ClockOffset::get_supported_offset() const {
+  const RoundTrip& trip = last_trip_;
+  const bool is_confirmed =
+      floor_duration_ >= kMinFloorDuration || (inbound_plateau_.is_stable() && !trip.has_queue());
+  const Duration offset =
+      trip.lower_bound + trip.base_delay - (is_confirmed ? Duration{} : trip.doubt);
+  const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
+  // A round trip whose answer was delayed for longer than its request never raises the offset.
+  if (!inbound_plateau_.contains(trip.upper_bound) || middle > get_estimate() + kJitter)
+    return offset;
+  return std::min(middle, offset + inbound_plateau_.get_duration() / kPlateauDivisor);
 }
 
-bool ClockOffset::are_bounds_outdated(const RoundTrip& trip) const {
-  if (!trip.matches_pool() && !trip.repeats_lowest_rtt()) return false;
-  const bool is_rtt_confirmed = trip.matches_pool() && trip.repeats_lowest_rtt();
-  // A silent receiver gets frames over the fastest path, but few round trips.
-  const bool is_fast_path_in_use = *update_time_ - fast_packet_time_ < kMaxUnexplainedDuration &&
-                                   inbound_bound_ > upper_bound_ + kMinJump;
-  // A queue that has lasted since the path was first measured must not raise the estimate.
-  const Duration limit = is_rtt_confirmed || get_excess_offset() > kMinJump / 4
-                             ? kMaxUnexplainedDuration
-                             : kMaxQueueDuration;
-  return !is_fast_path_in_use && *update_time_ - explained_time_ > limit;
-}
-
-bool ClockOffset::is_distorted_by_queue() const {
-  return get_deadline_margin() > kMaxErrorMargin + kDeliveryMargin;
-}
-
-bool ClockOffset::is_improvable(const PathBaseline& baseline) const {
-  return baseline.lowest_rtt &&
-         upper_bound_ - lower_bound_ > *baseline.lowest_rtt * 3 / 2 + kMinJump;
+void ClockOffset::update_trusted_offset() {
+  trusted_offset_ = std::min(std::max(trusted_offset_, get_supported_offset()), get_estimate());
 }
 
 Duration ClockOffset::get_deadline_margin() const {
-  if (!update_time_) return kMaxErrorMargin + kDeliveryMargin;
-  const Duration error = (upper_bound_ - lower_bound_) / 2;
-  // An excess that outlasts every queue is a route that has become slower since it was measured.
-  const bool may_be_queue = *update_time_ - handshake_time_ < kMaxQueueDuration;
-  Duration base_delay = may_be_queue ? base_delay_.value_or(error) : error;
-  if (base_delay_ && !is_settled_) {
-    base_delay = std::max(std::min(base_delay, kUsualBaseDelay), base_delay - kMaxSettlingMargin);
-  }
-  // The first samples of a local path may all have met a stall. Its frames have time to spare.
-  if (!base_delay_ && !is_settled_ && error <= kMaxErrorMargin + kMaxSettlingMargin)
-    return error + kDeliveryMargin;
-  // Whatever exceeds the base delay is a queue, and all of it may be in the inbound direction.
-  // A local path has no base delay, so its queue shows only against a path through the pool.
-  const Duration queue_error =
-      std::max({error - base_delay,
-                *update_time_ - handshake_time_ < kSettlingDuration ? excess_offset_ : Duration{},
-                Duration{}});
-  return std::min(error, kMaxErrorMargin + queue_error) + kDeliveryMargin;
+  if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
+  const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - kAsymmetryMargin);
+  return get_estimate() - lowest_offset + kDeliveryMargin;
+}
+
+Duration ClockOffset::get_peer_margin() const {
+  return std::min(get_deadline_margin(), kAsymmetryMargin + kDeliveryMargin);
+}
+
+bool ClockOffset::needs_round_trip(Duration slack) const {
+  if (suspects_step_ || !update_time_) return true;
+  const Duration age = *update_time_ - round_trip_time_;
+  // Above the upper bound, a new plateau may be a slower path or a step of either clock.
+  const bool is_new_plateau = inbound_plateau_.is_stable() && !has_plateau_trip_;
+  if (slack >= Duration{})
+    return age > kMinRoundTripInterval / 2 && is_new_plateau && !is_at_floor();
+  const bool is_dropped_for_doubt = slack + get_estimate() - trusted_offset_ > Duration{};
+  const bool may_improve = is_at_floor() || inbound_plateau_.is_stable() || is_dropped_for_doubt;
+  return age > kMinRoundTripInterval || (may_improve && !has_plateau_trip_);
 }
 
 }  // namespace roamlink

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "path/delay_plateau.h"
 
 namespace roamlink {
 
@@ -17,28 +18,25 @@ struct PeerTime {
   }
 };
 
-/// What is known of a path's delay without queues.
+/// What was known of a path's delay without queues before the round trip that is being recorded.
 struct PathBaseline {
   std::optional<Duration> pool_delay;  ///< One way, from what both links measured to the pool.
   std::optional<Duration> lowest_rtt;
-  bool is_mixed =
-      false;  ///< The answer came back over other links, so it says nothing of symmetry.
+  bool is_mixed = false;  ///< The answer used other links, so it says nothing of symmetry.
 };
 
-/// Estimates the offset from the peer's clock to the local one.
+/// Estimates and bounds the offset from the peer's clock to the local one.
 ///
 /// No packet arrives before it is sent, so each inbound packet bounds the offset from above and
-/// each outbound one from below. The estimate is the middle of the tightest bounds, which widen
-/// with time to allow for drift. A clock step invalidates one bound, and shows as bounds that are
-/// closer together than the RTT of any path in use.
+/// each outbound one from below. The bounds widen with time to allow for drift, and the estimate is
+/// their middle. A queue in the inbound direction raises that middle, which makes frames look
+/// younger than they are. Deadlines therefore use a trusted offset: an outbound packet's bound plus
+/// only the part of its delay that is known to be base delay. See journal/clock-offset.md.
 class ClockOffset {
  public:
   /// `handshake_time` is when this device first sent its handshake message. The peer sent all its
   /// packets after that, which gives the first lower bound.
-  explicit ClockOffset(TimePoint handshake_time)
-      : handshake_time_(handshake_time),
-        explained_time_(handshake_time),
-        stable_time_(handshake_time) {}
+  explicit ClockOffset(TimePoint handshake_time) : handshake_time_(handshake_time) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -52,63 +50,70 @@ class ClockOffset {
                                           const PathBaseline& baseline = {});
 
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
-    return TimePoint(time.since_origin + get_offset());
+    return TimePoint(time.since_origin + get_estimate());
   }
-  /// Returns whether the estimate assumes a step of the peer's clock, which makes frames appear
-  /// older than they are if there was none. The next `record_outbound` decides.
-  [[nodiscard]] bool suspects_step() const { return offset_before_step_.has_value(); }
-  /// Returns what a receiver subtracts from a deadline: the estimate's largest possible error, up
-  /// to 15 ms unless queues have distorted all samples, and the time to hand over a frame.
+  /// Returns what a receiver subtracts from a deadline: the most by which `to_local_time` can be
+  /// too late, and the time to hand over a frame. Without queues, that is at most 16 ms.
   [[nodiscard]] Duration get_deadline_margin() const;
-  /// Returns whether the margin exceeds its usual limit.
-  [[nodiscard]] bool is_distorted_by_queue() const;
-  /// Returns whether a round trip on the path of `baseline` is likely to tighten the bounds a lot.
-  [[nodiscard]] bool is_improvable(const PathBaseline& baseline) const;
+  /// Returns the margin that a sender expects its peer to subtract. An inbound queue says nothing
+  /// about that, and the peer enforces its own margin.
+  [[nodiscard]] Duration get_peer_margin() const;
+  /// Returns whether the receiver should challenge the active path, after the last inbound packet
+  /// carried a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
+  [[nodiscard]] bool needs_round_trip(Duration slack) const;
 
  private:
-  struct RoundTrip;
+  /// An outbound packet and the packet that reported its arrival.
+  struct RoundTrip {
+    Duration lower_bound{};
+    Duration upper_bound{};
+    Duration base_delay{};  ///< One way: the least that any measurement of the path gives.
+    Duration doubt{};       ///< The part of `base_delay` that may be a queue nevertheless.
 
-  [[nodiscard]] Duration get_offset() const {
+    [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
+    [[nodiscard]] bool has_queue() const;
+  };
+
+  [[nodiscard]] Duration get_estimate() const {
     return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
   }
-  /// Returns the least distance of the bounds that the path of the last round trip explains.
-  [[nodiscard]] Duration get_min_width() const;
+  /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
+  [[nodiscard]] Duration get_supported_offset() const;
+  void apply_drift(Duration drift);
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
-  void tighten_upper_bound(PeerTime send_time);
-  /// Updates `is_settled_` with `inbound_bound_`, before that is applied.
-  void track_stability(TimePoint now);
-  /// Returns how far the estimate exceeds that of the last round trip, were its path symmetric.
-  [[nodiscard]] Duration get_excess_offset() const;
-  /// Returns whether the answer of `trip` was delayed, so that it says nothing of symmetry.
-  [[nodiscard]] bool has_inbound_queue(const RoundTrip& trip) const;
-  void apply_round_trip(const RoundTrip& trip);
-  /// Returns whether `trip`, which has not been applied yet, confirms a step of the local clock.
-  [[nodiscard]] bool detect_local_step(const RoundTrip& trip);
-  /// Returns whether the path that set the bounds seems to be gone, so that a step may be hidden.
-  [[nodiscard]] bool are_bounds_outdated(const RoundTrip& trip) const;
-  /// Widens the bounds to the RTT of `trip` without queues.
-  void replace_bounds(const RoundTrip& trip);
+  void lower_upper_bound(PeerTime send_time);
+  /// Returns whether `trip` cannot be explained without a step of either clock.
+  [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
+  /// Returns whether the last packet was as fast as any, apart from jitter.
+  [[nodiscard]] bool is_at_floor() const;
+  [[nodiscard]] bool is_on_stable_plateau(const RoundTrip& trip) const;
+  /// Raises the estimate to that of `trip`, if it met no queue and no packet has lately confirmed
+  /// `upper_bound_`. That bound then came from a faster path, or precedes a local clock step.
+  void raise_upper_bound(const RoundTrip& trip);
+  /// Decides how much of the base delay of `trip` is in doubt, and makes it the `last_trip_`.
+  void record_last_trip(RoundTrip trip, const PathBaseline& baseline);
+  void update_trusted_offset();
 
   TimePoint handshake_time_;
-  TimePoint explained_time_;  ///< When a round trip last explained the distance of the bounds.
-  TimePoint stable_time_;     ///< Since when inbound packets have had the same delay.
-  TimePoint fast_packet_time_ = kDistantPast;  ///< When a packet last confirmed `upper_bound_`.
   std::optional<TimePoint> update_time_;
-  std::optional<Duration> base_delay_;  ///< Of the sample that set `lower_bound_`.
+  TimePoint round_trip_time_ = kDistantPast;
+  TimePoint floor_time_;  ///< When a packet last confirmed `floor_`.
   Duration lower_bound_{};
   Duration upper_bound_{};
   Duration inbound_bound_{};  ///< Of the last packet.
-  Duration path_rtt_{};       ///< Of the last round trip, without queues.
-  /// How far the estimate exceeded that of the last round trip with a known base delay.
-  Duration excess_offset_{};
+  /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
+  Duration trusted_offset_{};
+  Duration floor_{};  ///< `upper_bound_` when it last fell by more than jitter, plus drift.
+  Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
+  Duration lowest_pool_delay_ = Duration::max();
+  Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
+  RoundTrip last_trip_;
+  DelayPlateau inbound_plateau_;  ///< Of the bounds of all inbound packets.
   /// Earlier readings of the peer's clock may precede a step.
-  PeerTime shift_time_{Duration::min()};
-  TimePoint jump_time_ = kNever;  ///< When an outbound sample suggested a step of the local clock.
-  /// The estimate after the last round trip that was not mixed, plus the drift since.
-  std::optional<Duration> max_mixed_offset_;
-  std::optional<Duration> offset_before_step_;  ///< While a step is suspected.
-  bool is_settled_ = false;                     ///< The base delay is known not to include a queue.
-  std::uint16_t stable_packet_count_ = 0;
+  PeerTime step_time_{Duration::min()};
+  bool suspects_step_ = false;     ///< `floor_` has fallen since the last round trip.
+  bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
+  bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.
 };
 
 }  // namespace roamlink

@@ -19,8 +19,6 @@ constexpr Duration kReleaseLead = 20ms;
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
 // The second report covers the active path and every pair of two links at each end.
 constexpr std::size_t kMaxReportCopyCount = 5;
-// A frame this late may mean that a clock has stepped, which the response to a check reveals.
-constexpr Duration kClockStepLateness = 500ms;
 // Requested feedback leaves this long before the sender stops allowing for its wait.
 constexpr Duration kFeedbackTimerMargin = 2ms;
 
@@ -49,20 +47,10 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, bo
                                      precedes_pair);
   if (now > expiry_time) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
-  check_clock_offset(expiry_time, submit_time + call->entry.options.deadline, now);
+  Path* const active = paths_.get_selector().get_active();
+  if (active != nullptr && clock.needs_round_trip(expiry_time - now))
+    paths_.request_check(*active, now);
   return true;
-}
-
-void FrameReceiver::check_clock_offset(TimePoint expiry_time, TimePoint deadline, TimePoint now) {
-  Path* active = paths_.get_selector().get_active();
-  if (active == nullptr) return;
-  const ClockOffset& clock = paths_.get_clock();
-  // A silent receiver gets no other outbound sample to replace one that was taken in a queue.
-  const bool is_late_by_margin =
-      now > expiry_time && clock.is_distorted_by_queue() && now <= deadline;
-  const bool is_late_by_error = now > expiry_time && clock.is_improvable(active->get_baseline());
-  const bool suspects_step = now > expiry_time + kClockStepLateness || clock.suspects_step();
-  if (is_late_by_margin || is_late_by_error || suspects_step) paths_.request_check(*active, now);
 }
 
 void FrameReceiver::end_talkspurts() {

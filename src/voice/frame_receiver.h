@@ -34,9 +34,6 @@ class FrameReceiver {
   /// Returns whether `frame` is the newest of its call.
   bool insert_frame(const VoiceFrame& frame, PeerTime send_time, bool precedes_pair,
                     const Arrival& arrival, TimePoint now);
-  /// Challenges the active path if an error of the clock offset may have made a frame late.
-  /// `expiry_time` is the frame's `deadline` less the margin for that error.
-  void check_clock_offset(TimePoint expiry_time, TimePoint deadline, TimePoint now);
   [[nodiscard]] TimePoint get_report_time() const;
   /// Returns the paths that carry the current overdue report.
   [[nodiscard]] PathSelector::Paths select_report_paths(TimePoint now) const;

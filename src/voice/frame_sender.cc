@@ -37,7 +37,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
 }
 
 Duration FrameSender::get_time_left(const PendingFrame& frame, TimePoint now) const {
-  return frame.deadline - now - paths_.get_clock().get_deadline_margin();
+  return frame.deadline - now - paths_.get_clock().get_peer_margin();
 }
 
 bool FrameSender::are_new_frames_deferred(TimePoint now) const {
@@ -160,7 +160,7 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
   if (frame_count == 1) send_talkspurt_end(active, now);
   if (frame_count != kInfeasibleFrameLimit) return;
   const Duration required_deadline = active.estimate.get_pessimistic_delay() +
-                                     paths_.get_clock().get_deadline_margin() +
+                                     paths_.get_clock().get_peer_margin() +
                                      kSuggestedDeadlineMargin;
   events_.emplace_back(DeadlineUnreachableEvent{
       frame.call, std::chrono::ceil<std::chrono::milliseconds>(required_deadline)});

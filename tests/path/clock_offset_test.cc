@@ -29,6 +29,13 @@ struct ClockPair {
     clock.record_outbound(send_time, time, baseline);
     return now - clock.to_local_time(time) - inbound_delay;
   }
+
+  /// Exchanges packets over a symmetric path for `duration`, and returns the last error.
+  Duration repeat_exchange(Duration duration, Duration delay, const PathBaseline& baseline = {}) {
+    const TimePoint end_time = now + duration;
+    while (now + 4 * delay <= end_time) exchange_packets(delay, delay, baseline);
+    return exchange_packets(delay, delay, baseline);
+  }
 };
 
 TEST(ClockOffsetTest, MarginCoversDriftJitterAndAsymmetryForAnHour) {
@@ -59,7 +66,7 @@ TEST(ClockOffsetTest, MarginIsSmallOnFastPathAndCappedOnSlowPath) {
   ClockPair fast_pair;
   ClockPair slow_pair;
   fast_pair.exchange_packets(2ms, 2ms);
-  slow_pair.exchange_packets(300ms, 300ms);
+  for (int round = 0; round < 5; ++round) slow_pair.exchange_packets(300ms, 300ms);
   EXPECT_LT(fast_pair.clock.get_deadline_margin(), 4ms);
   EXPECT_EQ(slow_pair.clock.get_deadline_margin(), 16ms);
 }
@@ -139,7 +146,7 @@ TEST(ClockOffsetTest, TrustsALongBaseDelayOnceItIsStable) {
     ClockPair pair;
     for (int round = 0; round < 6; ++round)
       pair.exchange_packets(80ms, 80ms + round * growth, {.pool_delay = 82ms});
-    EXPECT_EQ(pair.clock.is_distorted_by_queue(), growth > 0ms);
+    EXPECT_EQ(pair.clock.get_deadline_margin() > 17ms, growth > 0ms);
   }
 }
 
@@ -147,8 +154,7 @@ TEST(ClockOffsetTest, RoundTripsOverTwoDifferentPathsLeaveNoLastingError) {
   const PathBaseline baseline{.pool_delay = 70ms, .lowest_rtt = 80ms};
   ClockPair pair;
   pair.exchange_packets(70ms, 10ms, baseline);
-  pair.now += 16s;
-  EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, baseline)), 2ms);
+  EXPECT_LT(std::chrono::abs(pair.repeat_exchange(4s, 70ms, baseline)), 2ms);
   pair.now += 16s;
   pair.exchange_packets(68ms, 160ms, {.pool_delay = 160ms});
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, baseline)), 4ms);
@@ -196,13 +202,12 @@ TEST(ClockOffsetTest, ForgetsSmallStepWithinHalfAMinute) {
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
 }
 
-TEST(ClockOffsetTest, RecoversFromClockStepWithinTwoExchanges) {
+TEST(ClockOffsetTest, RecoversFromClockStepWithin800Ms) {
   for (const Duration step : {Duration(-5s), Duration(-35ms), Duration(35ms), Duration(5s)}) {
     ClockPair pair;
     pair.exchange_packets(20ms, 20ms);
     pair.offset += step;
-    pair.exchange_packets(20ms, 20ms);
-    EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 20ms)), 2ms);
+    EXPECT_LT(std::chrono::abs(pair.repeat_exchange(800ms, 20ms)), 2ms);
   }
 }
 
@@ -218,41 +223,41 @@ TEST(ClockOffsetTest, IgnoresReportWhoseAgeIncludesAStep) {
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
 }
 
-TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotMoveOffset) {
+TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotRaiseOffset) {
   const PathBaseline baseline{.lowest_rtt = 120ms};
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms, baseline);
   pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 10ms), pair.now);
-  EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 180ms, baseline)), 2ms);
+  EXPECT_GE(pair.exchange_packets(60ms, 180ms, baseline), Duration{});
+  EXPECT_LT(std::chrono::abs(pair.repeat_exchange(1s, 60ms, baseline)), 2ms);
 }
 
 TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
   // Only a forward step of the peer's clock makes frames late, so the other may take longer.
-  for (const auto& [step, duration] : {std::pair{-50ms, 16s}, std::pair{50ms, 6s}}) {
+  for (const auto& [step, duration] : {std::pair{-50ms, 6s}, std::pair{50ms, 0s}}) {
     ClockPair pair;
     pair.exchange_packets(5ms, 5ms);
     pair.offset += step;
-    pair.now += duration;
-    EXPECT_LT(std::chrono::abs(pair.exchange_packets(70ms, 70ms, {.pool_delay = 70ms})), 2ms);
+    const PathBaseline baseline{.pool_delay = 70ms, .lowest_rtt = 140ms};
+    EXPECT_LT(std::chrono::abs(pair.repeat_exchange(duration, 70ms, baseline)), 2ms);
   }
 }
 
 TEST(ClockOffsetTest, StalledAnswerOnAFasterPathDoesNotMakeFramesLookYounger) {
   ClockPair pair;
   for (int round = 0; round < 5; ++round, pair.now += 4s) pair.exchange_packets(88ms, 88ms);
-  EXPECT_GT(pair.exchange_packets(33ms, 261ms, {.pool_delay = 36ms, .lowest_rtt = 66ms}), -3ms);
+  const Duration error =
+      pair.exchange_packets(33ms, 261ms, {.pool_delay = 36ms, .lowest_rtt = 66ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), 13ms);
 }
 
-TEST(ClockOffsetTest, BoundsThatIncludeARadioWakeUpAreImprovable) {
+TEST(ClockOffsetTest, BoundsThatIncludeARadioWakeUpNeedARoundTrip) {
   const PathBaseline baseline{.pool_delay = 243ms, .lowest_rtt = 105ms};
   ClockPair pair;
-  pair.exchange_packets(50ms, 50ms);
-  EXPECT_FALSE(pair.clock.is_improvable(baseline));
-  pair.now += 16s;
   pair.exchange_packets(430ms, 53ms, baseline);
-  EXPECT_TRUE(pair.clock.is_improvable(baseline));
+  EXPECT_TRUE(pair.clock.needs_round_trip(-100ms));
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(53ms, 53ms, baseline)), 2ms);
-  EXPECT_FALSE(pair.clock.is_improvable(baseline));
+  EXPECT_FALSE(pair.clock.needs_round_trip(10ms));
 }
 
 }  // namespace

@@ -1,0 +1,186 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "crypto/random_sources.h"
+#include "path/clock_offset.h"
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kDeadline = 110ms;
+constexpr Duration kFrameInterval = 20ms;
+
+/// The one-way delays of a path, as functions of the time since a phase started.
+struct Route {
+  std::function<Duration(Duration)> get_outbound_delay;
+  std::function<Duration(Duration)> get_inbound_delay;
+  std::optional<Duration> pool_delay;
+};
+
+std::function<Duration(Duration)> make_constant(Duration delay) {
+  return [delay](Duration) { return delay; };
+}
+
+/// Returns a delay that rises and falls between `low` and `high` by 100 ms per second.
+std::function<Duration(Duration)> make_oscillation(Duration low, Duration high) {
+  return [=](Duration time) {
+    const Duration range = high - low;
+    return low + std::chrono::abs(time / 10 % (2 * range) - range);
+  };
+}
+
+struct FrameCounts {
+  int late_count = 0;  ///< Delivered after the deadline.
+  int dropped_count = 0;
+  int round_trip_count = 0;
+};
+
+/// A silent receiver. It has a round trip every 4 s, and whenever the clock offset needs one.
+class Listener {
+ public:
+  explicit Listener(std::int64_t drift_ppm = 0) : drift_ppm_(drift_ppm) {}
+
+  void step_peer_clock(Duration step) { offset_ += step; }
+  void change_path() { lowest_rtt_.reset(); }
+
+  FrameCounts receive_frames(Duration duration, const Route& route) {
+    FrameCounts counts;
+    for (Duration time{}; time < duration; time += kFrameInterval, now_ += kFrameInterval) {
+      const Duration delay = route.get_inbound_delay(time) + draw_jitter();
+      const Duration rtt = delay + route.get_outbound_delay(time) + draw_jitter();
+      const PeerTime send_time = clock_.record_inbound(get_timestamp(now_ - delay), now_);
+      if (now_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s)) {
+        clock_.record_outbound(now_ - rtt, send_time, {route.pool_delay, lowest_rtt_});
+        lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
+        round_trip_time_ = now_;
+        request_time_ = now_ + 1h;
+        ++counts.round_trip_count;
+      }
+      const Duration slack =
+          clock_.to_local_time(send_time) + kDeadline - clock_.get_deadline_margin() - now_;
+      counts.late_count += slack >= Duration{} && delay > kDeadline ? 1 : 0;
+      counts.dropped_count += slack < Duration{} ? 1 : 0;
+      if (clock_.needs_round_trip(slack)) request_time_ = std::min(request_time_, now_);
+    }
+    return counts;
+  }
+
+ private:
+  Duration draw_jitter() { return random_() % 4000 * 1us; }
+  [[nodiscard]] std::uint32_t get_timestamp(TimePoint time) const {
+    const Duration drift = time.time_since_epoch() / 1'000'000 * drift_ppm_;
+    return ClockOffset::make_timestamp(time + offset_ + drift) % (1 << 20);
+  }
+
+  std::int64_t drift_ppm_;
+  Duration offset_ = 7654321ms;
+  SeededRandom random_{3};
+  TimePoint now_{1000s};
+  TimePoint request_time_ = now_ + 1h;
+  TimePoint round_trip_time_ = now_ - 4s;
+  std::optional<Duration> lowest_rtt_;
+  ClockOffset clock_{now_ - 1s};
+};
+
+Route make_symmetric_route(Duration delay, std::optional<Duration> pool_delay) {
+  return {make_constant(delay), make_constant(delay), pool_delay};
+}
+
+TEST(ClockOffsetQueueTest, InboundQueueOfTenMinutesMakesNoFrameLate) {
+  for (const std::int64_t drift_ppm : {-200, 0, 200}) {
+    Listener listener(drift_ppm);
+    listener.receive_frames(5s, make_symmetric_route(40ms, 42ms));
+    const Route route{make_constant(40ms), make_oscillation(90ms, 160ms), 42ms};
+    EXPECT_EQ(listener.receive_frames(600s, route).late_count, 0) << drift_ppm;
+    EXPECT_EQ(listener.receive_frames(5s, make_symmetric_route(40ms, 42ms)).dropped_count, 0);
+  }
+}
+
+TEST(ClockOffsetQueueTest, CallThatConnectsInAStandingQueueHasNoLateFrame) {
+  // The second link came up during the overload, and measured the pool through it.
+  for (const Duration pool_delay : {42ms, 240ms}) {
+    Listener listener;
+    const Route full{make_constant(40ms), make_constant(340ms), pool_delay};
+    const Route draining{make_constant(40ms), [](Duration time) { return 340ms - time / 10; },
+                         pool_delay};
+    EXPECT_EQ(listener.receive_frames(60s, full).late_count, 0);
+    EXPECT_EQ(listener.receive_frames(3s, draining).late_count, 0);
+    EXPECT_EQ(listener.receive_frames(1s, make_symmetric_route(40ms, pool_delay)).dropped_count, 0);
+  }
+}
+
+TEST(ClockOffsetQueueTest, QueueThatNeverEmptiesMakesNoFrameLate) {
+  Listener listener;
+  const Route route{make_constant(35ms), make_oscillation(95ms, 200ms), 37ms};
+  EXPECT_EQ(listener.receive_frames(120s, route).late_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, QueueAfterASatellitePeriodMakesNoFrameLate) {
+  Listener listener;
+  listener.receive_frames(300s, make_symmetric_route(600ms, 600ms));
+  listener.change_path();
+  const Route route{make_constant(45ms), make_oscillation(100ms, 150ms), 47ms};
+  EXPECT_EQ(listener.receive_frames(20s, route).late_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, ConstantQueueOnANewLinkDoesNotReplaceAGoodEstimate) {
+  Listener listener;
+  listener.receive_frames(5s, make_symmetric_route(40ms, 42ms));
+  listener.change_path();
+  const Route route{make_constant(40ms), make_constant(120ms), 82ms};
+  EXPECT_EQ(listener.receive_frames(3s, route).late_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, SlowPathLosesNoFrameAfterAFailoverDespiteDrift) {
+  for (const std::int64_t drift_ppm : {-200, 0, 200}) {
+    Listener listener(drift_ppm);
+    listener.receive_frames(5s, make_symmetric_route(5ms, 45ms));
+    listener.change_path();
+    const FrameCounts counts = listener.receive_frames(600s, make_symmetric_route(82ms, 84ms));
+    EXPECT_EQ(counts.dropped_count, 0) << drift_ppm;
+    // The listener has 150 round trips without any request.
+    EXPECT_LE(counts.round_trip_count, 200) << drift_ppm;
+  }
+}
+
+TEST(ClockOffsetQueueTest, RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSeconds) {
+  Listener listener;
+  listener.receive_frames(4s, make_symmetric_route(70ms, 20ms));
+  EXPECT_EQ(listener.receive_frames(60s, make_symmetric_route(70ms, 20ms)).dropped_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, DroppedFramesReplaceARoundTripThatMetAStall) {
+  Listener listener;
+  listener.receive_frames(kFrameInterval, {make_constant(330ms), make_constant(75ms), 100ms});
+  listener.receive_frames(700ms, make_symmetric_route(75ms, 100ms));
+  EXPECT_EQ(listener.receive_frames(5s, make_symmetric_route(75ms, 100ms)).dropped_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, FramesThatAQueueMadeLateCostAtMostTwoRoundTripsPerSecond) {
+  Listener listener;
+  listener.receive_frames(5s, make_symmetric_route(40ms, 42ms));
+  const Route route{make_constant(40ms), make_oscillation(150ms, 300ms), 42ms};
+  EXPECT_LE(listener.receive_frames(30s, route).round_trip_count, 60);
+}
+
+TEST(ClockOffsetQueueTest, RecoversFromAStepWithinOneSecond) {
+  for (const bool has_faster_path_before : {false, true}) {
+    for (const Duration step : {-5000ms, -150ms, -60ms, -25ms, 25ms, 60ms, 150ms, 5000ms}) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, " << has_faster_path_before);
+      Listener listener;
+      if (has_faster_path_before) listener.receive_frames(3s, make_symmetric_route(5ms, 45ms));
+      listener.change_path();
+      const Route route = make_symmetric_route(80ms, 82ms);
+      listener.receive_frames(6s, route);
+      listener.step_peer_clock(step);
+      listener.receive_frames(1s, route);
+      EXPECT_EQ(listener.receive_frames(1s, route).dropped_count, 0);
+      const Route queued{make_constant(80ms), make_oscillation(80ms, 180ms), 82ms};
+      EXPECT_EQ(listener.receive_frames(2s, queued).late_count, 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace roamlink
