@@ -103,3 +103,10 @@ the move too. The search now starts 45 ms into a recovery that has no standby, a
 
 The queue was limited to 150 ms at the current rate. After a cut of the rate, packets left up to 3.4 s later, when their
 destination's address could belong to another phone. They now expire after 150 ms.
+
+## Files over cellular
+
+Gateways first forwarded files over any link that was not marked as metered. Nothing marks a link by default,
+so a neighbor could spend 43 GB a day of a phone's data plan at the default rate, unnoticed. Marking every
+cellular link as metered would also keep a phone's own files off it. So only the offer to neighbors is marked,
+and `forwards_files_over_cellular` restores file forwarding for fleets with unlimited plans.

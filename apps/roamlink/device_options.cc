@@ -103,6 +103,8 @@ void add_endpoint_options(CLI::App& command, DeviceOptions& device) {
                          "Never ask a router to forward a port"),
       add_disabling_flag(command, "--no-gateway", gateway.forwards_for_neighbors,
                          "Never forward for nearby phones of the fleet"),
+      command.add_flag("--gateway-cellular-files", gateway.forwards_files_over_cellular,
+                       "Also forward nearby phones' files over cellular links"),
       command
           .add_option("--gateway-rate", gateway.rate_limit_bits_per_s,
                       "Forward at most this much for nearby phones (default: 4000000)")

@@ -12,6 +12,10 @@ struct GatewaySettings {
   std::uint32_t rate_limit_bits_per_s = 4'000'000;
   /// Uses neighbors' forwarding when this device has at most one uplink or cannot hear a peer.
   bool uses_neighbors = true;
+  /// Also forwards neighbors' files over a cellular link that is not marked as metered. Off because
+  /// they use this device's data plan; turn it on where that is unlimited. See
+  /// journal/crew-gateway.md.
+  bool forwards_files_over_cellular = false;
 
   friend bool operator==(const GatewaySettings&, const GatewaySettings&) = default;
 };

@@ -81,6 +81,7 @@ typedef struct roamlink_endpoint_options {
   /* Each sender's quota within 14 days. Defaults: 50,000 transfers and 64 GiB. */
   size_t max_transfers_per_sender;
   uint64_t max_bytes_per_sender;
+  bool forwards_files_over_cellular; /* Default: only neighbors' calls cross a cellular link. */
 } roamlink_endpoint_options;
 
 /* Loads the identity, locks the state directory and starts to register. Blocks on the disk. */

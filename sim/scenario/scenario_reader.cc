@@ -247,6 +247,7 @@ Scenario read_scenario(const toml::table& document, double scale) {
   root.read_table("gateway", [&](TableReader& reader) {
     reader.read("forwards_for_neighbors", scenario.gateway.forwards_for_neighbors);
     reader.read("rate_limit_bits_per_s", scenario.gateway.rate_limit_bits_per_s);
+    reader.read("forwards_files_over_cellular", scenario.gateway.forwards_files_over_cellular);
     reader.read("uses_neighbors", scenario.gateway.uses_neighbors);
   });
   root.read_table("tuning", [&](TableReader& reader) { read_tuning(reader, scenario.tuning); });

@@ -47,6 +47,7 @@ EndpointOptions convert_options(const roamlink_endpoint_options& source) {
                      .uses_tcp_fallback = !source.disables_tcp_fallback,
                      .uses_port_mapping = !source.disables_port_mapping};
   options.gateway.forwards_for_neighbors = !source.disables_gateway;
+  options.gateway.forwards_files_over_cellular = source.forwards_files_over_cellular;
   if (source.gateway_rate_bits_per_s != 0) {
     options.gateway.rate_limit_bits_per_s = source.gateway_rate_bits_per_s;
   }

@@ -16,7 +16,9 @@ Uplinks list_uplinks(const GatewayContext& context) {
         !reachability.is_responsive || link->is_silent()) {
       continue;
     }
-    UplinkOffer offer{link->config.kind, link->config.is_metered};
+    const bool refuses_files =
+        link->config.kind == LinkKind::kCellular && !context.settings.forwards_files_over_cellular;
+    UplinkOffer offer{link->config.kind, link->config.is_metered || refuses_files};
     if (!reachability.reflexive_addresses.empty()) {
       offer.network_hash = static_cast<std::uint16_t>(compute_short_mac(
           context.identity.beacon_key, reachability.reflexive_addresses.front().get_ip()));

@@ -17,6 +17,8 @@ from lab import LTE, Fleet, Nat, wait_until
 
 FILE_SIZE = 600_000
 
+ALLOW_FILES = "--gateway-cellular-files"
+
 
 def get_links_by_role(phone, peer):
     """Return the link of the active path, and that of a standby on another link if one exists."""
@@ -45,7 +47,9 @@ def source_path(tmp_path):
 
 def test_phone_with_no_uplink_registers_calls_and_transfers(lab, fleet):
     mesh = lab.add_mesh()
-    fleet.add_phone("carol", lte=lab.add_lte(Nat.SYMMETRIC), mesh=mesh)
+    fleet.add_phone("carol", lte=lab.add_lte(Nat.SYMMETRIC), mesh=mesh, start=False).start(
+        ALLOW_FILES
+    )
     alice = fleet.add_phone("alice", mesh=mesh)
     dave = fleet.add_phone("dave", mesh=mesh)
     bob = fleet.add_phone("bob", lte=lab.add_lte(Nat.SYMMETRIC))
@@ -71,12 +75,12 @@ def test_standby_gateway_carries_the_call_when_the_last_uplink_dies(lab, fleet, 
     elif local_kind == "ipv6_wifi":
         # It has no route to the IPv4 servers, so only the tunnel to carol can use it.
         wifi = lab.add_wifi(ipv4=False, ipv6=True)
-        fleet.add_phone("carol", wifi=wifi, lte=lab.add_lte())
+        fleet.add_phone("carol", wifi=wifi, lte=lab.add_lte(), start=False).start(ALLOW_FILES)
         alice = fleet.add_phone("alice", wifi=wifi, lte=lab.add_lte())
         fail_uplink = alice.lte.fail
     else:
         wifi = lab.add_wifi()
-        fleet.add_phone("carol", wifi=wifi, lte=lab.add_lte())
+        fleet.add_phone("carol", wifi=wifi, lte=lab.add_lte(), start=False).start(ALLOW_FILES)
         alice = fleet.add_phone("alice", wifi=wifi)
         fail_uplink = wifi.fail_backhaul
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
@@ -128,9 +132,11 @@ def test_only_gateway_is_replaced_by_one_that_arrives_later(lab, fleet):
 @pytest.mark.parametrize("fault", ["crash", "uplink"])
 def test_second_gateway_takes_over(lab, fleet, fault):
     mesh = lab.add_mesh()
-    carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh)
+    carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
+    carol.start(ALLOW_FILES)
     alice = fleet.add_phone("alice", mesh=mesh)
-    dave = fleet.add_phone("dave", lte=lab.add_lte(), mesh=mesh)
+    dave = fleet.add_phone("dave", lte=lab.add_lte(), mesh=mesh, start=False)
+    dave.start(ALLOW_FILES)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
     call = alice.start_call(bob)
     phones = {"via-carol": carol, "via-dave": dave}
@@ -182,10 +188,11 @@ def test_call_continues_through_a_third_when_two_phones_move_apart(lab):
     assert_call_and_files_continue(call)
 
 
-def test_metered_gateway_carries_voice_but_no_file(lab, fleet, source_path):
+@pytest.mark.parametrize("options", [[], ["--metered=lte0", ALLOW_FILES]])
+def test_metered_gateway_carries_voice_but_no_file(lab, fleet, source_path, options):
     mesh = lab.add_mesh()
     carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
-    carol.start("--metered=lte0")
+    carol.start(*options)
     alice = fleet.add_phone("alice", mesh=mesh)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
     call = alice.start_call(bob)
@@ -217,7 +224,7 @@ def test_gateway_can_be_turned_off(lab, fleet):
 def test_gateway_keeps_to_its_rate_limit(lab, fleet):
     mesh = lab.add_mesh()
     carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
-    carol.start("--gateway-rate=1000000")
+    carol.start("--gateway-rate=1000000", ALLOW_FILES)
     alice = fleet.add_phone("alice", mesh=mesh)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
 

@@ -155,6 +155,7 @@ TEST(GatewayTest, KeepsToItsRateLimit) {
     const TestRun run(make_single_gateway_overrides(
         2,
         {fmt::format("gateway.rate_limit_bits_per_s={}", limit), "calls.pair.enabled=false",
+         "gateway.forwards_files_over_cellular=true",
          "transfers.a={from='dispatcher', to='phone', pairing='in_order', count=2, size_mb=50}"}));
     const std::vector<ByteCountSample>& samples = run.record.transfers[1].acknowledged;
     const auto first = std::ranges::lower_bound(samples, RunTime{10s}, {}, &ByteCountSample::time);

@@ -85,6 +85,7 @@ EndpointOptions = _define_struct(
     refused_sender_count=c_size_t,
     max_transfers_per_sender=c_size_t,
     max_bytes_per_sender=c_uint64,
+    forwards_files_over_cellular=c_bool,
 )
 LinkOptions = _define_struct(
     "roamlink_link_options",

@@ -99,6 +99,7 @@ class Endpoint:
         uses_tcp_fallback: bool = True,
         uses_port_mapping: bool = True,
         forwards_for_neighbors: bool = True,
+        forwards_files_over_cellular: bool = False,
         gateway_rate_bits_per_s: int = 0,
     ) -> None:
         """Open the device. An empty or zero argument selects the default of roamlink.h."""
@@ -122,6 +123,7 @@ class Endpoint:
             disables_tcp_fallback=not uses_tcp_fallback,
             disables_port_mapping=not uses_port_mapping,
             disables_gateway=not forwards_for_neighbors,
+            forwards_files_over_cellular=forwards_files_over_cellular,
             gateway_rate_bits_per_s=check_unsigned(
                 "gateway_rate_bits_per_s", gateway_rate_bits_per_s, 32
             ),
