@@ -8,7 +8,7 @@ FUZZ_SECONDS ?= 600
 PYTHON := /usr/bin/python3
 BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build test test-asan test-tsan test-aarch64 test-install test-systemd fuzz
+.PHONY: build test test-debug test-asan test-tsan test-aarch64 test-install test-systemd fuzz
 .PHONY: package demo bench lint format configure clean
 .NOTPARALLEL:
 
@@ -23,7 +23,7 @@ test: packages/build+lab+package+test configure
 	ctest --preset release --parallel $(JOBS)
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
-test-asan test-tsan: test-%: packages/build+lab+test
+test-debug test-asan test-tsan: test-%: packages/build+lab+test
 	cmake --preset $*
 	cmake --build --preset $* --parallel $(JOBS)
 	ctest --preset $* --parallel $(JOBS)
@@ -63,7 +63,7 @@ format: packages/lint
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-aarch64 build-asan build-fuzz build-tsan dist
+	rm -rf build build-aarch64 build-asan build-debug build-fuzz build-tsan dist
 
 # packages/A+B installs scripts/packages/{A,B}.txt. It comes first, so sudo asks before the build.
 packages/%:

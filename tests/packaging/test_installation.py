@@ -122,6 +122,15 @@ def test_installation_from_git_url_carries_calls(stopped_pool, tmp_path):
     check_calls(install_from_git_url(tmp_path), stopped_pool)
 
 
+def test_example_compiles_under_fetch_content(tmp_path):
+    """Compiles only the application's file. `make test-debug` links the unoptimized library."""
+    source = TEST_DIRECTORY / "embedder"
+    run_command(
+        "cmake", "-GNinja", "-S", source, "-B", tmp_path, f"-DROAMLINK_DIRECTORY={SOURCE_DIRECTORY}"
+    )
+    run_command("ninja", "-C", tmp_path, "CMakeFiles/first_call.dir/first_call.cc.o")
+
+
 def test_installed_headers_compile_without_the_source_tree(prefix):
     headers = sorted(prefix.glob("include/roamlink/*"))
     source = "".join(f"#include <roamlink/{header.name}>\n" for header in headers)

@@ -13,13 +13,13 @@ Event make_progress(std::uint64_t acknowledged_bytes) {
   return TransferEvent(TransferProgressEvent{TransferId{1}, acknowledged_bytes});
 }
 
-std::uint64_t pop_progress(EventQueue& queue) {
+std::uint64_t pop_progress(BlockingEventQueue& queue) {
   return std::get<TransferProgressEvent>(std::get<TransferEvent>(queue.pop_event({}).value()))
       .acknowledged_bytes;
 }
 
 TEST(EventQueueTest, DescriptorIsReadableExactlyWhileEventsAreQueued) {
-  EventQueue queue;
+  BlockingEventQueue queue;
   queue.push_event(CallHeldEvent{});
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(is_readable(queue.get_descriptor()));
@@ -33,7 +33,7 @@ TEST(EventQueueTest, DescriptorIsReadableExactlyWhileEventsAreQueued) {
 }
 
 TEST(EventQueueTest, DropsTheOldestEventBeyondTheLimit) {
-  EventQueue queue;
+  BlockingEventQueue queue;
   for (std::uint64_t index = 0; index <= 1 << 20; ++index) {
     queue.push_event(FrameReadyEvent{CallId{index}});
   }
@@ -41,7 +41,7 @@ TEST(EventQueueTest, DropsTheOldestEventBeyondTheLimit) {
 }
 
 TEST(EventQueueTest, HoldsOneFrameEventPerCall) {
-  EventQueue queue;
+  BlockingEventQueue queue;
   for (int round = 0; round < 2; ++round) {
     for (const int call : {1, 2, 1, 2}) queue.push_event(FrameReadyEvent{CallId(call)});
     EXPECT_EQ(std::get<FrameReadyEvent>(queue.pop_event({}).value()).call, CallId{1});
@@ -51,7 +51,7 @@ TEST(EventQueueTest, HoldsOneFrameEventPerCall) {
 }
 
 TEST(EventQueueTest, CoalescesProgressButNotAcrossOtherEventsOfTheTransfer) {
-  EventQueue queue;
+  BlockingEventQueue queue;
   queue.push_event(make_progress(100));
   queue.push_event(make_progress(200));
   queue.push_event(TransferEvent(TransferDataLostEvent{TransferId{1}}));
@@ -65,7 +65,7 @@ TEST(EventQueueTest, CoalescesProgressButNotAcrossOtherEventsOfTheTransfer) {
 }
 
 TEST(EventQueueTest, UnlimitedWaitEndsWithEventOrClose) {
-  EventQueue queue;
+  BlockingEventQueue queue;
   const auto wait_for_event = [&] { return queue.pop_event(Duration::max()).has_value(); };
   std::future<bool> has_event = std::async(std::launch::async, wait_for_event);
   EXPECT_EQ(has_event.wait_for(std::chrono::milliseconds(10)), std::future_status::timeout);

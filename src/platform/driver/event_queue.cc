@@ -13,7 +13,7 @@ TransferProgressEvent* find_progress(Event& event) {
 
 }  // namespace
 
-void EventQueue::push_event(Event event) {
+void BlockingEventQueue::push_event(Event event) {
   {
     const std::scoped_lock lock(mutex_);
     if (coalesce_event(event)) return;
@@ -26,7 +26,7 @@ void EventQueue::push_event(Event event) {
   has_event_.notify_one();
 }
 
-bool EventQueue::coalesce_event(const Event& event) {
+bool BlockingEventQueue::coalesce_event(const Event& event) {
   if (const auto* frame_event = std::get_if<FrameReadyEvent>(&event)) {
     return !calls_with_frame_event_.insert(frame_event->call).second;
   }
@@ -42,7 +42,7 @@ bool EventQueue::coalesce_event(const Event& event) {
   return false;
 }
 
-std::optional<Event> EventQueue::pop_event(Duration timeout) {
+std::optional<Event> BlockingEventQueue::pop_event(Duration timeout) {
   std::unique_lock lock(mutex_);
   wait_with_timeout(has_event_, lock, timeout, [this] { return !events_.empty() || is_closed_; });
   if (events_.empty()) return std::nullopt;
@@ -50,7 +50,7 @@ std::optional<Event> EventQueue::pop_event(Duration timeout) {
   return take_oldest_event();
 }
 
-Event EventQueue::take_oldest_event() {
+Event BlockingEventQueue::take_oldest_event() {
   if (const auto* frame_event = std::get_if<FrameReadyEvent>(&events_.front())) {
     calls_with_frame_event_.erase(frame_event->call);
   } else if (const TransferProgressEvent* progress = find_progress(events_.front())) {
@@ -64,13 +64,13 @@ Event EventQueue::take_oldest_event() {
   return event;
 }
 
-void EventQueue::close() {
+void BlockingEventQueue::close() {
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;
   has_event_.notify_all();
 }
 
-int EventQueue::get_descriptor() {
+int BlockingEventQueue::get_descriptor() {
   const std::scoped_lock lock(mutex_);
   if (!std::exchange(uses_notification_, true) && !events_.empty()) notification_.set();
   return notification_.get_descriptor();

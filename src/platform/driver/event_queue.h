@@ -26,7 +26,7 @@ void wait_with_timeout(Condition& condition, Lock& lock, Duration timeout, Predi
 ///
 /// Events that repeat with every packet are coalesced, so an application that ignores events needs
 /// memory only in proportion to its sessions.
-class EventQueue {
+class BlockingEventQueue {
  public:
   /// Beyond this the oldest event is dropped. It exceeds one event per stored transfer.
   static constexpr std::size_t kMaxEventCount = 1 << 20;

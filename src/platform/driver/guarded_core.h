@@ -62,12 +62,12 @@ class GuardedCore {
   [[nodiscard]] LinkTable& get_links() { return links_; }
   [[nodiscard]] EventFilter& get_event_filter() { return event_filter_; }
 
-  [[nodiscard]] EventQueue& get_events() { return events_; }
+  [[nodiscard]] BlockingEventQueue& get_events() { return events_; }
 
  private:
   void advance_core(EndpointCore& core, TimePoint now);
 
-  EventQueue events_;
+  BlockingEventQueue events_;
   Timer timer_;
   FairMutex mutex_;
   std::condition_variable_any has_call_activity_;
