@@ -1,4 +1,4 @@
-// Compares the congestion controllers in virtual time. Prints a Markdown table with the worst
+// Measures the rate control of files in virtual time. Prints a Markdown table with the worst
 // result of several seeds. The optional argument selects the cases whose name contains it.
 
 #include <fmt/format.h>
@@ -13,10 +13,10 @@ namespace {
 
 constexpr std::uint64_t kSeedCount = 8;
 
-std::string summarize_case(const CongestionCase& scenario, FileCongestionControl algorithm) {
+std::string summarize_case(const CongestionCase& scenario) {
   std::vector<std::future<CongestionResult>> runs;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    runs.push_back(std::async(std::launch::async, run_congestion_case, scenario, algorithm, seed));
+    runs.push_back(std::async(std::launch::async, run_congestion_case, scenario, seed));
   }
   CongestionResult worst{.utilization = 1, .min_share = 1};
   for (auto& run : runs) {
@@ -34,15 +34,11 @@ std::string summarize_case(const CongestionCase& scenario, FileCongestionControl
 
 void print_comparison(std::string_view filter) {
   fmt::print(
-      "| Case | Delay target: utilization | smallest share | added voice delay, p50 / p99 ms | "
-      "voice loss "
-      "| Delivery rate: utilization | smallest share | added voice delay | voice loss |\n"
-      "|---|---|---|---|---|---|---|---|---|\n");
+      "| Case | Utilization | Smallest share | Added voice delay, p50 / p99 ms | Voice loss |\n"
+      "|---|---|---|---|---|\n");
   for (const CongestionCase& scenario : list_congestion_cases()) {
     if (scenario.name.find(filter) == std::string_view::npos) continue;
-    fmt::print("| {:32} | {} | {} |\n", scenario.name,
-               summarize_case(scenario, FileCongestionControl::kDelayTarget),
-               summarize_case(scenario, FileCongestionControl::kDeliveryRate));
+    fmt::print("| {:32} | {} |\n", scenario.name, summarize_case(scenario));
   }
 }
 

@@ -18,6 +18,10 @@ bool is_metered(const Path& path) {
   return path.local->config.is_metered || path.remote->is_metered;
 }
 
+bool limits_voice(const LinkBudget& budget, TimePoint now) {
+  return budget.limits_voice(now) && budget.is_congested(now);
+}
+
 }  // namespace
 
 bool FileChannel::poll_path_change(TimePoint now) {
@@ -44,14 +48,19 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
     const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
     // An IPv4 packet that holds a datagram of `kMaxDatagramSize` bytes has 1,500.
     const std::size_t packet_size = std::min<std::size_t>(path->local->config.mtu, 1500);
-    file_paths_.push_back({.id = path->id,
-                           .local_link = path->local->get_id(),
-                           .remote_link = path->remote->link,
-                           .is_relayed = path->is_relayed(),
-                           .is_metered = is_metered(*path),
-                           .rtt = path->estimate.get_rtt(),
-                           .overhead_size = overhead_size,
-                           .max_payload_size = packet_size - overhead_size});
+    file_paths_.push_back(
+        {.id = path->id,
+         .local_link = path->local->get_id(),
+         .remote_link = path->remote->link,
+         .is_relayed = path->is_relayed(),
+         .is_metered = is_metered(*path),
+         .rtt = path->estimate.get_rtt(),
+         .overhead_size = overhead_size,
+         .max_payload_size = packet_size - overhead_size,
+         .move_time =
+             std::max(path->budget.get_restart_time(), path->local->budget.get_restart_time()),
+         .limits_voice = limits_voice(path->budget, now) ||
+                         (!path->estimate.is_local() && limits_voice(path->local->budget, now))});
   }
   return file_paths_;
 }

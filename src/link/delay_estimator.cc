@@ -84,13 +84,15 @@ void DelayEstimator::set_initial_delay(Duration delay, bool is_pool_delay_known)
   delay_.set_initial_mean(delay);
 }
 
+void DelayEstimator::add_rtt_sample(Duration rtt, TimePoint now) {
+  latest_rtt_ = rtt;
+  lowest_rtt_ = std::min(lowest_rtt_, rtt);
+  is_stale(now) ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
+}
+
 void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   const bool is_sparse = is_stale(now);
-  if (sample.rtt) {
-    latest_rtt_ = *sample.rtt;
-    lowest_rtt_ = std::min(lowest_rtt_, latest_rtt_);
-    is_sparse ? rtt_.add_sparse_sample(latest_rtt_) : rtt_.add_sample(latest_rtt_);
-  }
+  if (sample.rtt) add_rtt_sample(*sample.rtt, now);
   if (sample.send_time < send_time_) return;
   if (is_sparse) recent_count_ = 0;
   update_base(sample);

@@ -92,6 +92,8 @@ class DelayEstimator {
   /// Sets the delay that is assumed until the first sample.
   void set_initial_delay(Duration delay, bool is_pool_delay_known);
   void add_sample(const DelaySample& sample, TimePoint now);
+  /// Records the RTT of a packet whose transit time is not comparable to the others.
+  void add_rtt_sample(Duration rtt, TimePoint now);
   void add_loss_sample(bool is_lost);
   /// Discounts old losses, because a check was answered.
   void decay_loss();

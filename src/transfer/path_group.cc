@@ -17,26 +17,39 @@ constexpr Duration kRecentUseTime = 2s;
 constexpr Duration kRecentAnswerTime = 500ms;
 constexpr Duration kDefaultRtt = 100ms;
 
+/// Keeps a link busy whose capacity varies.
+constexpr Duration kDeliveryRateQueueDelay = 50ms;
+
+Duration get_extra_queue_delay(const Tuning& tuning) {
+  return tuning.file_congestion_control == FileCongestionControl::kDeliveryRate
+             ? kDeliveryRateQueueDelay
+             : Duration{};
+}
+
 }  // namespace
 
 PathGroup::PathGroup(TransferContext& context, PeerChannel& channel, TimePoint now)
     : context_(context), channel_(channel), unmetered_time_(now) {}
 
-PathGroup::~PathGroup() {
-  for (const PathSender* sender : selected_) {
-    --context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-  }
-}
-
 void PathGroup::advance(TimePoint now) {
   if (now >= refresh_time_) refresh_selection(now);
   for (const auto& sender : senders_) {
-    if (sender) sender->handle_timeout(now, is_selected(*sender));
+    if (!sender) continue;
+    const bool was_usable = sender->is_usable();
+    sender->handle_timeout(now, is_selected(*sender));
+    if (was_usable && !sender->is_responsive()) handle_path_failure(*sender, now);
+  }
+}
+
+/// Whatever stopped `failed` also moves calls to the other links, those of other phones too.
+void PathGroup::handle_path_failure(const PathSender& failed, TimePoint now) {
+  for (PathSender* sender : selected_) {
+    if (sender != &failed) sender->yield_to_voice(now);
   }
 }
 
 void PathGroup::suspend(TimePoint now) {
-  replace_selection({});
+  selected_.clear();
   for (const auto& sender : senders_) {
     if (sender) sender->abandon_packets(now);
   }
@@ -75,15 +88,15 @@ void PathGroup::refresh_selection(TimePoint now) {
   const std::vector<FilePath> paths = choose_paths(channel_.get_file_paths(now), now);
   std::vector<PathId> previous_paths;
   for (const PathSender* sender : selected_) previous_paths.push_back(sender->get_path().id);
-  std::vector<PathSender*> selection;
+  selected_.clear();
   for (const FilePath& path : paths) {
-    if (PathSender* sender = find_sender(path.id)) selection.push_back(sender);
+    if (PathSender* sender = find_sender(path.id)) {
+      sender->update_path(path, now);
+      selected_.push_back(sender);
+    }
   }
-  replace_selection(selection);
   for (const FilePath& path : paths) {
-    if (find_sender(path.id) != nullptr) continue;
-    selection.push_back(create_sender(path, now));
-    replace_selection(selection);
+    if (find_sender(path.id) == nullptr) selected_.push_back(create_sender(path, now));
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
   verify_added_paths(previous_paths, now);
@@ -102,16 +115,6 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
     // A path that returns from a suspended lease would spend the new one on the probe.
     const bool was_in_use = now - sender->get_answer_time() < kRecentUseTime;
     if (is_added && !was_in_use && sender->is_usable()) sender->verify_path(now);
-  }
-}
-
-void PathGroup::replace_selection(std::vector<PathSender*> selection) {
-  for (const PathSender* sender : selected_) {
-    --context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-  }
-  selected_ = std::move(selection);
-  for (const PathSender* sender : selected_) {
-    ++context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
   }
 }
 
@@ -134,10 +137,8 @@ PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   if (*slot) (*slot)->abandon_packets(now);
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
-  auto controller =
-      create_congestion_controller(context_.tuning.file_congestion_control, path.rtt, now);
-  *slot = std::make_unique<PathSender>(path, space, std::move(controller), channel_, lost_segments_,
-                                       now);
+  *slot = std::make_unique<PathSender>(path, space, get_extra_queue_delay(context_.tuning),
+                                       channel_, lost_segments_, now);
   return slot->get();
 }
 
@@ -145,11 +146,7 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
   const auto& sender =
       senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
   if (!sender) return;
-  const unsigned path_count =
-      context_.busy_path_counts.at(to_underlying(sender->get_path().local_link));
-  LinkUsage usage{std::max(path_count, 1U)};
-  for (const PathSender* selected : selected_) usage.connection_rate += selected->get_pacing_rate();
-  sender->handle_acknowledgement(message, usage, now);
+  sender->handle_acknowledgement(message, now);
 }
 
 void PathGroup::send_message(const TransferMessage& message, TimePoint now) {

@@ -21,7 +21,6 @@ class PathGroup {
   PathGroup(TransferContext& context, PeerChannel& channel, TimePoint now);
   PathGroup(const PathGroup&) = delete;
   PathGroup& operator=(const PathGroup&) = delete;
-  ~PathGroup();
 
   /// Makes the next `advance` read the channel's paths.
   void invalidate_paths() { refresh_time_ = kDistantPast; }
@@ -50,8 +49,8 @@ class PathGroup {
   [[nodiscard]] bool is_selected(const PathSender& sender) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
+  void handle_path_failure(const PathSender& failed, TimePoint now);
   void verify_added_paths(std::span<const PathId> previous_paths, TimePoint now);
-  void replace_selection(std::vector<PathSender*> selection);
 
   static constexpr std::size_t kFileSpaceCount =
       kPacketSpaceCount - to_underlying(PacketSpace::kFirstFile);

@@ -16,39 +16,42 @@ constexpr std::size_t kMinWindowPacketCount = 4;
 constexpr Duration kMaxPacingCredit = 3ms;
 /// A fast path wakes this rarely, and sends a batch.
 constexpr Duration kPacingQuantum = 500us;
-constexpr Duration kMinReorderingWindow = 3ms;
 constexpr Duration kMinTimeoutMargin = 20ms;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kIdleRestartTime = 3s;
-/// Long enough that one burst of random loss stays below the ratio that counts as congestion.
-constexpr Duration kMinLossInterval = 400ms;
-constexpr unsigned kMinLossIntervalPacketCount = 20;
 constexpr unsigned kBlackHoleLossCount = 4;
 /// Longer than a burst of loss. Small packets that still pass prevent a timeout.
 constexpr Duration kBlackHoleTime = 500ms;
 
 }  // namespace
 
-PathSender::PathSender(const FilePath& path, PacketSpace space,
-                       std::unique_ptr<CongestionController> controller, PeerChannel& channel,
-                       std::vector<LostSegment>& lost_segments, TimePoint now)
+PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
+                       PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now)
     : path_(path),
       space_(space),
       channel_(channel),
       lost_segments_(lost_segments),
-      controller_(std::move(controller)),
+      controller_(path.rtt, extra_queue_delay),
       mtu_(path.max_payload_size + path.overhead_size),
       delivered_time_(now),
-      smoothed_rtt_(path.rtt),
-      rtt_deviation_(path.rtt / 4),
-      latest_rtt_(path.rtt),
-      loss_interval_time_(now),
-      pacing_time_(now) {}
+      pacing_time_(now) {
+  estimate_.set_initial_delay(path.rtt / 2, false);
+}
+
+Duration PathSender::get_packet_interval(const SentPacket& packet) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(packet.size) / packet.send_rate));
+}
 
 bool PathSender::is_blocked() const {
-  const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_->get_window() &&
+  const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_.get_window() &&
                               size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
   return is_window_full || !is_usable();
+}
+
+void PathSender::update_path(const FilePath& path, TimePoint now) {
+  if (std::exchange(path_.move_time, path.move_time) < path.move_time || path.limits_voice)
+    yield_to_voice(now);
 }
 
 void PathSender::verify_path(TimePoint now) {
@@ -56,7 +59,7 @@ void PathSender::verify_path(TimePoint now) {
 }
 
 std::size_t PathSender::choose_packet_size(TimePoint now) {
-  const double rate = controller_->get_pacing_rate();
+  const double rate = controller_.get_pacing_rate(now);
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
   if (rate > kFullPacketRate) sends_small_packets_ = false;
   return sends_small_packets_ ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
@@ -72,7 +75,7 @@ std::size_t PathSender::get_segment_size(TimePoint now) {
 bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteView data,
                               TimePoint now) {
   if (data_time_ != kDistantPast && now - data_time_ > kIdleRestartTime) {
-    controller_->handle_restart(now);
+    controller_.restart();
   }
   // Sizes count the largest header, so a probe also holds for later, larger offsets.
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
@@ -85,10 +88,8 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   }
   if (packet.is_mtu_probe) mtu_.handle_probe_sent();
   data_time_ = now;
-  const std::chrono::duration<double> interval(static_cast<double>(packet.size) /
-                                               controller_->get_pacing_rate());
-  pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit) +
-                 std::chrono::duration_cast<Duration>(interval);
+  pacing_time_ =
+      std::max(pacing_time_, now - kMaxPacingCredit) + get_packet_interval(packets_.back());
   return true;
 }
 
@@ -102,8 +103,8 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
   if (packets_.empty()) delivered_time_ = now;
   packet.number = *number;
   packet.send_time = now;
-  packet.send_gap = now - std::exchange(send_time_, now);
-  packet.send_rate = controller_->get_pacing_rate();
+  send_time_ = now;
+  packet.send_rate = controller_.get_pacing_rate(now);
   packet.delivered_size = delivered_size_;
   packet.delivered_time = delivered_time_;
   size_in_flight_ += packet.size;
@@ -111,8 +112,7 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
   return true;
 }
 
-void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
-                                        const LinkUsage& link_usage, TimePoint now) {
+void PathSender::handle_acknowledgement(const PacketAcknowledgement& message, TimePoint now) {
   const std::uint64_t largest = message.ranges.front().end - 1;
   if (packets_.empty() || largest > packets_.back().number) return;
   const SentPacket* largest_packet = nullptr;
@@ -120,7 +120,7 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
     auto packet = std::ranges::lower_bound(packets_, range.begin, {}, &SentPacket::number);
     for (; packet != packets_.end() && packet->number < range.end; ++packet) {
       if (packet->is_resolved) continue;
-      resolve_packet(*packet, /*is_lost=*/false, now);
+      resolve_packet(*packet, Outcome::kAcknowledged, now);
       if (packet->number == largest) largest_packet = &*packet;
     }
   }
@@ -130,14 +130,14 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message,
     is_verifying_ = false;
     channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
     // One timeout is usually the loss of the last packets, not an outage.
-    if (std::exchange(timeout_count_, 0) > 1) controller_->handle_restart(now);
-    sample_packet(*largest_packet, message, link_usage, now);
+    if (std::exchange(timeout_count_, 0) > 1) controller_.restart();
+    sample_packet(*largest_packet, message, now);
   }
   detect_losses(now);
-  report_loss_interval(now);
 }
 
-void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now) {
+void PathSender::resolve_packet(SentPacket& packet, Outcome outcome, TimePoint now) {
+  const bool is_lost = outcome != Outcome::kAcknowledged;
   packet.is_resolved = true;
   size_in_flight_ -= packet.size;
   if (packet.segment.handle == kProbeHandle) return;
@@ -152,14 +152,8 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
     return mtu_.handle_probe_acknowledged(packet.size);
   }
   if (packet.size > MtuSearch::kBaseSize) record_large_packet(packet, is_lost);
-  // Earlier packets do not reflect the controller's response to the previous interval.
-  if (packet.send_time < loss_interval_time_) return;
-  ++loss_interval_.packet_count;
-  if (is_lost) {
-    ++loss_interval_.lost_count;
-    if (std::exchange(latest_lost_number_, packet.number) != packet.number - 1)
-      ++loss_interval_.burst_count;
-  }
+  if (outcome != Outcome::kAbandoned)
+    controller_.handle_packet_result(packet.send_time, is_lost, now);
 }
 
 void PathSender::record_large_packet(const SentPacket& packet, bool is_lost) {
@@ -176,51 +170,33 @@ void PathSender::detect_black_hole() {
 }
 
 void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
-                               const LinkUsage& link_usage, TimePoint now) {
+                               TimePoint now) {
   const Duration delay =
       std::min<Duration>(std::chrono::microseconds(message.delay_us), kMaxAcknowledgementDelay);
-  update_rtt(std::max<Duration>(now - packet.send_time - delay, 1us));
-  if (!packet.has_regular_size) return;
-  const std::uint32_t delay_us = message.arrival_time_us - truncate_time(packet.send_time);
-  if (!first_delay_us_) first_delay_us_ = delay_us;
-  const std::chrono::microseconds one_way_delay(
-      static_cast<std::int32_t>(delay_us - *first_delay_us_));
-  queue_.add_sample(to_seconds(one_way_delay), packet.size, packet.send_time, packet.send_gap,
-                    packet.send_rate);
+  const Duration rtt = std::max<Duration>(now - packet.send_time - delay, 1us);
+  if (!packet.has_regular_size) return estimate_.add_rtt_sample(rtt, now);
+  const Duration transit_time = transit_meter_.measure_transit(
+      packet.send_time, message.arrival_time_us, packet.size, get_packet_interval(packet));
+  estimate_.add_sample({packet.send_time, transit_time, rtt / 2, rtt}, now);
   const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
-  controller_->handle_acknowledgement(
-      {.now = now,
-       .send_time = packet.send_time,
+  controller_.handle_sample(
+      {.send_time = packet.send_time,
+       .transit_time = transit_time,
        .packet_size = packet.size,
        .send_rate = packet.send_rate,
-       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
-       .rtt = to_seconds(smoothed_rtt_),
-       .min_rtt = to_seconds(min_rtt_),
-       .is_application_limited = application_limited_time_ >= packet.delivered_time,
-       .link_usage = link_usage},
-      queue_);
-}
-
-void PathSender::update_rtt(Duration rtt) {
-  if (min_rtt_ == Duration::max()) smoothed_rtt_ = rtt;
-  latest_rtt_ = rtt;
-  min_rtt_ = std::min(min_rtt_, rtt);
-  // The gains of RFC 6298.
-  rtt_deviation_ += (std::chrono::abs(rtt - smoothed_rtt_) - rtt_deviation_) / 4;
-  smoothed_rtt_ += (rtt - smoothed_rtt_) / 8;
+       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval},
+      estimate_, now);
 }
 
 TimePoint PathSender::get_loss_time() const {
   if (packets_.empty() || packets_.front().number >= largest_acknowledged_) return kNever;
-  const Duration rtt = std::max(smoothed_rtt_, latest_rtt_);
-  return packets_.front().send_time + rtt +
-         std::max({rtt / 8, 4 * rtt_deviation_, kMinReorderingWindow});
+  return packets_.front().send_time + estimate_.get_reply_timeout() + estimate_.get_rtt() / 8;
 }
 
 void PathSender::detect_losses(TimePoint now) {
   drop_resolved_packets();
   while (now >= get_loss_time()) {
-    resolve_packet(packets_.front(), /*is_lost=*/true, now);
+    resolve_packet(packets_.front(), Outcome::kLost, now);
     drop_resolved_packets();
   }
 }
@@ -229,19 +205,10 @@ void PathSender::drop_resolved_packets() {
   while (!packets_.empty() && packets_.front().is_resolved) packets_.pop_front();
 }
 
-void PathSender::report_loss_interval(TimePoint now) {
-  if (now - loss_interval_time_ < std::max(2 * smoothed_rtt_, kMinLossInterval) ||
-      loss_interval_.packet_count < kMinLossIntervalPacketCount) {
-    return;
-  }
-  controller_->handle_loss_interval(std::exchange(loss_interval_, {}), now);
-  loss_interval_time_ = now;
-}
-
 TimePoint PathSender::get_silence_time() const {
   if (packets_.empty() && is_responsive()) return kNever;
-  const Duration timeout = std::max(smoothed_rtt_, latest_rtt_) + kMaxAcknowledgementDelay +
-                           std::max(4 * rtt_deviation_, kMinTimeoutMargin);
+  const Duration timeout =
+      estimate_.get_reply_timeout() + kMaxAcknowledgementDelay + kMinTimeoutMargin;
   if (is_responsive()) {
     // One unanswered packet may be a random loss, unless it is the only one.
     const SentPacket& packet = packets_[std::min<std::size_t>(packets_.size() - 1, 1)];
@@ -270,13 +237,11 @@ void PathSender::handle_silence(TimePoint now) {
 }
 
 void PathSender::abandon_packets(TimePoint now) {
-  const LossInterval interval = loss_interval_;
   for (SentPacket& packet : packets_) {
-    if (!packet.is_resolved) resolve_packet(packet, /*is_lost=*/true, now);
+    if (!packet.is_resolved) resolve_packet(packet, Outcome::kAbandoned, now);
   }
   packets_.clear();
   is_verifying_ = false;
-  loss_interval_ = interval;  // An outage is not congestion.
 }
 
 TimePoint PathSender::get_next_timeout() const {

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 #include <vector>
 
-#include "transfer/congestion_controller.h"
+#include "link/file_rate_controller.h"
 #include "transfer/mtu_search.h"
 #include "transfer/peer_channel.h"
+#include "transfer/transit_meter.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
@@ -20,15 +20,13 @@ struct LostSegment {
 /// space of its own. Lost bytes are appended to `lost_segments` and may be resent on any path.
 class PathSender {
  public:
-  /// The references must outlive this object.
-  PathSender(const FilePath& path, PacketSpace space,
-             std::unique_ptr<CongestionController> controller, PeerChannel& channel,
-             std::vector<LostSegment>& lost_segments, TimePoint now);
+  /// The references must outlive this object. For `extra_queue_delay`, see FileRateController.
+  PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
+             PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now);
 
   [[nodiscard]] const FilePath& get_path() const { return path_; }
-  [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
+  [[nodiscard]] Duration get_rtt() const { return estimate_.get_rtt(); }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
-  [[nodiscard]] double get_pacing_rate() const { return controller_->get_pacing_rate(); }
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
@@ -36,6 +34,9 @@ class PathSender {
   [[nodiscard]] bool is_usable() const { return is_responsive() && !is_verifying_; }
   /// Returns when the last acknowledgement arrived.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  /// Applies the current state of the same `path`.
+  void update_path(const FilePath& path, TimePoint now);
+  void yield_to_voice(TimePoint now) { controller_.yield_to_voice(now); }
   /// Sends a probe, and no file bytes until the next acknowledgement.
   void verify_path(TimePoint now);
 
@@ -47,8 +48,7 @@ class PathSender {
   /// Records that the path could have sent, but no transfer had bytes for it.
   void mark_application_limited(TimePoint now) { application_limited_time_ = now; }
 
-  void handle_acknowledgement(const PacketAcknowledgement& message, const LinkUsage& link_usage,
-                              TimePoint now);
+  void handle_acknowledgement(const PacketAcknowledgement& message, TimePoint now);
   /// Detects losses and, if `is_selected`, probes an unresponsive path.
   void handle_timeout(TimePoint now, bool is_selected);
   /// Reports all bytes in flight as lost, because the path is no longer used.
@@ -59,10 +59,15 @@ class PathSender {
   [[nodiscard]] TimePoint get_send_time() const;
 
  private:
+  enum class Outcome : std::uint8_t {
+    kAcknowledged,
+    kLost,
+    kAbandoned,  ///< Lost in an outage, which is not congestion.
+  };
+
   struct SentPacket {
     std::uint64_t number = 0;
     TimePoint send_time;
-    Duration send_gap{};
     LostSegment segment;
     std::size_t size = 0;           ///< Of the IP packet.
     bool has_regular_size = false;  ///< Only such a packet gives a delay sample.
@@ -74,14 +79,12 @@ class PathSender {
     TimePoint delivered_time;
   };
 
+  [[nodiscard]] static Duration get_packet_interval(const SentPacket& packet);
   [[nodiscard]] std::size_t choose_packet_size(TimePoint now);
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
-  void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
-  void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message,
-                     const LinkUsage& link_usage, TimePoint now);
-  void update_rtt(Duration rtt);
+  void resolve_packet(SentPacket& packet, Outcome outcome, TimePoint now);
+  void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message, TimePoint now);
   void detect_losses(TimePoint now);
-  void report_loss_interval(TimePoint now);
   void handle_silence(TimePoint now);
   void record_large_packet(const SentPacket& packet, bool is_lost);
   void detect_black_hole();
@@ -95,8 +98,9 @@ class PathSender {
   PacketSpace space_;
   PeerChannel& channel_;
   std::vector<LostSegment>& lost_segments_;
-  std::unique_ptr<CongestionController> controller_;
-  QueueDelayEstimator queue_;
+  FileRateController controller_;
+  DelayEstimator estimate_;
+  TransitMeter transit_meter_;
   MtuSearch mtu_;
 
   std::deque<SentPacket> packets_;  ///< Ascending; the first one is unresolved.
@@ -104,14 +108,6 @@ class PathSender {
   std::optional<std::uint64_t> largest_acknowledged_;
   std::uint64_t delivered_size_ = 0;
   TimePoint delivered_time_;
-  std::optional<std::uint32_t> first_delay_us_;  ///< Includes the clock offset, modulo 2^32.
-  Duration smoothed_rtt_;
-  Duration rtt_deviation_;
-  Duration latest_rtt_;
-  Duration min_rtt_ = Duration::max();
-  LossInterval loss_interval_;
-  TimePoint loss_interval_time_;
-  std::optional<std::uint64_t> latest_lost_number_;
 
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = kSmallPacketSize;

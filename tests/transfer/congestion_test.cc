@@ -17,17 +17,16 @@ std::ostream& operator<<(std::ostream& stream, const Expectation& expectation) {
   return stream << expectation.case_name;
 }
 
-CongestionResult run_named_case(std::string_view name, FileCongestionControl algorithm) {
+CongestionResult run_named_case(std::string_view name) {
   const std::vector<CongestionCase> cases = list_congestion_cases();
-  return run_congestion_case(*std::ranges::find(cases, name, &CongestionCase::name), algorithm,
+  return run_congestion_case(*std::ranges::find(cases, name, &CongestionCase::name),
                              /*seed=*/101);
 }
 
 class DelayTargetTest : public testing::TestWithParam<Expectation> {};
 
 TEST_P(DelayTargetTest, UsesTheLinkAndProtectsVoice) {
-  const CongestionResult result =
-      run_named_case(GetParam().case_name, FileCongestionControl::kDelayTarget);
+  const CongestionResult result = run_named_case(GetParam().case_name);
   EXPECT_GE(result.utilization, GetParam().min_utilization);
   EXPECT_LE(to_milliseconds(result.p99_voice_delay),
             to_milliseconds(GetParam().max_p99_voice_delay));
@@ -51,20 +50,13 @@ INSTANTIATE_TEST_SUITE_P(
     testing::PrintToStringParamName());
 
 TEST(FairShareTest, SmallestOfTenStaggeredSendersGetsTwoThirdsOfTheMean) {
-  EXPECT_GE(run_named_case("ten_senders", FileCongestionControl::kDelayTarget).min_share, 0.67);
+  EXPECT_GE(run_named_case("ten_senders").min_share, 0.67);
 }
 
 TEST(ShortQueueTest, DelayTargetKeepsLossLow) {
-  const CongestionResult result =
-      run_named_case("queue_of_3_ms", FileCongestionControl::kDelayTarget);
+  const CongestionResult result = run_named_case("queue_of_3_ms");
   EXPECT_GE(result.utilization, 0.8);
   EXPECT_LE(result.voice_loss_ratio, 0.02);
-}
-
-TEST(DeliveryRateTest, UsesTwoLossyLinks) {
-  EXPECT_GE(
-      run_named_case("two_links_1_percent_loss", FileCongestionControl::kDeliveryRate).utilization,
-      0.85);
 }
 
 }  // namespace

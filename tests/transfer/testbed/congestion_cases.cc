@@ -26,6 +26,16 @@ TestLink set_queue_limit(TestLink link, Duration queue_limit) {
   return link;
 }
 
+double get_capacity(const TestLink& link) {
+  return link.policed_bits_per_second > 0 ? link.policed_bits_per_second : link.bits_per_second;
+}
+
+TestLink make_policed_link(double bits_per_second) {
+  TestLink link = make_link(20e6, 30ms);
+  link.policed_bits_per_second = bits_per_second;
+  return link;
+}
+
 std::vector<double> get_acknowledged_bits(const std::list<TestDevice>& senders) {
   std::vector<double> bit_counts;
   for (const TestDevice& sender : senders) {
@@ -115,6 +125,32 @@ std::vector<CongestionCase> list_congestion_cases() {
        .sender_count = 20,
        .start_interval = 100ms,
        .voice_count = 198},
+      {.name = "voice_rises_in_2_s",
+       .links = {make_link(8e6, 50ms, 0.005, 4ms)},
+       .sender_count = 15,
+       .start_interval = 100ms,
+       .intermittent_voice_count = 140,
+       .surge_voice_count = 45,
+       .surge_duration = 2s,
+       .warmup = 15s,
+       .duration = 8s},
+      {.name = "voice_rises_in_50_ms",
+       .links = {make_link(8e6, 50ms, 0.005, 4ms)},
+       .sender_count = 15,
+       .start_interval = 100ms,
+       .intermittent_voice_count = 140,
+       .surge_voice_count = 45,
+       .surge_duration = 50ms,
+       .warmup = 15s,
+       .duration = 8s},
+      {.name = "fifteen_senders_beside_voice",
+       .links = {make_link(8e6, 50ms, 0.005, 4ms)},
+       .sender_count = 15,
+       .start_interval = 100ms,
+       .intermittent_voice_count = 140},
+      {.name = "three_megabits", .links = {make_link(3e6, 26ms)}, .warmup = 5s},
+      {.name = "policer_of_1_megabit", .links = {make_policed_link(1e6)}},
+      {.name = "policer_of_8_megabits", .links = {make_policed_link(8e6)}, .sender_count = 4},
       {.name = "beside_cubic",
        .links = {make_link(10e6, 20ms)},
        .warmup = kChangeTime,
@@ -144,8 +180,7 @@ std::vector<CongestionCase> list_congestion_cases() {
   };
 }
 
-CongestionResult run_congestion_case(const CongestionCase& scenario,
-                                     FileCongestionControl algorithm, std::uint64_t seed) {
+CongestionResult run_congestion_case(const CongestionCase& scenario, std::uint64_t seed) {
   TestNetwork network(seed);
   const TimePoint start_time = network.get_time();
   const std::vector<TestPath> paths = add_paths(network, scenario);
@@ -156,7 +191,6 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
   for (int index = 0; index < scenario.sender_count; ++index) {
     TestDevice& sender = senders.emplace_back(network, fmt::format("sender{}", index));
     for (const TestPath& path : paths) sender.add_path(receiver, path);
-    sender.get_tuning().file_congestion_control = algorithm;
     sender.get_disk().put_file("/source", SparseContent(seed, kSourceSize));
     sender.start();
     network.schedule(start_time + scenario.start_delay + index * scenario.start_interval, [&] {
@@ -164,10 +198,17 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
     });
   }
   std::list<VoiceProbe> voices;
-  for (int index = 0; index < scenario.voice_count; ++index) {
-    network.schedule(start_time + Duration(network.get_random()() % Duration(20ms).count()),
-                     [&] { voices.emplace_back(network, first_route); });
-  }
+  std::list<IntermittentVoice> intermittent_voices;
+  const auto start_streams = [&](auto& streams, int count, TimePoint time, Duration spread) {
+    for (int index = 0; index < count; ++index) {
+      network.schedule(time + Duration(network.get_random()() % spread.count()),
+                       [&] { streams.emplace_back(network, first_route); });
+    }
+  };
+  start_streams(voices, scenario.voice_count, start_time, 20ms);
+  start_streams(intermittent_voices, scenario.intermittent_voice_count, start_time, 20ms);
+  start_streams(voices, scenario.surge_voice_count,
+                start_time + scenario.warmup + scenario.duration / 4, scenario.surge_duration);
   std::optional<CubicFlow> cubic_flow;
   network.schedule(start_time + kChangeTime, [&] {
     if (scenario.change_link) scenario.change_link(*first_route.front());
@@ -184,11 +225,13 @@ CongestionResult run_congestion_case(const CongestionCase& scenario,
   std::vector<double> bits = get_acknowledged_bits(senders);
   std::ranges::transform(bits, initial_bits, bits.begin(), std::minus());
 
-  double capacity = -kVoiceBitsPerSecond * scenario.voice_count;
+  double capacity =
+      -kVoiceBitsPerSecond * (scenario.voice_count + 0.5 * scenario.intermittent_voice_count +
+                              0.75 * scenario.surge_voice_count);
   std::set<const TestLink*> uplinks;
   for (const TestPath& path : paths) {
     if (uplinks.insert(path.forward.front()).second)
-      capacity += path.forward.front()->bits_per_second;
+      capacity += get_capacity(*path.forward.front());
   }
   const double total_bits = std::reduce(bits.begin(), bits.end());
   return {total_bits / (capacity * to_seconds(scenario.duration)),

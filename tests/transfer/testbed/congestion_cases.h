@@ -3,7 +3,6 @@
 #include <string_view>
 #include <vector>
 
-#include "roamlink/tuning.h"
 #include "transfer/testbed/test_network.h"
 
 namespace roamlink::test {
@@ -18,6 +17,11 @@ struct CongestionCase {
   Duration start_delay{};
   Duration start_interval = 500ms;  ///< Between senders.
   int voice_count = 1;
+  int intermittent_voice_count = 0;
+  /// Further streams that start on the first link, spread over `surge_duration`, a quarter into the
+  /// measurement.
+  int surge_voice_count = 0;
+  Duration surge_duration{};
   /// Runs before the measurement, unless it is zero. The measurement then includes the start.
   Duration warmup{};
   Duration duration = 20s;
@@ -39,7 +43,6 @@ struct CongestionResult {
 
 [[nodiscard]] std::vector<CongestionCase> list_congestion_cases();
 [[nodiscard]] CongestionResult run_congestion_case(const CongestionCase& scenario,
-                                                   FileCongestionControl algorithm,
                                                    std::uint64_t seed);
 
 }  // namespace roamlink::test

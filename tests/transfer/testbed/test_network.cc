@@ -9,10 +9,27 @@ namespace {
 
 constexpr std::size_t kVoicePacketSize = 136;
 constexpr Duration kFrameInterval = 20ms;
+constexpr Duration kMeanTalkspurtDuration = 3s;
 constexpr Duration kMaxStallInterval = 400ms;
 constexpr std::size_t kTcpPacketSize = 1500;
 constexpr double kCubicScale = 0.4;
 constexpr double kCubicBeta = 0.7;
+
+constexpr Duration kPolicerDepth = 50ms;
+
+Duration get_transmission_time(std::size_t size, double bits_per_second) {
+  return std::chrono::ceil<Duration>(
+      std::chrono::duration<double>(8.0 * static_cast<double>(size) / bits_per_second));
+}
+
+bool pass_policer(TestLink& link, std::size_t size, TimePoint now) {
+  if (link.policed_bits_per_second == 0) return true;
+  const TimePoint token_time =
+      std::max(link.token_time, now) + get_transmission_time(size, link.policed_bits_per_second);
+  if (token_time - now > kPolicerDepth) return false;
+  link.token_time = token_time;
+  return true;
+}
 
 }  // namespace
 
@@ -27,10 +44,10 @@ void TestNetwork::send_packet(const TestRoute& route, std::size_t size,
   if (hop_index == route.size()) return deliver();
   TestLink& link = *route[hop_index];
   if (link.is_down || size > link.mtu) return;
-  const std::chrono::duration<double> transmission_time(8.0 * static_cast<double>(size) /
-                                                        link.bits_per_second);
+  if (!pass_policer(link, size, now_)) return;
+  const Duration transmission_time = get_transmission_time(size, link.bits_per_second);
   if (link.idle_time - now_ + transmission_time > link.queue_limit) return;
-  link.idle_time = std::max(link.idle_time, now_) + std::chrono::ceil<Duration>(transmission_time);
+  link.idle_time = std::max(link.idle_time, now_) + transmission_time;
   if (draw_uniform() < link.loss_ratio) return;
   const auto jitter = std::chrono::ceil<Duration>(link.jitter * draw_uniform());
   link.arrival_time = std::max(link.arrival_time, link.idle_time + link.delay + jitter);
@@ -85,6 +102,18 @@ Duration VoiceProbe::get_added_delay(double fraction) const {
 
 double VoiceProbe::get_loss_ratio() const {
   return 1 - static_cast<double>(added_delays_.size()) / static_cast<double>(sent_count_);
+}
+
+IntermittentVoice::IntermittentVoice(TestNetwork& network, TestRoute route)
+    : network_(network), route_(std::move(route)), is_talking_(network.get_random()() % 2 == 0) {
+  send_frame();
+}
+
+void IntermittentVoice::send_frame() {
+  if (network_.get_random()() % (kMeanTalkspurtDuration / kFrameInterval) == 0)
+    is_talking_ = !is_talking_;
+  if (is_talking_) network_.send_packet(route_, kVoicePacketSize, [] {});
+  network_.schedule(network_.get_time() + kFrameInterval, [this] { send_frame(); });
 }
 
 CubicFlow::CubicFlow(TestNetwork& network, TestRoute route, Duration return_delay)

@@ -23,6 +23,10 @@ struct TestLink {
   /// together, as by a radio's retransmissions or a busy processor.
   Duration max_stall{};
 
+  /// If not 0, a token bucket of this rate drops the excess, before the queue.
+  double policed_bits_per_second = 0;
+
+  TimePoint token_time;  ///< When the policer's bucket is full again.
   TimePoint idle_time;
   TimePoint arrival_time;
   TimePoint stall_time;
@@ -77,6 +81,19 @@ class VoiceProbe {
   TestRoute route_;
   std::vector<Duration> added_delays_;
   std::size_t sent_count_ = 0;
+};
+
+/// A voice stream that talks half of the time, as competing traffic.
+class IntermittentVoice {
+ public:
+  IntermittentVoice(TestNetwork& network, TestRoute route);
+
+ private:
+  void send_frame();
+
+  TestNetwork& network_;
+  TestRoute route_;
+  bool is_talking_;
 };
 
 /// A bulk sender with the window of RFC 9438, as competing traffic.
