@@ -3,7 +3,7 @@
 ## Problem
 
 The product was tuned on links with one constant rate, one FIFO and uniform jitter. On recorded LTE
-traces a file got 0.12 to 0.68 of TCP BBR, and a call failed when its near server came third in hash
+traces a file got 0.33 to 0.69 of TCP BBR, and a call failed when its near server came third in hash
 order. The simulator could show neither.
 
 ## Options
@@ -21,7 +21,26 @@ order. The simulator could show neither.
 | Traces in the lab | Change the link's delay every 2 ms from Python | The first experiments. It models no queue. |
 | | The emulator runs the simulator's `TraceQueue` | Chosen. |
 
-A call over AT&T's trace alone was 81.5% on time in the simulator, and 81.6% in those experiments.
+## The starting point
+
+Lab, commit 894d7ba, `bench.lab.trace_bench` with one run of 110 s for each case, on a busy machine.
+The traces are Mahimahi's and LeoCC's. The simulator ran commit e81c2d0, which has the same voice protocol.
+
+| Links | On time | Simulated | Best possible | libwebrtc, default / tuned | Longest gap / best possible (ms) | File utilization / TCP BBR |
+|---|---|---|---|---|---|---|
+| AT&T | 0.810 | 0.815 | 0.888 | 0.844 / 0.873 | 6,120 / 3,980 | 0.28 / 0.86 |
+| Starlink | 0.998 | 0.998 | 0.999 | 0.999 / 0.999 | 120 / 100 | 0.85 / 0.95 |
+| T-Mobile | 0.969 | 0.968 | 0.982 | 0.979 / 0.980 | 960 / 840 | 0.63 / 0.91 |
+| Verizon | 0.962 | 0.960 | 0.978 | 0.965 / 0.977 | 3,120 / 1,620 | 0.59 / 0.91 |
+| AT&T and Starlink | 0.999 | 0.998 | 1.000 | 0.845 / 0.924 | 40 / 20 | |
+| AT&T and T-Mobile | 0.977 | 0.982 | 0.993 | 0.846 / 0.913 | 840 / 640 | |
+| AT&T and Verizon | 0.993 | 0.991 | 1.000 | 0.846 / 0.924 | 100 / 0 | |
+| Starlink and T-Mobile | 0.999 | 1.000 | 1.000 | 0.999 / 0.998 | 20 / 0 | |
+| Starlink and Verizon | 1.000 | 0.999 | 1.000 | 0.999 / 0.999 | 40 / 0 | |
+| T-Mobile and Verizon | 0.996 | 0.995 | 1.000 | 0.979 / 0.988 | 120 / 0 | |
+
+On one link, libwebrtc delivers more frames on time, and also delivers the late ones. With AT&T and T-Mobile, both
+links pause together, so no transport can keep the gap under 640 ms.
 
 ## Ground truth
 
