@@ -109,7 +109,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   paths_.handle_answers(*payload, send_time, now);
   if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
   update_selection(now);
-  frame_receiver_.handle_payload(*payload, arrival, send_time, is_talking(), reply, now);
+  frame_receiver_.handle_payload(*payload, arrival, send_time, reply, now);
   paths_.send_reply(arrival, *payload, reply, now);
   return PacketResult::kAccepted;
 }

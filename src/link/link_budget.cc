@@ -18,7 +18,7 @@ float to_float_seconds(Duration duration) { return static_cast<float>(to_seconds
 float get_decrease_factor(const DelayEstimator& estimate) {
   const float excess = KNOB(KG, 1) * std::max(estimate.get_queue_gradient(), 0.F) +
                        to_float_seconds(estimate.get_queue_delay()) / KNOB(DRAIN, 0.15);
-  return std::clamp(1 / (1 + excess), KNOB(BMIN, 0.4), KNOB(BMAX, 0.75));
+  return std::clamp(1 / (1 + excess), KNOB(BMIN, 0.4), KNOB(BMAX, 0.65));
 }
 
 }  // namespace
@@ -87,14 +87,22 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     if (budgets.local != nullptr) budgets.local->undo_decreases();
   }
   if (estimate.has_queue()) {
+    // Files, also those of other phones, yield to a short queue within a round trip or two.
+    const Duration extra =
+        KNOB(QLIM, 0) > 0 && share < KNOB(QLIM, 0) ? Duration{} : KNOB_MS(QEXTRA, 0);
+    if (estimate.get_queue_delay() < estimate.get_queue_threshold() + extra &&
+        estimate.get_queue_duration() < KNOB_MS(QWAIT, 300)) {
+      return;
+    }
     const bool is_draining = estimate.get_queue_gradient() < -KNOB(GDRAIN, 0.03);
     const float lower_share = is_draining ? share : share * get_decrease_factor(estimate);
     const float carried_share = std::max(lower_share, kMinimumBitrateShare);
     // Whole talkspurts go only if the minimum bitrate has not stopped a harmful queue.
-    const bool is_harmful = estimate.get_queue_gradient() > KNOB(GREF, 0.05) ||
-                            estimate.get_optimistic_delay(now) > delay_limit;
-    const bool is_persistent = estimate.get_queue_duration() > KNOB_MS(PERSIST, 600) &&
-                               share < kMinimumBitrateShare * 1.1F;
+    const Duration duration = estimate.get_queue_duration();
+    const bool is_harmful =
+        (estimate.get_queue_gradient() > KNOB(GREF, 0.05) && duration > KNOB_MS(PERSIST, 600)) ||
+        (estimate.get_optimistic_delay(now) > delay_limit && duration > KNOB_MS(PERSIST2, 1500));
+    const bool is_persistent = share < kMinimumBitrateShare * 1.1F;
     budgets.path.decrease(is_harmful && is_persistent ? lower_share : carried_share, send_time,
                           now);
     if (budgets.local != nullptr && !budgets.local->is_queue_remote(peer, send_time))

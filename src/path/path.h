@@ -128,6 +128,10 @@ struct Path {
     const TimePoint time = budget.get_spare_time();
     return estimate.is_local() ? time : std::max(time, local->budget.get_spare_time());
   }
+  /// Returns whether a measured queue keeps voice below its maximum bitrate.
+  [[nodiscard]] bool limits_voice(TimePoint now) const {
+    return budget.limits_voice(now) || (local->budget.limits_voice(now) && !estimate.is_local());
+  }
   /// Returns whether either budget has just met a queue.
   [[nodiscard]] bool is_congested(TimePoint now) const {
     return budget.is_congested(now) ||

@@ -87,7 +87,8 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
     if (path == nullptr) continue;
     if (response.delay == Duration{})
       sender_.record_round_trip(*path, path->estimate.get_latest_rtt(), now);
-    update_budgets(*path, now);
+    // Checks are too sparse to show a short queue.
+    if (!path->estimate.has_queue()) update_budgets(*path, now);
     evidence_time_ = now;
     are_leases_revoked_ = false;
     selector_.invalidate_selection();

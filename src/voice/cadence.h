@@ -8,6 +8,7 @@ namespace roamlink {
 class Cadence {
  public:
   [[nodiscard]] bool is_in_talkspurt() const { return is_in_talkspurt_; }
+  [[nodiscard]] bool precedes_pair() const { return precedes_pair_; }
   [[nodiscard]] Duration get_interval() const { return interval_.get_mean(); }
   [[nodiscard]] TimePoint get_frame_time() const { return frame_time_; }
 

@@ -37,6 +37,7 @@ struct CallState {
   /// Consecutive frames that a working path could not have delivered in time.
   std::uint32_t infeasible_frame_count = 0;
   bool defers_next_frame = false;  ///< The next frame waits for its successor.
+  bool sends_pairs = false;        ///< The last packet announced a pair.
   CallRate rate;
 
   Cadence receive_cadence;

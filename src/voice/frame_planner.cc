@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/knob.h"
+
 namespace roamlink {
 namespace {
 
@@ -22,7 +24,7 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
           .has_spare_budget = now >= path.get_spare_time(),
           .is_independent = path.avoids_radio_link(primary),
           .is_congested = path.is_congested(now),
-          .is_full = path.is_congested(now) && path.get_share(now) <= kMinimumBitrateShare * 1.1F};
+          .is_full = path.limits_voice(now) && path.get_share(now) <= KNOB(FULL, 0.45)};
 }
 
 PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,

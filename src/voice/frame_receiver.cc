@@ -59,8 +59,7 @@ void FrameReceiver::end_talkspurts() {
 }
 
 void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival& arrival,
-                                   PeerTime send_time, bool is_talking, RealtimePayload& reply,
-                                   TimePoint now) {
+                                   PeerTime send_time, RealtimePayload& reply, TimePoint now) {
   if (payload.ends_talkspurt && send_time >= frame_send_time_) end_talkspurts();
   if (payload.frames.empty()) return;
   bool has_newest_frame = false;
@@ -76,13 +75,19 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
     report_count_ = 0;
   }
   const bool is_requested = payload.requests_feedback || retracts_report;
-  if ((is_requested && (payload.is_urgent || !is_talking)) ||
+  Duration piggyback_delay{};
+  for (const CallState& call : calls_.get_calls()) {
+    piggyback_delay =
+        std::max(piggyback_delay,
+                 get_piggyback_delay(call.send_cadence.is_in_talkspurt(), call.sends_pairs));
+  }
+  if ((is_requested && (payload.is_urgent || piggyback_delay == Duration{})) ||
       arrivals_.get_unreported_count() >= kMaxUnreportedCount) {
     reply.feedback = arrivals_.make_feedback(now);
     return;
   }
   const TimePoint due_time =
-      now + (is_requested ? kFeedbackPiggybackDelay - kFeedbackTimerMargin : kMaxFeedbackDelay);
+      now + (is_requested ? piggyback_delay - kFeedbackTimerMargin : kMaxFeedbackDelay);
   feedback_time_ =
       arrivals_.get_unreported_count() == 1 ? due_time : std::min(feedback_time_, due_time);
 }
@@ -113,7 +118,9 @@ PathSelector::Paths FrameReceiver::select_report_paths(TimePoint now) const {
   if (active != nullptr) paths.insert(paths.begin(), active);
   // The first report takes the path that is most independent of the frames' route.
   if (report_count_ == 1) std::ranges::stable_sort(paths, {}, count_shared_links);
-  paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : kMaxReportCopyCount));
+  const std::size_t copy_count =
+      active != nullptr && active->limits_voice(now) ? 2 : kMaxReportCopyCount;
+  paths.resize(std::min(paths.size(), report_count_ == 1 ? 1 : copy_count));
   return paths;
 }
 
@@ -164,12 +171,15 @@ TimePoint FrameReceiver::get_next_timeout() const {
 }
 
 FrameSender::PeerActivity FrameReceiver::get_peer_activity() const {
-  const auto is_talking = [](const CallState& call) {
-    return call.receive_cadence.is_in_talkspurt();
-  };
-  const bool is_peer_talking = std::ranges::any_of(calls_.get_calls(), is_talking);
-  return {is_peer_talking,
-          is_peer_talking && report_count_ > 0 ? std::optional(frame_arrival_) : std::nullopt};
+  FrameSender::PeerActivity activity;
+  for (const CallState& call : calls_.get_calls()) {
+    const Cadence& cadence = call.receive_cadence;
+    activity.feedback_delay =
+        std::max(activity.feedback_delay,
+                 get_piggyback_delay(cadence.is_in_talkspurt(), cadence.precedes_pair()));
+    if (cadence.is_in_talkspurt() && report_count_ > 0) activity.overdue_arrival = frame_arrival_;
+  }
+  return activity;
 }
 
 }  // namespace roamlink

@@ -17,9 +17,9 @@ class FrameReceiver {
       : paths_(paths), calls_(calls), arrivals_(arrivals), events_(events) {}
 
   /// Processes the frames of `payload`, whose timestamp is `send_time`. Adds feedback to `reply`
-  /// if it is due at once. `is_talking` says that feedback can ride on this device's next frame.
+  /// if it is due at once.
   void handle_payload(const RealtimePayload& payload, const Arrival& arrival, PeerTime send_time,
-                      bool is_talking, RealtimePayload& reply, TimePoint now);
+                      RealtimePayload& reply, TimePoint now);
 
   /// Releases held frames and sends the feedback that is due. Returns whether the peer's frames
   /// have just become overdue. Precondition: the path selection is current.

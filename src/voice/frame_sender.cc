@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxCopyCount = 5;
 // Leaves room for feedback and a challenge beside the frames.
 constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSize);
+// For larger frames, the headers that a pair saves are not worth its delay.
+constexpr std::size_t kMaxPairedFrameSize = 200;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
 // shorter than the receiver's margin, so that the end of a talkspurt is not taken for a failure.
 constexpr Duration kTalkspurtEndMargin = 1500us;
@@ -51,11 +53,12 @@ bool FrameSender::are_new_frames_deferred(TimePoint now) const {
 
 bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& call,
                                    const Path& path, TimePoint now) const {
-  if (!tuning_.pairs_frames || frame.sequence + 1 != call.next_sequence ||
-      paths_.get_selector().is_recovering()) {
+  if (!tuning_.pairs_frames || frame.payload.size() > kMaxPairedFrameSize ||
+      frame.sequence + 1 != call.next_sequence ||
+      (paths_.get_selector().is_recovering() && !path.limits_voice(now))) {
     return false;
   }
-  return call.rate.needs_pairing(path.get_share(now)) && !path.estimate.is_local() &&
+  return call.rate.needs_pairing(path.get_share(now)) &&
          can_pair_frames(FramePlanner::take_snapshot(path, path, now), get_time_left(frame, now),
                          call.send_cadence.get_interval());
 }
@@ -141,7 +144,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   frame.is_scheduled = true;
   frame.has_no_predecessor = previous == nullptr;
   frame.precedes_pair = should_pair_next(frame, *call, *paths.front(), now);
-  call->defers_next_frame = frame.precedes_pair;
+  call->defers_next_frame = call->sends_pairs = frame.precedes_pair;
   if (plan.repeats_previous && previous != nullptr &&
       FramePlanner::can_meet_deadline(*paths.front(), get_time_left(*previous, now), now)) {
     add_copy(*previous, paths.front(), plan.copies.front(), transmissions);
@@ -233,8 +236,9 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   if (!number) return;
 
   for (PendingFrame* frame : transmission.frames) frame->packet_numbers.push_back(*number);
-  const TimePoint timeout = now + path.estimate.get_reply_timeout() + KNOB_MS(FBALLOW, 0) +
-                            (peer.is_talking && !copy.is_urgent ? kFeedbackPiggybackDelay : 0ms);
+  const TimePoint timeout = now + path.estimate.get_reply_timeout() +
+                            (path.limits_voice(now) ? KNOB_MS(FBALLOW, 60) : Duration{}) +
+                            (copy.is_urgent ? Duration{} : peer.feedback_delay);
   sent_packets_.record_packet({.number = *number,
                                .path = path.id,
                                .requests_feedback = payload.requests_feedback,

@@ -28,8 +28,8 @@ class FrameSender {
 
   /// What the peer's own frames say about the paths.
   struct PeerActivity {
-    /// The peer is talking, so its feedback waits for its next frame.
-    bool is_talking = false;
+    /// How long the peer's feedback may wait for its next packet of frames.
+    Duration feedback_delay{};
     /// The route of the peer's frames, while they are overdue.
     std::optional<Arrival> overdue_arrival;
   };
@@ -82,7 +82,10 @@ class FrameSender {
   bool needs_reevaluation_ = false;
 };
 
-/// How long feedback may wait for a frame to ride on, while its sender talks.
-inline constexpr Duration kFeedbackPiggybackDelay = 24ms;
+/// Returns how long feedback may wait to share a packet with the next frames of its sender.
+[[nodiscard]] constexpr Duration get_piggyback_delay(bool is_talking, bool sends_pairs) {
+  if (!is_talking) return {};
+  return sends_pairs ? 44ms : 24ms;
+}
 
 }  // namespace roamlink

@@ -24,9 +24,9 @@ constexpr float kMaxUnprotectedLoss = 0.03F;
 
 /// Returns the most frames per feedback with which the lease survives the loss of one feedback.
 std::uint32_t get_slow_feedback_period(Duration rtt) {
-  const Duration spare_time = kUnansweredMediaLimit - rtt;
-  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
-      spare_time / (2 * kFrameInterval), kFastFeedbackPeriod + 1, kMaxFeedbackPeriod));
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>((kUnansweredMediaLimit - rtt) / (2 * kFrameInterval),
+                               kFastFeedbackPeriod + 1, kMaxFeedbackPeriod));
 }
 
 /// Returns the frames that a failure of `primary` costs if `standby` is used only after detection.
@@ -61,11 +61,12 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const bool has_standby = conditions.standby_count > 0;
   const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
   const std::uint32_t period =
-      primary.is_congested ? static_cast<int>(KNOB(RP, 4))
-                           : (index >= kFullRecoveryFrameCount ? 2 : 1) * (has_other_radio ? 1 : 2);
+      primary.is_congested || (primary.is_full && !has_other_radio)
+          ? static_cast<int>(KNOB(RP, 4))
+          : (index >= kFullRecoveryFrameCount ? 2 : 1) * (has_other_radio ? 1 : 2);
   if (index % period != 0) return;
-  if (has_other_radio || (has_standby && !primary.is_congested))
-    plan.copies.push_back({.path_index = 1, .is_small = true});
+  const bool is_lean = !has_other_radio && (primary.is_congested || primary.is_full);
+  if (has_standby && !is_lean) plan.copies.push_back({.path_index = 1, .is_small = true});
   const std::uint32_t fan_out_index = has_other_radio ? kFanOutFrameCount : 0;
   if (index >= fan_out_index) add_fan_out(conditions, (index - fan_out_index) / period, plan);
   for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
