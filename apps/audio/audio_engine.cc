@@ -43,7 +43,7 @@ Result<void> AudioEngine::run_capture(const std::stop_token& stop_token) {
     if (!frame) {
       return tl::unexpected(frame.error());
     }
-    callbacks_.send_packet(encoder.encode_frame(samples), *frame);
+    callbacks_.send_packet(encoder.encode_frame(samples, bitrate_), *frame);
     if (frame->is_last) {
       break;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -28,6 +29,8 @@ class AudioEngine {
 
   /// Precondition: called at most once.
   void start();
+  /// Applies from the next frame that is encoded.
+  void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
   void add_frame(CallId call, Duration deadline, EncodedFrame frame);
   /// Returns at once. Frames that were already added are still played; the destructor waits for
   /// that, for about one deadline.
@@ -42,6 +45,7 @@ class AudioEngine {
   std::unique_ptr<AudioSource> source_;
   std::unique_ptr<AudioSink> sink_;
   Callbacks callbacks_;
+  std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
   std::mutex mutex_;
   std::map<CallId, PlayoutBuffer> buffers_;  // Guarded by `mutex_`.
   std::jthread capture_thread_;

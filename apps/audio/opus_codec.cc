@@ -2,6 +2,7 @@
 
 #include <opus.h>
 
+#include <algorithm>
 #include <new>
 
 #include "audio/audio_stream.h"
@@ -9,9 +10,8 @@
 namespace roamlink {
 namespace {
 
-/// 32 kbit/s. The rate is constant so that packet sizes reveal nothing about the speech.
-constexpr int kPacketSize = 80;
-constexpr int kBitsPerSecond = kPacketSize * 8 * (std::chrono::seconds(1) / kFrameDuration);
+/// The bitrate of one byte per frame.
+constexpr int kBitrateStep = 8 * (std::chrono::seconds(1) / kFrameDuration);
 /// The longest Opus packet has 120 ms (RFC 6716, section 3.2.5).
 constexpr std::size_t kMaxPacketSampleCount = 6 * kFrameSampleCount;
 
@@ -23,14 +23,16 @@ SpeechEncoder::SpeechEncoder()
   if (!encoder_) {
     throw std::bad_alloc();
   }
-  opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(kBitsPerSecond));
   opus_encoder_ctl(encoder_.get(), OPUS_SET_VBR(0));
 }
 
-Bytes SpeechEncoder::encode_frame(std::span<const float> samples) {
-  Bytes packet(kPacketSize);
+Bytes SpeechEncoder::encode_frame(std::span<const float> samples, std::uint32_t bitrate) {
+  const int packet_size =
+      static_cast<int>(std::clamp(bitrate, kMinSpeechBitrate, kMaxSpeechBitrate)) / kBitrateStep;
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(packet_size * kBitrateStep));
+  Bytes packet(static_cast<std::size_t>(packet_size));
   const int size = opus_encode_float(encoder_.get(), samples.data(),
-                                     static_cast<int>(samples.size()), packet.data(), kPacketSize);
+                                     static_cast<int>(samples.size()), packet.data(), packet_size);
   packet.resize(static_cast<std::size_t>(std::max(size, 0)));
   return packet;
 }

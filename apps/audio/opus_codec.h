@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,12 +12,20 @@ struct OpusDecoder;
 
 namespace roamlink {
 
-/// Encodes 20 ms of speech as one Opus packet of 80 bytes.
+/// The bitrates, in bit/s, that SpeechEncoder supports, and the default range of a call.
+inline constexpr std::uint32_t kMinSpeechBitrate = 6'000;
+inline constexpr std::uint32_t kMaxSpeechBitrate = 128'000;
+inline constexpr std::uint32_t kDefaultMinSpeechBitrate = 8'000;
+inline constexpr std::uint32_t kDefaultMaxSpeechBitrate = 32'000;
+
+/// Encodes 20 ms of speech as one Opus packet. Its size depends only on the bitrate, so it reveals
+/// nothing about the speech.
 class SpeechEncoder {
  public:
   SpeechEncoder();
-  /// Precondition: `samples` has `kFrameSampleCount` elements.
-  [[nodiscard]] Bytes encode_frame(std::span<const float> samples);
+  /// Limits `bitrate` to the supported range. Precondition: `samples` has `kFrameSampleCount`
+  /// elements.
+  [[nodiscard]] Bytes encode_frame(std::span<const float> samples, std::uint32_t bitrate);
 
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;

@@ -56,9 +56,18 @@ Result<void> ClientHandler::execute_other_request(const std::string& command, co
 }
 
 Result<void> ClientHandler::start_call(const Json& request) {
+  const std::optional<CallPriority> priority =
+      parse_call_priority(request.value("priority", "normal"));
+  if (!priority) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "priority is not low, normal, high or emergency");
+  }
   ConversationOptions options{.media = parse_media_options(request.at("media")),
                               .peers = request.at("peers"),
-                              .deadline = get_duration(request, "deadline_ms")};
+                              .call = {.deadline = get_duration(request, "deadline_ms"),
+                                       .min_bitrate = request.value("min_bitrate", 0U),
+                                       .max_bitrate = request.value("max_bitrate", 0U),
+                                       .priority = *priority}};
   if (const milliseconds duration = get_duration(request, "duration_ms"); duration.count() > 0) {
     options.duration = duration;
   }

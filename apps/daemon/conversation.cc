@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "audio/opus_codec.h"
 #include "platform/control/protocol.h"
 #include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
@@ -124,20 +125,21 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
 }
 
 void Conversation::open_calls() {
-  const std::string label(options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel);
+  options_.call.label = options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel;
   for (const std::string& peer : options_.peers) {
-    const Result<Call> call =
-        context_.endpoint.open_call(peer, {.deadline = options_.deadline, .label = label});
+    const Result<Call> call = context_.endpoint.open_call(peer, options_.call);
     if (!call) {
       handle_media_error(call.error());
       return;
     }
-    members_[call->get_id()] = {.peer = peer, .deadline = options_.deadline, .is_outgoing = true};
+    members_[call->get_id()] = {
+        .peer = peer, .deadline = options_.call.deadline, .is_outgoing = true};
   }
 }
 
 void Conversation::start_media() {
   if (media_ && !is_ending_ && !std::exchange(is_media_started_, true)) {
+    update_bitrate();
     media_->start(context_.loop, *this);
   }
 }
@@ -149,6 +151,7 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
                          .is_connected = true};
   Json event = make_call_event("incoming_call", call.call, "Answered a call from {}");
   event["label"] = call.options.label;
+  event["priority"] = to_string(call.options.priority);
   report_event(event);
   handle_connection();
 }
@@ -228,6 +231,28 @@ void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
   report_event(record);
 }
 
+void Conversation::handle_event(const TargetBitrateEvent& event) {
+  update_bitrate();
+  Json record = make_call_event("target_bitrate", event.call,
+                                fmt::format("Sending to {{}} at {} kbit/s", event.bitrate / 1000));
+  record["bits_per_s"] = event.bitrate;
+  report_event(record);
+}
+
+void Conversation::handle_event(const TalkspurtRefusedEvent& event) {
+  report_event(make_call_event("talkspurt_refused", event.call,
+                               "{} cannot hear you: the network is full; pause and speak again, or "
+                               "call with a higher --priority"));
+}
+
+void Conversation::handle_event(const ReceptionReportEvent& event) {
+  Json record = make_call_event(
+      "reception_report", event.call,
+      fmt::format("{{}} receives {:.0f}% of the frames on time", 100 * event.on_time_ratio));
+  record["on_time_ratio"] = event.on_time_ratio;
+  report_event(record);
+}
+
 void Conversation::handle_event(const CallClosedEvent& event) {
   const bool is_closed_unanswered =
       event.reason == CloseReason::kPeerClose && !members_.at(event.call).is_connected;
@@ -246,19 +271,38 @@ bool Conversation::has_outgoing_call(const std::string& peer) const {
   });
 }
 
+bool Conversation::sends_to(const Member& member) const {
+  // A merged call only receives while this device has its own call to the same peer.
+  return member.is_outgoing || !is_outgoing() || !has_outgoing_call(member.peer);
+}
+
+void Conversation::update_bitrate() {
+  if (!media_ || !options_.media.udp_bridge.empty()) {
+    return;
+  }
+  std::optional<std::uint32_t> lowest_bitrate;
+  for (const auto& [id, member] : members_) {
+    const std::uint32_t target = context_.endpoint.get_call(id).get_target_bitrate().value_or(0);
+    if (target != 0 && sends_to(member)) {
+      lowest_bitrate = std::min(lowest_bitrate.value_or(target), target);
+    }
+  }
+  media_->set_bitrate(lowest_bitrate.value_or(kDefaultMaxSpeechBitrate));
+}
+
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
   for (const auto& [id, member] : members_) {
-    // A merged call only receives while this device has its own call to the same peer.
-    if (member.is_outgoing || !is_outgoing() || !has_outgoing_call(member.peer)) {
+    if (sends_to(member)) {
       (void)context_.endpoint.get_call(id).send_frame(payload, options);  // Fails once closed.
     }
   }
+  update_bitrate();
 }
 
 void Conversation::handle_input_end() {
   if (is_outgoing() && !options_.duration) {
     hang_up_timer_.emplace(context_.loop, [this] { hang_up(); });
-    hang_up_timer_->set_deadline(read_clock() + 2 * options_.deadline + kInputEndMargin);
+    hang_up_timer_->set_deadline(read_clock() + 2 * options_.call.deadline + kInputEndMargin);
   }
 }
 

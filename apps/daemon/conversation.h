@@ -15,7 +15,8 @@ struct ConversationOptions {
   MediaOptions media;
   /// The peers that this device calls. Empty for answered calls.
   std::vector<std::string> peers;
-  Duration deadline = kDefaultFrameDeadline;
+  /// Of the calls to `peers`. The label follows from `media`.
+  CallOptions call;
   /// Counted from the first connection.
   std::optional<Duration> duration;
   /// If set, the output is the first of PREFIX-1.wav, PREFIX-2.wav and so on that does not exist.
@@ -48,6 +49,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void handle_event(const CallHeldEvent& event);
   void handle_event(const CallResumedEvent& event);
   void handle_event(const DeadlineUnreachableEvent& event);
+  void handle_event(const TargetBitrateEvent& event);
+  void handle_event(const TalkspurtRefusedEvent& event);
+  void handle_event(const ReceptionReportEvent& event);
   void handle_event(const CallClosedEvent& event);
 
   [[nodiscard]] bool has_call(CallId call) const { return members_.contains(call); }
@@ -74,6 +78,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
 
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
+  [[nodiscard]] bool sends_to(const Member& member) const;
+  /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
+  void update_bitrate();
   void open_calls();
   void start_media();
   void handle_connection();

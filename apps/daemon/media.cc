@@ -46,6 +46,8 @@ class AudioMedia final : public Media {
                        .packet = frame.payload});
   }
 
+  void set_bitrate(std::uint32_t bitrate) override { engine_.set_bitrate(bitrate); }
+
  private:
   void post_packet(ByteView packet, const CapturedFrame& frame) {
     post_to_observer([payload = Bytes(packet.begin(), packet.end()), frame](MediaObserver& target) {

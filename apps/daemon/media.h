@@ -30,6 +30,8 @@ class Media {
   /// Ends all use of the loop and the observer.
   virtual void stop() = 0;
   virtual void deliver_frame(CallId call, Duration deadline, const Frame& frame) = 0;
+  /// Sets the bitrate, in bit/s, of the next frames. A source that does not encode ignores it.
+  virtual void set_bitrate(std::uint32_t /*bitrate*/) {}
 };
 
 /// Opens a bridge, or audio files and devices. With no option set, the Media is silent.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "audio/opus_codec.h"
 #include "command.h"
 #include "device_session.h"
 #include "platform/control/protocol.h"
@@ -12,6 +13,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr std::uint32_t kBitsPerKilobit = 1000;
+
 struct CallCommandOptions {
   DeviceOptions device;
   std::vector<std::string> peers;
@@ -19,6 +22,9 @@ struct CallCommandOptions {
   bool is_silent = false;
   std::int64_t deadline_ms = std::chrono::floor<milliseconds>(kDefaultFrameDeadline).count();
   double duration_seconds = 0;
+  std::string priority{to_string(CallPriority::kNormal)};
+  std::optional<std::uint32_t> min_kbit_s;
+  std::optional<std::uint32_t> max_kbit_s;
 };
 
 Result<MediaOptions> select_media(const CallCommandOptions& options) {
@@ -34,6 +40,23 @@ Result<MediaOptions> select_media(const CallCommandOptions& options) {
     select_default_audio_devices(media);
   }
   return media;
+}
+
+/// Returns the range in bit/s. A limit that is not given never conflicts with the other.
+Result<std::pair<std::uint32_t, std::uint32_t>> select_bitrates(const CallCommandOptions& options) {
+  if (!options.media.udp_bridge.empty()) {
+    return std::pair(0U, 0U);  // The application behind the bridge chooses the frame size.
+  }
+  const std::uint32_t max_kbit_s = options.max_kbit_s.value_or(
+      std::max(kDefaultMaxSpeechBitrate / kBitsPerKilobit, options.min_kbit_s.value_or(0)));
+  const std::uint32_t min_kbit_s =
+      options.min_kbit_s.value_or(std::min(kDefaultMinSpeechBitrate / kBitsPerKilobit, max_kbit_s));
+  if (min_kbit_s > max_kbit_s) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--min-bitrate {} exceeds --max-bitrate {}", min_kbit_s, max_kbit_s));
+  }
+  return std::pair(min_kbit_s * kBitsPerKilobit, max_kbit_s * kBitsPerKilobit);
 }
 
 /// Prints events until the conversation ends. Fails if any call ended other than by a hang-up.
@@ -75,6 +98,10 @@ Result<void> run_call(CallCommandOptions options) {
   if (!media) {
     return tl::unexpected(media.error());
   }
+  const auto bitrates = select_bitrates(options);
+  if (!bitrates) {
+    return tl::unexpected(bitrates.error());
+  }
   options.device.daemon.role = DaemonRole::kShared;
   return DeviceSession::open(options.device).and_then([&](const auto& session) {
     session->send_request(
@@ -82,6 +109,9 @@ Result<void> run_call(CallCommandOptions options) {
          {"peers", options.peers},
          {"media", to_json(*media)},
          {"deadline_ms", options.deadline_ms},
+         {"priority", options.priority},
+         {"min_bitrate", bitrates->first},
+         {"max_bitrate", bitrates->second},
          {"duration_ms",
           std::chrono::ceil<milliseconds>(convert_seconds(options.duration_seconds)).count()}});
     return follow_conversation(*session, options.device.is_json);
@@ -123,6 +153,22 @@ void add_call_command(CLI::App& app) {
                   "Hang up this long after connecting (default: when --input ends, or never)")
       ->type_name("SECONDS")
       ->check(make_range_validator(0.001, kMaxCallDuration.count()));
+  command
+      .add_option("--priority", options->priority,
+                  "On a full link, speech of lower priority is refused first (default: normal)")
+      ->type_name("LEVEL")
+      ->check(CLI::IsMember({"low", "normal", "high", "emergency"}));
+  const auto add_bitrate_option = [&](const char* name, auto& value, const char* description) {
+    command.add_option(name, value, description)
+        ->type_name("KBIT_S")
+        ->check(make_range_validator(kMinSpeechBitrate / kBitsPerKilobit,
+                                     kMaxSpeechBitrate / kBitsPerKilobit))
+        ->excludes("--udp-bridge");
+  };
+  add_bitrate_option("--min-bitrate", options->min_kbit_s,
+                     "The bitrate of both ends on a congested link (default: 8)");
+  add_bitrate_option("--max-bitrate", options->max_kbit_s,
+                     "The bitrate of both ends on a link with room (default: 32)");
   set_action(command, [options] { return run_call(*options); });
 }
 

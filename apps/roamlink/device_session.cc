@@ -32,7 +32,11 @@ tl::unexpected<Error> make_interruption_error() {
 
 void print_event(bool is_json, const Json& event) {
   const std::string message = event.value("message", "");
-  if (!is_json && get_event_name(event) == "warning") {
+  const std::string name = get_event_name(event);
+  if (!is_json && (name == "target_bitrate" || name == "reception_report")) {
+    return;  // These repeat throughout a call on a busy link.
+  }
+  if (!is_json && name == "warning") {
     spdlog::warn("{}", escape_text(message));
   } else {
     print_record(is_json, event, message);

@@ -18,6 +18,8 @@ struct Frame {
   /// The estimated time since the peer submitted the frame.
   Duration age{};
   Bytes payload;
+  /// `payload` is the sender's `FrameOptions::fallback_payload`.
+  bool is_fallback = false;
 };
 
 /// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it
@@ -32,6 +34,10 @@ class Call {
   /// Returns the next frame whose deadline has not passed, waiting up to `timeout` for one.
   /// Returns `std::nullopt` after the timeout, and at once if the call is closed.
   [[nodiscard]] std::optional<Frame> receive_frame(Duration timeout = {}) const;
+
+  /// Returns the bitrate, in bit/s, at which to encode the next frame; 0 if the call has no range.
+  /// It does no I/O, so call it before each frame.
+  [[nodiscard]] Result<std::uint32_t> get_target_bitrate() const;
 
   /// Changes the longest time from `send_frame` to delivery.
   Result<void> set_deadline(Duration deadline) const;

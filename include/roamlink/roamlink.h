@@ -145,6 +145,7 @@ typedef struct roamlink_frame {
   int64_t age_us;    /* The estimated time since the peer submitted the frame. */
   size_t size;
   uint8_t payload[ROAMLINK_MAX_FRAME_SIZE];
+  bool is_fallback; /* `payload` is the sender's `fallback_payload`. */
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {
@@ -155,16 +156,50 @@ typedef struct roamlink_call_stats {
   uint64_t delivered_frame_count;
   uint64_t missed_frame_count;
   uint64_t late_copy_count;
+  uint64_t refused_frame_count;
+  uint64_t peer_on_time_frame_count;
 } roamlink_call_stats;
+
+/* Zero selects the default of every member but `struct_size`. */
+typedef struct roamlink_call_options {
+  size_t struct_size;
+  const char* label;    /* Passed to the peer's application. */
+  const char* priority; /* "low", "normal" (the default), "high" or "emergency". */
+  int64_t deadline_us;  /* Default: 110 ms. */
+  /* The range of roamlink_get_target_bitrate at both ends, from 400 to 384,000 bit/s. By default,
+   * frames have a fixed size. */
+  uint32_t min_bitrate;
+  uint32_t max_bitrate;
+} roamlink_call_options;
+
+typedef struct roamlink_frame_options {
+  size_t struct_size;
+  int64_t age_us; /* The time that the frame has already waited. It counts against the deadline. */
+  /* A second, smaller encoding of the frame, which copies on other paths carry. May be null if
+   * `fallback_size` is 0. */
+  const void* fallback_payload;
+  size_t fallback_size;
+  bool ends_talkspurt;
+} roamlink_frame_options;
 
 /* `label` is passed to the peer's application and may be null. A `deadline_us` of 0 means 110 ms.
  */
 roamlink_status roamlink_open_call(roamlink_endpoint* endpoint, const char* peer, const char* label,
                                    int64_t deadline_us, uint64_t* call);
+roamlink_status roamlink_open_call_with_options(roamlink_endpoint* endpoint, const char* peer,
+                                                const roamlink_call_options* options,
+                                                uint64_t* call);
+/* Gives the bitrate, in bit/s, at which to encode the next frame; 0 if the call has no range. It
+ * does no I/O, so call it before each frame. */
+roamlink_status roamlink_get_target_bitrate(roamlink_endpoint* endpoint, uint64_t call,
+                                            uint32_t* bitrate);
 /* Never waits. `age_us` is the time that the frame has already waited; it counts against the
  * deadline. `payload` may be null if `size` is 0. */
 roamlink_status roamlink_send_frame(roamlink_endpoint* endpoint, uint64_t call, const void* payload,
                                     size_t size, int64_t age_us, bool ends_talkspurt);
+roamlink_status roamlink_send_frame_with_options(roamlink_endpoint* endpoint, uint64_t call,
+                                                 const void* payload, size_t size,
+                                                 const roamlink_frame_options* options);
 /* Takes the next frame whose deadline has not passed. Otherwise returns ROAMLINK_TIMEOUT, or
  * ROAMLINK_CLOSED once the call has ended. */
 roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t call,
@@ -224,7 +259,8 @@ roamlink_status roamlink_list_transfers(roamlink_endpoint* endpoint,
 /* Each comment lists the members of roamlink_event that are set. Ignore unknown types. */
 typedef enum roamlink_event_type {
   ROAMLINK_EVENT_REGISTERED = 1,            /* version */
-  ROAMLINK_EVENT_INCOMING_CALL = 2,         /* call, peer, label, deadline_us */
+  ROAMLINK_EVENT_INCOMING_CALL = 2,         /* call, peer, label, deadline_us, priority,
+                                               min_bitrate, max_bitrate */
   ROAMLINK_EVENT_CALL_CONNECTED = 3,        /* call */
   ROAMLINK_EVENT_FRAME_READY = 4,           /* call; receive frames until none is left */
   ROAMLINK_EVENT_CALL_HELD = 5,             /* call */
@@ -243,9 +279,9 @@ typedef enum roamlink_event_type {
   ROAMLINK_EVENT_STREAM_WRITABLE = 17,      /* transfer, offset_bytes that are stored */
   ROAMLINK_EVENT_INCOMING_STREAM = 18,      /* transfer, peer, name */
   ROAMLINK_EVENT_STREAM_DATA = 19,          /* transfer, offset_bytes, data, data_size, is_end */
-  ROAMLINK_EVENT_TARGET_BITRATE = 20,       /* call */
+  ROAMLINK_EVENT_TARGET_BITRATE = 20,       /* call, bitrate */
   ROAMLINK_EVENT_TALKSPURT_REFUSED = 21,    /* call */
-  ROAMLINK_EVENT_RECEPTION_REPORT = 22      /* call */
+  ROAMLINK_EVENT_RECEPTION_REPORT = 22      /* call, on_time_ratio */
 } roamlink_event_type;
 
 /* An array element, so it never grows. */
@@ -280,6 +316,11 @@ typedef struct roamlink_event {
   bool is_stale;
   bool is_directory;
   bool is_end;
+  const char* priority;
+  double on_time_ratio;
+  uint32_t bitrate; /* In bit/s, as are the next two. */
+  uint32_t min_bitrate;
+  uint32_t max_bitrate;
 } roamlink_event;
 
 /* Takes the oldest event, which the caller must free. Otherwise returns ROAMLINK_TIMEOUT, or

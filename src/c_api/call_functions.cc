@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstddef>
 
 #include "base/ids.h"
 #include "c_api/boundary.h"
@@ -16,33 +17,75 @@ roamlink_status use_call(roamlink_endpoint* endpoint, uint64_t call, const Funct
                       [&](Endpoint& self) { return function(self.get_call(CallId{call})); });
 }
 
+CallOptions convert_call_options(const roamlink_call_options& options) {
+  const std::optional<CallPriority> priority =
+      options.priority == nullptr ? CallPriority::kNormal : parse_call_priority(options.priority);
+  if (!priority) {
+    throw std::invalid_argument("priority '" + std::string(options.priority) +
+                                "' is not low, normal, high or emergency");
+  }
+  return {.deadline =
+              options.deadline_us == 0 ? kDefaultFrameDeadline : to_duration(options.deadline_us),
+          .label = to_string_or_empty(options.label),
+          .min_bitrate = options.min_bitrate,
+          .max_bitrate = options.max_bitrate,
+          .priority = *priority};
+}
+
 }  // namespace
 
 roamlink_status roamlink_open_call(roamlink_endpoint* endpoint, const char* peer, const char* label,
                                    int64_t deadline_us, uint64_t* call) {
+  const roamlink_call_options options{
+      .struct_size = sizeof(options), .label = label, .deadline_us = deadline_us};
+  return roamlink_open_call_with_options(endpoint, peer, &options, call);
+}
+
+roamlink_status roamlink_open_call_with_options(roamlink_endpoint* endpoint, const char* peer,
+                                                const roamlink_call_options* options,
+                                                uint64_t* call) {
   return use_endpoint(endpoint, [&](Endpoint& self) {
     require_pointer(call, "call");
-    const CallOptions options{
-        .deadline = deadline_us == 0 ? kDefaultFrameDeadline : to_duration(deadline_us),
-        .label = to_string_or_empty(label)};
-    return self.open_call(require_pointer(peer, "peer"), options).map([&](const Call& opened) {
+    const CallOptions converted = convert_call_options(require_struct(options, "options"));
+    return self.open_call(require_pointer(peer, "peer"), converted).map([&](const Call& opened) {
       *call = to_underlying(opened.get_id());
     });
   });
 }
 
+roamlink_status roamlink_get_target_bitrate(roamlink_endpoint* endpoint, uint64_t call,
+                                            uint32_t* bitrate) {
+  return use_call(endpoint, call, [&](const Call& self) {
+    require_pointer(bitrate, "bitrate");
+    return self.get_target_bitrate().map([&](std::uint32_t target) { *bitrate = target; });
+  });
+}
+
 roamlink_status roamlink_send_frame(roamlink_endpoint* endpoint, uint64_t call, const void* payload,
                                     size_t size, int64_t age_us, bool ends_talkspurt) {
+  const roamlink_frame_options options{
+      .struct_size = sizeof(options), .age_us = age_us, .ends_talkspurt = ends_talkspurt};
+  return roamlink_send_frame_with_options(endpoint, call, payload, size, &options);
+}
+
+roamlink_status roamlink_send_frame_with_options(roamlink_endpoint* endpoint, uint64_t call,
+                                                 const void* payload, size_t size,
+                                                 const roamlink_frame_options* options) {
   return use_call(endpoint, call, [&](const Call& self) {
-    return self.send_frame(require_array<std::uint8_t>(payload, size, "payload"),
-                           {.ends_talkspurt = ends_talkspurt, .age = to_duration(age_us)});
+    const roamlink_frame_options& input = require_struct(options, "options");
+    return self.send_frame(
+        require_array<std::uint8_t>(payload, size, "payload"),
+        {.ends_talkspurt = input.ends_talkspurt,
+         .age = to_duration(input.age_us),
+         .fallback_payload = require_array<std::uint8_t>(
+             input.fallback_payload, input.fallback_size, "options->fallback_payload")});
   });
 }
 
 roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t call,
                                        int64_t timeout_us, roamlink_frame* frame) {
   return use_call(endpoint, call, [&](const Call& self) {
-    roamlink_frame& output = require_struct(frame, "frame");
+    roamlink_frame& output = require_struct(frame, "frame", offsetof(roamlink_frame, is_fallback));
     const std::optional<Frame> received = self.receive_frame(to_timeout(timeout_us));
     if (!received) {
       return self.get_stats() ? record_failure(ROAMLINK_TIMEOUT, "no frame arrived in timeout_us")
@@ -52,6 +95,7 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
     output.age_us = to_microseconds(received->age);
     output.size = std::min(received->payload.size(), kMaxFrameSize);
     std::copy_n(received->payload.begin(), output.size, std::begin(output.payload));
+    if (output.struct_size >= sizeof(output)) output.is_fallback = received->is_fallback;
     return ROAMLINK_OK;
   });
 }
@@ -65,15 +109,18 @@ roamlink_status roamlink_set_call_deadline(roamlink_endpoint* endpoint, uint64_t
 roamlink_status roamlink_get_call_stats(roamlink_endpoint* endpoint, uint64_t call,
                                         roamlink_call_stats* stats) {
   return use_call(endpoint, call, [&](const Call& self) {
-    roamlink_call_stats& output = require_struct(stats, "stats");
+    require_struct(stats, "stats", offsetof(roamlink_call_stats, refused_frame_count));
     return self.get_stats().map([&](const CallStats& source) {
-      output = {.struct_size = output.struct_size,
-                .submitted_frame_count = source.submitted_frame_count,
-                .unsent_frame_count = source.unsent_frame_count,
-                .redundant_copy_count = source.redundant_copy_count,
-                .delivered_frame_count = source.delivered_frame_count,
-                .missed_frame_count = source.missed_frame_count,
-                .late_copy_count = source.late_copy_count};
+      const roamlink_call_stats output{.struct_size = stats->struct_size,
+                                       .submitted_frame_count = source.submitted_frame_count,
+                                       .unsent_frame_count = source.unsent_frame_count,
+                                       .redundant_copy_count = source.redundant_copy_count,
+                                       .delivered_frame_count = source.delivered_frame_count,
+                                       .missed_frame_count = source.missed_frame_count,
+                                       .late_copy_count = source.late_copy_count,
+                                       .refused_frame_count = source.refused_frame_count,
+                                       .peer_on_time_frame_count = source.peer_on_time_frame_count};
+      std::memcpy(stats, &output, std::min(output.struct_size, sizeof(output)));
     });
   });
 }

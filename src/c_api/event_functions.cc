@@ -22,11 +22,7 @@ constexpr auto kPlainEventType<CallResumedEvent> = ROAMLINK_EVENT_CALL_RESUMED;
 template <>
 constexpr auto kPlainEventType<CallClosedEvent> = ROAMLINK_EVENT_CALL_CLOSED;
 template <>
-constexpr auto kPlainEventType<TargetBitrateEvent> = ROAMLINK_EVENT_TARGET_BITRATE;
-template <>
 constexpr auto kPlainEventType<TalkspurtRefusedEvent> = ROAMLINK_EVENT_TALKSPURT_REFUSED;
-template <>
-constexpr auto kPlainEventType<ReceptionReportEvent> = ROAMLINK_EVENT_RECEPTION_REPORT;
 template <>
 constexpr auto kPlainEventType<TransferStartedEvent> = ROAMLINK_EVENT_TRANSFER_STARTED;
 template <>
@@ -42,7 +38,7 @@ constexpr auto kPlainEventType<TransferCompletedEvent> = ROAMLINK_EVENT_TRANSFER
 class OwnedEvent : public roamlink_event {
  public:
   explicit OwnedEvent(Event source) : roamlink_event{}, source_(std::move(source)) {
-    peer = label = name = path = reason = message = "";
+    peer = label = name = path = reason = message = priority = "";
     assign_variant(source_);
   }
   OwnedEvent(const OwnedEvent&) = delete;
@@ -89,7 +85,18 @@ class OwnedEvent : public roamlink_event {
   roamlink_event_type assign_specific_members(const IncomingCallEvent& event) {
     label = event.options.label.c_str();
     deadline_us = to_microseconds(event.options.deadline);
+    priority = store_string(to_string(event.options.priority));
+    min_bitrate = event.options.min_bitrate;
+    max_bitrate = event.options.max_bitrate;
     return ROAMLINK_EVENT_INCOMING_CALL;
+  }
+  roamlink_event_type assign_specific_members(const TargetBitrateEvent& event) {
+    bitrate = event.bitrate;
+    return ROAMLINK_EVENT_TARGET_BITRATE;
+  }
+  roamlink_event_type assign_specific_members(const ReceptionReportEvent& event) {
+    on_time_ratio = event.on_time_ratio;
+    return ROAMLINK_EVENT_RECEPTION_REPORT;
   }
   roamlink_event_type assign_specific_members(const DeadlineUnreachableEvent& event) {
     deadline_us = to_microseconds(event.required_deadline);

@@ -42,7 +42,7 @@ std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(in
       if (submit_time + timing.delay.value_or(0ms) > now) {
         break;
       }
-      Bytes packet = encoder.encode_frame(tone);
+      Bytes packet = encoder.encode_frame(tone, kDefaultMaxSpeechBitrate);
       if (timing.delay) {
         buffer.add_frame({static_cast<std::uint64_t>(next_index), submit_time, std::move(packet)});
       }

@@ -1,5 +1,7 @@
 """The Python binding, and through it the C ABI, between two Endpoints of this process."""
 
+import ctypes
+import os
 import random
 import select
 import socket
@@ -8,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import roamlink
-from roamlink import Status, events
+from roamlink import Status, _native, events
 
 from lab.process import wait_until
 
@@ -61,6 +63,80 @@ def test_call_carries_frames_and_options(caller, callee):
     call.close()
     assert wait_for_event(callee, events.CallClosed).reason == "peer_close"
     assert answered.receive_frame(timeout_s=None) is None
+
+
+def test_elastic_call_gives_both_ends_its_range_and_priority(caller, callee):
+    call = caller.open_call(
+        "bob", deadline_s=1, min_bitrate=8000, max_bitrate=24000, priority="high"
+    )
+    incoming = wait_for_event(callee, events.IncomingCall)
+    assert (incoming.min_bitrate, incoming.max_bitrate, incoming.priority) == (8000, 24000, "high")
+    answered = callee.get_call(incoming.call)
+
+    def is_reported():
+        call.send_frame(bytes(60), fallback_payload=bytes(20))
+        if frame := answered.receive_frame(0.02):
+            assert len(frame.payload) == (20 if frame.is_fallback else 60)
+        return call.get_stats().peer_on_time_frame_count > 0
+
+    wait_until(is_reported, "a reception report")
+    assert 8000 <= call.get_target_bitrate() <= 24000
+    assert 8000 <= answered.get_target_bitrate() <= 24000
+    assert caller.open_call("bob").get_target_bitrate() == 0
+    with pytest.raises(roamlink.RoamlinkError, match="961"):
+        call.send_frame(b"", fallback_payload=bytes(roamlink.MAX_FRAME_SIZE + 1))
+    call.close()
+    with pytest.raises(roamlink.RoamlinkError):
+        call.get_target_bitrate()
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"priority": "urgent"}, "'urgent' is not low"),
+        ({"priority": "emergency"}, "--emergency"),
+        ({"min_bitrate": 16000, "max_bitrate": 8000}, "min_bitrate 16000"),
+    ],
+)
+def test_invalid_call_options_are_refused(caller, options, message):
+    with pytest.raises(roamlink.RoamlinkError, match=message):
+        caller.open_call("bob", **options)
+
+
+def test_frames_that_the_peer_misses_are_reported(caller, callee):
+    call = caller.open_call("bob")
+    wait_for_event(caller, events.CallConnected)
+
+    def find_report():
+        call.send_frame(b"late", age_s=0.2 * random.random())
+        event = caller.wait_event(0.02)
+        return event if isinstance(event, events.ReceptionReport) else None
+
+    assert 0 <= wait_until(find_report, "a reception report").on_time_ratio < 1
+
+
+def test_structs_of_the_first_version_are_not_overrun(caller, callee):
+    library = ctypes.CDLL(os.environ["ROAMLINK_LIBRARY"])
+    call_id = ctypes.c_uint64()
+    deadline_us = ctypes.c_int64(1_000_000)
+    handle = caller._handle
+    assert library.roamlink_open_call(handle, b"bob", None, deadline_us, ctypes.byref(call_id)) == 0
+    answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+    frame = _native.Frame(struct_size=_native.Frame.is_fallback.offset, is_fallback=True)
+
+    def has_frame():
+        answered.send_frame(b"abc")
+        timeout_us = ctypes.c_int64(20_000)
+        return library.roamlink_receive_frame(handle, call_id, timeout_us, ctypes.byref(frame)) == 0
+
+    wait_until(has_frame, "a frame")
+    assert (frame.size, frame.is_fallback) == (3, True)
+    size, age_us = ctypes.c_size_t(2), ctypes.c_int64()
+    assert library.roamlink_send_frame(handle, call_id, b"de", size, age_us, False) == 0
+    old_size = _native.CallStats.refused_frame_count.offset
+    stats = _native.CallStats(struct_size=old_size, refused_frame_count=7)
+    assert library.roamlink_get_call_stats(handle, call_id, ctypes.byref(stats)) == 0
+    assert (stats.submitted_frame_count, stats.refused_frame_count) == (1, 7)
 
 
 def test_declined_call_reports_the_reason(caller, callee):

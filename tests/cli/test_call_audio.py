@@ -25,6 +25,25 @@ def test_files_play_in_both_directions(alice, bob, tmp_path, name, sample_rate, 
     assert measure_tone_duration_s(output, 400) == 0
 
 
+def test_callee_learns_the_priority(alice, bob):
+    up = bob.start_up()
+    alice.run_command("call", "bob", "--silent", "--duration=0.1", "--priority=high")
+    assert up.wait_for_event("incoming_call")["priority"] == "high"
+
+
+@pytest.mark.parametrize(
+    ("options", "status"),
+    [
+        (["--priority=urgent"], 2),
+        (["--priority=emergency"], 1),
+        (["--min-bitrate=24", "--max-bitrate=16"], 2),
+        (["--max-bitrate=5"], 2),
+    ],
+)
+def test_invalid_priority_or_bitrate_is_refused(alice, options, status):
+    alice.run_command("call", "bob", "--silent", *options, expected_status=status)
+
+
 def test_recordings_never_overwrite_each_other(alice, bob, tmp_path):
     (tmp_path / "alice-1.wav").write_text("earlier")
     up = bob.start_up("--record-dir", tmp_path)

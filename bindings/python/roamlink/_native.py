@@ -113,6 +113,7 @@ Frame = _define_struct(
     age_us=c_int64,
     size=c_size_t,
     payload=c_uint8 * MAX_FRAME_SIZE,
+    is_fallback=c_bool,
 )
 CallStats = _define_struct(
     "roamlink_call_stats",
@@ -123,6 +124,25 @@ CallStats = _define_struct(
     delivered_frame_count=c_uint64,
     missed_frame_count=c_uint64,
     late_copy_count=c_uint64,
+    refused_frame_count=c_uint64,
+    peer_on_time_frame_count=c_uint64,
+)
+CallOptions = _define_struct(
+    "roamlink_call_options",
+    struct_size=c_size_t,
+    label=c_char_p,
+    priority=c_char_p,
+    deadline_us=c_int64,
+    min_bitrate=c_uint32,
+    max_bitrate=c_uint32,
+)
+FrameOptions = _define_struct(
+    "roamlink_frame_options",
+    struct_size=c_size_t,
+    age_us=c_int64,
+    fallback_payload=c_char_p,
+    fallback_size=c_size_t,
+    ends_talkspurt=c_bool,
 )
 TransferStatus = _define_struct(
     "roamlink_transfer_status",
@@ -146,6 +166,9 @@ Event = _define_struct(
     candidates=POINTER(Candidate),
     candidate_count=c_size_t,
     **dict.fromkeys(["is_stale", "is_directory", "is_end"], c_bool),
+    priority=c_char_p,
+    on_time_ratio=c_double,
+    **dict.fromkeys(["bitrate", "min_bitrate", "max_bitrate"], c_uint32),
 )
 Visitor = CFUNCTYPE(None, c_void_p, c_void_p)
 
@@ -157,8 +180,9 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "add_peer_candidate": [c_char_p, c_char_p],
     "start_lookup": [c_char_p, POINTER(c_uint64)],
     "list_paths": [c_char_p, Visitor, c_void_p],
-    "open_call": [c_char_p, c_char_p, c_int64, POINTER(c_uint64)],
-    "send_frame": [c_uint64, c_char_p, c_size_t, c_int64, c_bool],
+    "open_call_with_options": [c_char_p, POINTER(CallOptions), POINTER(c_uint64)],
+    "get_target_bitrate": [c_uint64, POINTER(c_uint32)],
+    "send_frame_with_options": [c_uint64, c_char_p, c_size_t, POINTER(FrameOptions)],
     "receive_frame": [c_uint64, c_int64, POINTER(Frame)],
     "set_call_deadline": [c_uint64, c_int64],
     "get_call_stats": [c_uint64, POINTER(CallStats)],

@@ -178,11 +178,31 @@ class Endpoint:
         finally:
             library.roamlink_free_event(event)
 
-    def open_call(self, peer: str, *, label: str = "", deadline_s: float = 0.11) -> Call:
-        """Start a call. Frames may be submitted at once."""
-        deadline_us = _native.to_microseconds("deadline_s", deadline_s)
-        arguments = encode_text(peer), encode_text(label), deadline_us
-        return self.get_call(self._create_id(library.roamlink_open_call, *arguments))
+    def open_call(
+        self,
+        peer: str,
+        *,
+        label: str = "",
+        deadline_s: float = 0.11,
+        min_bitrate: int = 0,
+        max_bitrate: int = 0,
+        priority: str = "normal",
+    ) -> Call:
+        """Start a call. Frames may be submitted at once.
+
+        The bitrates, in bit/s, limit `Call.get_target_bitrate` at both ends; 0 means frames of a
+        fixed size. `priority` is "low", "normal", "high" or "emergency".
+        """
+        options = _native.create_struct(
+            _native.CallOptions,
+            label=encode_text(label),
+            priority=encode_text(priority),
+            deadline_us=_native.to_microseconds("deadline_s", deadline_s),
+            min_bitrate=_native.check_unsigned("min_bitrate", min_bitrate, 32),
+            max_bitrate=_native.check_unsigned("max_bitrate", max_bitrate, 32),
+        )
+        function = library.roamlink_open_call_with_options
+        return self.get_call(self._create_id(function, encode_text(peer), options))
 
     def get_call(self, call_id: int) -> Call:
         return Call(self._handle, call_id)

@@ -37,6 +37,9 @@ class IncomingCall(CallEvent):
     peer: str
     label: str
     deadline_s: float
+    priority: str
+    min_bitrate: int
+    max_bitrate: int
 
 
 class CallConnected(CallEvent):
@@ -60,6 +63,24 @@ class DeadlineUnreachable(CallEvent):
     """Frames are dropped because no path is fast enough. The best would meet `deadline_s`."""
 
     deadline_s: float
+
+
+@dataclass(frozen=True)
+class TargetBitrate(CallEvent):
+    """`Call.get_target_bitrate` has changed by a quarter, or has reached an end of its range."""
+
+    bitrate: int
+
+
+class TalkspurtRefused(CallEvent):
+    """A link cannot carry the call at its minimum bitrate, so this talkspurt is dropped."""
+
+
+@dataclass(frozen=True)
+class ReceptionReport(CallEvent):
+    """The share of this device's frames that reach the peer on time has changed."""
+
+    on_time_ratio: float
 
 
 @dataclass(frozen=True)
@@ -182,6 +203,9 @@ EVENT_TYPES: dict[int, type[Event]] = {
     17: StreamWritable,
     18: IncomingStream,
     19: StreamData,
+    20: TargetBitrate,
+    21: TalkspurtRefused,
+    22: ReceptionReport,
 }
 """By `roamlink_event_type`. An unknown type of a newer library becomes a plain `Event`."""
 

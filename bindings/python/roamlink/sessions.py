@@ -13,6 +13,8 @@ class Frame:
     """Counts the peer's frames from 0. A skipped value is a lost frame."""
     age_s: float
     payload: bytes
+    is_fallback: bool = False
+    """`payload` is the sender's `fallback_payload`."""
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class CallStats:
     delivered_frame_count: int
     missed_frame_count: int
     late_copy_count: int
+    refused_frame_count: int
+    peer_on_time_frame_count: int
 
 
 @dataclass(frozen=True)
@@ -30,12 +34,35 @@ class Call:
     _handle: ctypes.c_void_p = field(repr=False)
     id: int
 
-    def send_frame(self, payload: bytes, *, age_s: float = 0, ends_talkspurt: bool = False) -> None:
-        """Submit up to `MAX_FRAME_SIZE` bytes. `age_s` counts against the deadline. Never waits."""
-        age_us = to_microseconds("age_s", age_s)
-        library.roamlink_send_frame(
-            self._handle, self.id, payload, len(payload), age_us, ends_talkspurt
+    def send_frame(
+        self,
+        payload: bytes,
+        *,
+        age_s: float = 0,
+        ends_talkspurt: bool = False,
+        fallback_payload: bytes = b"",
+    ) -> None:
+        """Submit up to `MAX_FRAME_SIZE` bytes. Never waits.
+
+        `age_s` counts against the deadline. `fallback_payload` is a second, smaller encoding of the
+        frame, which copies on other paths carry.
+        """
+        options = _native.create_struct(
+            _native.FrameOptions,
+            age_us=to_microseconds("age_s", age_s),
+            fallback_payload=fallback_payload,
+            fallback_size=len(fallback_payload),
+            ends_talkspurt=ends_talkspurt,
         )
+        library.roamlink_send_frame_with_options(
+            self._handle, self.id, payload, len(payload), options
+        )
+
+    def get_target_bitrate(self) -> int:
+        """Return the bitrate, in bit/s, for the next frame; 0 if the call has no range."""
+        bitrate = ctypes.c_uint32()
+        library.roamlink_get_target_bitrate(self._handle, self.id, bitrate)
+        return bitrate.value
 
     def receive_frame(self, timeout_s: float | None = 0) -> Frame | None:
         """Return the next frame, or None after `timeout_s` or once the call has ended."""
@@ -54,7 +81,7 @@ class Call:
         if not has_frame:
             return None
         payload = ctypes.string_at(frame.payload, frame.size)
-        return Frame(frame.sequence, frame.age_us / 1e6, payload)
+        return Frame(frame.sequence, frame.age_us / 1e6, payload, frame.is_fallback)
 
     def set_deadline(self, deadline_s: float) -> None:
         deadline_us = to_microseconds("deadline_s", deadline_s)

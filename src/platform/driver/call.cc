@@ -16,6 +16,11 @@ std::optional<Frame> Call::receive_frame(Duration timeout) const {
   return driver_->get_core().receive_frame(id_, timeout);
 }
 
+Result<std::uint32_t> Call::get_target_bitrate() const {
+  return driver_->get_core().read_core(
+      [&](EndpointCore& core, TimePoint now) { return core.get_target_bitrate(id_, now); });
+}
+
 Result<void> Call::set_deadline(Duration deadline) const {
   return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
     return core.set_call_deadline(id_, deadline, now);
