@@ -57,3 +57,19 @@ servers of its map were replaced, and stayed in epoch 1 for good.
 | `pool remove` waits for one keepalive interval | Costs 25 s each time, and `--lost` cannot wait. |
 | Servers track which devices have confirmed the map | A device that is off never confirms, so this needs a timeout too. |
 | Three unacknowledged notices to each device that was heard recently, paced | Chosen. 0 of 20 runs failed. The registry's NAT mapping of an idle phone has expired, so the relay also asks every binding for a proof, whose answer has the epoch. |
+
+## A new server that does not run yet
+
+`pool add` signed the joint map at once, and the manual says to deploy the server afterwards. Until
+then it was a dead member of every new quorum and of every recovery. One restart or crash of an old
+server failed 4 of 6 lookups.
+
+| Option | Why not, or why |
+|---|---|
+| Recover without a joining server that never answered | Fixes only the restart. A server that lost its disk cannot know whether the joining one has voted. |
+| Count only the old quorum until the new server has merged | This is `WEAK_OLD_QUORUM_ONLY`, which loses updates in the model. |
+| A pending state before joining | Chosen. It costs one more epoch, and the joint protocol is unchanged. |
+
+A pending server recovers from the others although it holds no record. It so enters the joint epoch
+as a voter, like a new home in the model with `-DFIRST_SERVERS=15`, and a crash of an old server just
+then still leaves both quorums.

@@ -47,3 +47,13 @@ ones: they found only the first two.
 | Reads write back | `AbandonedGenerationsDoNotOutrankLaterUpdate` | 0 |
 | No vote before the commit | `ServersThatCannotWriteDoNotAcknowledge` | 0 |
 | The age covers the last merge | `DelayedOldUpdateDoesNotLookRecent` | 0 |
+
+## Two copies of one device
+
+Two copies of a state directory that started together wrote identical empty claims, and both were
+acknowledged for one version. A claim now holds 8 bytes of its start, a replica keeps the first that it
+sees, and a vote against other content makes the device claim again. Updates follow the same rule. A
+random first sequence number would need no server change, but only makes a collision rare.
+
+The rule relies on a voter's memory. Two claims can both succeed if a voter loses its disk between them
+and recovers the other claim; their updates then meet the same rule.

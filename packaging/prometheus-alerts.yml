@@ -25,6 +25,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} waits for another server. Start it or declare it lost."
+      - alert: RoamlinkReplicationStalled
+        expr: roamlink_registry_unreachable_servers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a server. Run 'roamlink pool status'."
+      - alert: RoamlinkPortBlocked
+        expr: roamlink_port_blocked == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.service }} port of {{ $labels.instance }} is blocked."
       - alert: RoamlinkPoolMapDiverged
         expr: min(roamlink_pool_map_epoch) != max(roamlink_pool_map_epoch)
         for: 5m

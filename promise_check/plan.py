@@ -68,7 +68,7 @@ class Plan:
             f",zone=zone{index % ZONE_COUNT}"
             for index, name in enumerate(self.servers)
         ]
-        for arguments in (["init", *servers], ["enroll", *PHONES, ROAMER]):
+        for arguments in (["init", *servers], ["enroll", "--no-publish", *PHONES, ROAMER]):
             subprocess.run(
                 [find_program("roamlink"), "fleet", *arguments, "--fleet-dir", fleet_directory],
                 stdout=subprocess.DEVNULL,

@@ -23,12 +23,13 @@ class MetricList {
         .Increment(static_cast<double>(value));
   }
 
-  void add_gauge(const std::string& name, const std::string& help, std::uint64_t value) {
+  void add_gauge(const std::string& name, const std::string& help, std::uint64_t value,
+                 const prometheus::Labels& labels = {}) {
     prometheus::BuildGauge()
         .Name("roamlink_" + name)
         .Help(help)
         .Register(registry_)
-        .Add({})
+        .Add(labels)
         .Increment(static_cast<double>(value));
   }
 
@@ -64,15 +65,23 @@ void add_registry_metrics(MetricList& metrics, const RegistryStatus& status) {
   metrics.add_gauge("registry_unmerged_servers",
                     "Servers from which this start has yet to recover.",
                     status.unmerged_servers.size());
+  metrics.add_gauge("registry_unreachable_servers", "Servers with which replication has stalled.",
+                    status.unreachable_servers.size());
+  for (const auto& [version, count] : status.device_counts) {
+    metrics.add_gauge("registry_devices", "Devices heard since the start, by highest wire version.",
+                      count, {{"wire_version", std::to_string(version)}});
+  }
   metrics.add_gauge("registry_storage_failed", "1 if the last commit failed.",
                     status.storage_error.empty() ? 0 : 1);
   metrics.add_counter("registry_commits", "Commits to the disk.", counters.commit_count);
-  for (const auto& [outcome, count] : {std::pair{"handshake", counters.handshake_count},
-                                       {"update", counters.update_count},
-                                       {"lookup", counters.lookup_count},
-                                       {"stale_lookup", counters.stale_lookup_count},
-                                       {"refused", counters.refused_count},
-                                       {"shed", counters.shed_count}}) {
+  for (const auto& [outcome, count] :
+       {std::pair{"handshake", counters.handshake_count},
+        {"update", counters.update_count},
+        {"lookup", counters.lookup_count},
+        {"stale_lookup", counters.stale_lookup_count},
+        {"refused", counters.refused_count},
+        {"shed", counters.shed_count},
+        {"unsupported_version", counters.unsupported_version_count}}) {
     metrics.add_counter("registry_requests", "Requests of devices.", count, {{"outcome", outcome}});
   }
   const DropCounters& drops = counters.dropped_datagrams;
@@ -106,6 +115,14 @@ void add_relay_metrics(MetricList& metrics, const RelayStats& stats) {
 
 }  // namespace
 
+std::string_view get_health_name(const ServerSnapshot& snapshot) {
+  if (!snapshot.registry.storage_error.empty()) return "storage_failed";
+  if (snapshot.registry.is_recovering()) return "recovering";
+  if (snapshot.registry.is_partitioned) return "partitioned";
+  return snapshot.is_registry_port_blocked || snapshot.is_relay_port_blocked ? "port_blocked"
+                                                                             : "ok";
+}
+
 std::string format_metrics(const ServerSnapshot& snapshot) {
   MetricList metrics;
   metrics.add_process_time();
@@ -113,6 +130,12 @@ std::string format_metrics(const ServerSnapshot& snapshot) {
   for (const RelayStats& stats : snapshot.relay_threads) add_relay_metrics(metrics, stats);
   metrics.add_gauge("stream_connections", "TCP and TLS connections of devices.",
                     snapshot.stream_connection_count);
+  for (const auto& [service, is_blocked] :
+       {std::pair{"registry", snapshot.is_registry_port_blocked},
+        {"relay", snapshot.is_relay_port_blocked}}) {
+    metrics.add_gauge("port_blocked", "1 if the probes of other servers do not reach the UDP port.",
+                      is_blocked ? 1 : 0, {{"service", service}});
+  }
   return metrics.serialize();
 }
 

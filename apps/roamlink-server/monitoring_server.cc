@@ -13,12 +13,10 @@ constexpr std::size_t kThreadCount = 4;
 constexpr std::chrono::seconds kIoTimeout(1);
 constexpr int kServiceUnavailable = 503;
 
-void answer_health_check(const RegistryStatus& status, httplib::Response& response) {
-  std::string state = "ok\n";
-  if (status.is_recovering()) state = "recovering\n";
-  if (!status.storage_error.empty()) state = "storage_failed\n";
-  if (state != "ok\n") response.status = kServiceUnavailable;
-  response.set_content(state, "text/plain");
+void answer_health_check(const ServerSnapshot& snapshot, httplib::Response& response) {
+  const std::string state(get_health_name(snapshot));
+  if (state != "ok") response.status = kServiceUnavailable;
+  response.set_content(state + "\n", "text/plain");
 }
 
 }  // namespace
@@ -39,7 +37,7 @@ Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
     response.set_content(format_metrics(take_snapshot()), "text/plain; version=0.0.4");
   });
   server->Get("/healthz", [take_snapshot](const httplib::Request&, httplib::Response& response) {
-    answer_health_check(take_snapshot().registry, response);
+    answer_health_check(take_snapshot(), response);
   });
   if (!server->bind_to_port(format_ip_address(address), address.get_port())) {
     const int error_number = errno;

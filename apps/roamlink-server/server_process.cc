@@ -14,6 +14,7 @@
 #include "platform/registry_service/registry_service.h"
 #include "platform/relay_service/relay_service.h"
 #include "platform/stream/stream_gateway.h"
+#include "port_monitor.h"
 
 namespace roamlink {
 namespace {
@@ -32,7 +33,32 @@ tl::unexpected<Error> make_start_error(const Error& cause, const ServerInfo& ser
                                                          server.name, cause.message, remedy));
 }
 
+void log_reachability_change(const ServerSnapshot& previous, const ServerSnapshot& current) {
+  if (current.registry.unreachable_servers != previous.registry.unreachable_servers) {
+    std::vector<std::string_view> names;
+    for (const ServerId id : current.registry.unreachable_servers) {
+      if (const ServerInfo* server = current.pool_map->find_server(id))
+        names.push_back(server->name);
+    }
+    spdlog::log(names.empty() ? spdlog::level::info : spdlog::level::warn,
+                "event=unreachable_servers_changed names={}", fmt::join(names, ","));
+  }
+  if (current.is_registry_port_blocked && !previous.is_registry_port_blocked) {
+    spdlog::error("event=port_blocked service=registry");
+  }
+  if (current.is_relay_port_blocked && !previous.is_relay_port_blocked) {
+    spdlog::error("event=port_blocked service=relay");
+  }
+}
+
 void log_status_change(const RegistryStatus& previous, const RegistryStatus& current) {
+  if (current.refused_map != previous.refused_map && current.refused_map.epoch != 0) {
+    spdlog::error("event=pool_map_refused epoch={} error={}", current.refused_map.epoch,
+                  format_json(current.refused_map.reason));
+  }
+  if (current.version_mismatch != previous.version_mismatch && !current.version_mismatch.empty()) {
+    spdlog::warn("event=unsupported_version error={}", format_json(current.version_mismatch));
+  }
   if (previous.is_recovering() && !current.is_recovering()) {
     spdlog::info("event=recovery_completed record_count={}", current.record_count);
   }
@@ -58,15 +84,17 @@ void announce_start(const ServerInfo& server, const PoolMap& pool_map, bool is_j
                fmt::format("Server {} is ready at {}", server.name, address));
 }
 
-void log_status_until_termination(const RegistryService& registry, const ServerIdentity& identity,
+void log_status_until_termination(const std::function<ServerSnapshot()>& take_snapshot,
+                                  const ServerIdentity& identity,
                                   const TerminationSignal& termination) {
   // Every start is a recovery, also one that completes before the first poll.
-  RegistryStatus status{.epoch = identity.pool_map->get_epoch(),
-                        .unmerged_servers = {identity.server_id}};
+  ServerSnapshot previous{.registry = {.epoch = identity.pool_map->get_epoch(),
+                                       .unmerged_servers = {identity.server_id}}};
   while (!termination.wait_for(kStatusPollInterval)) {
-    RegistryStatus current = registry.get_status();
-    log_status_change(status, current);
-    status = std::move(current);
+    ServerSnapshot current = take_snapshot();
+    log_status_change(previous.registry, current.registry);
+    log_reachability_change(previous, current);
+    previous = std::move(current);
   }
 }
 
@@ -116,13 +144,21 @@ Result<void> run_server(const ServerOptions& options) {
                             .host = server->host,
                             .preface = encode_stream_preface(server->public_key)});
   if (!gateway) return make_start_error(gateway.error(), *server);
-  if (const std::string& damage = (*registry)->get_storage_damage(); !damage.empty()) {
+  if (const std::string damage = (*registry)->get_storage_damage(); !damage.empty()) {
     spdlog::error("event=database_replaced error={}", format_json(damage));
   }
-  const auto monitoring = MonitoringServer::start(*metrics_address, [&] {
+  const auto read_services = [&] {
     return ServerSnapshot{(*registry)->get_status(), (*relay)->get_stats(),
-                          (*gateway)->get_connection_count()};
-  });
+                          (*gateway)->get_connection_count(), (*registry)->get_pool_map()};
+  };
+  const PortMonitor ports(identity->server_id, read_services);
+  const auto take_snapshot = [&] {
+    ServerSnapshot snapshot = read_services();
+    snapshot.is_registry_port_blocked = ports.is_registry_port_blocked();
+    snapshot.is_relay_port_blocked = ports.is_relay_port_blocked();
+    return snapshot;
+  };
+  const auto monitoring = MonitoringServer::start(*metrics_address, take_snapshot);
   if (!monitoring) {
     // Servers with distinct addresses and one port may share a machine, and so the default address.
     if (!options.metrics_address.empty()) return tl::unexpected(monitoring.error());
@@ -130,7 +166,7 @@ Result<void> run_server(const ServerOptions& options) {
   }
   announce_start(*server, *identity->pool_map, options.is_json);
 
-  log_status_until_termination(**registry, *identity, termination);
+  log_status_until_termination(take_snapshot, *identity, termination);
   spdlog::info("event=server_stopping name={}", server->name);
   return {};
 }

@@ -14,6 +14,9 @@ struct ServerOptions {
   std::string xdp_interface;
   /// IP:PORT, or empty for the fourth port of the server on loopback.
   std::string metrics_address;
+  /// Serves every registry request however long it has waited, so none is dropped in a short
+  /// burst. Off, because under overload every reply is then too late, and the retries sustain the
+  /// overload. Turn it on only to reproduce that collapse; see journal/registry-overload.md.
   bool skips_shedding = false;
   bool is_json = false;
 };

@@ -118,6 +118,9 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
       wait_for_status(session, has_link_results)
           .and_then([&](const Json& status) { return measure_links(session, status); })
           .and_then([&](const Json& status) {
+            if (const Json error = status.value("pool_error", Json()); !error.is_null()) {
+              print_finding({{"event", "pool"}, {"severity", "fault"}, {"message", error}});
+            }
             std::ranges::for_each(diagnose_links(status.at("links")), print_finding);
             return look_up_record(session, status.at("name"));
           })

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time_util.h"
 #include "command.h"
 #include "common/output.h"
 #include "crypto/random_sources.h"
@@ -15,6 +16,10 @@
 
 namespace roamlink {
 namespace {
+
+/// An enrollment is safe without the check, and often precedes the servers, so it waits less.
+constexpr Duration kEnrollmentCheckTimeout = 300ms;
+constexpr Duration kRevocationCheckTimeout = 1s;
 
 struct InitOptions : FleetOptions {
   std::vector<std::string> servers;
@@ -57,7 +62,7 @@ Result<void> run_init(const InitOptions& options) {
 }
 
 Result<void> sign_revocation(const RevokeOptions& options) {
-  auto fleet = FleetDirectory::open(options.fleet_directory);
+  auto fleet = open_fleet(options, options.names);
   if (!fleet) return tl::unexpected(fleet.error());
   return fleet->revoke_devices(options.names).map([&] {
     const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
@@ -75,12 +80,12 @@ Result<void> run_list(const FleetOptions& options) {
   return FleetDirectory::open(options.fleet_directory).map([&](const FleetDirectory& fleet) {
     for (const auto& [name, certificate] : fleet.get_certificates()) {
       const bool is_revoked = fleet.get_authority().get_pool_map()->is_revoked(certificate);
-      print_record(options.is_json,
-                   {{"name", name},
-                    {"serial", certificate.serial},
-                    {"revoked", is_revoked},
-                    {"emergency", certificate.allows_emergency},
-                    {"public_key", format_public_key(certificate.public_key)}},
+      Json record{{"name", name},
+                  {"serial", certificate.serial},
+                  {"revoked", is_revoked},
+                  {"public_key", format_public_key(certificate.public_key)}};
+      if (certificate.allows_emergency) record["emergency"] = true;
+      print_record(options.is_json, record,
                    fmt::format("{}{}{}", name, certificate.allows_emergency ? " (emergency)" : "",
                                is_revoked ? " (revoked)" : ""));
     }
@@ -115,8 +120,17 @@ void add_revoke_command(CLI::App& fleet) {
 }  // namespace
 
 void add_publication_flag(CLI::App& command, RevocationOptions& options) {
-  command.add_flag("--no-publish", options.skips_publication,
-                   "Only sign the revocation; it takes effect with 'roamlink pool publish'");
+  command.add_flag(
+      "--no-publish", options.skips_publication,
+      "Do not contact the servers. A revocation takes effect with 'roamlink pool publish'");
+}
+
+Result<FleetDirectory> open_fleet(const RevocationOptions& options,
+                                  std::span<const std::string> revoked_names) {
+  if (options.skips_publication) return FleetDirectory::open(options.fleet_directory);
+  return open_current_fleet(
+      options.fleet_directory,
+      revoked_names.empty() ? kEnrollmentCheckTimeout : kRevocationCheckTimeout, revoked_names);
 }
 
 Result<void> publish_revocation(const RevocationOptions& options) {

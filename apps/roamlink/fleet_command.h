@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/program.h"
+#include "platform/fleet/fleet_directory.h"
 
 namespace roamlink {
 
@@ -20,6 +21,10 @@ struct RevocationOptions : FleetOptions {
 
 /// Adds `--no-publish`.
 void add_publication_flag(CLI::App& command, RevocationOptions& options);
+/// Opens the directory, and checks it against the pool unless `--no-publish` was given.
+/// `revoked_names` are the devices that the command will revoke.
+[[nodiscard]] Result<FleetDirectory> open_fleet(const RevocationOptions& options,
+                                                std::span<const std::string> revoked_names);
 /// Gives the pool the map that was just signed, unless `--no-publish` was given.
 [[nodiscard]] Result<void> publish_revocation(const RevocationOptions& options);
 

@@ -91,7 +91,11 @@ Result<void> issue_certificates(const EnrollOptions& options) {
   if (options.skips_enrolled) policy = ExistingNamePolicy::kSkip;
   if (options.is_replacement) policy = ExistingNamePolicy::kReplace;
 
-  auto fleet = FleetDirectory::open(options.fleet_directory);
+  std::vector<std::string> revoked_names;
+  if (options.is_replacement) {
+    std::ranges::transform(*enrollments, std::back_inserter(revoked_names), &Enrollment::name);
+  }
+  auto fleet = open_fleet(options, revoked_names);
   if (!fleet) return tl::unexpected(fleet.error());
   SystemRandom random;
   return fleet->enroll_devices(*enrollments, policy, random).map([&](const auto& names) {

@@ -4,8 +4,6 @@
 
 #include "base/time_util.h"
 #include "common/output.h"
-#include "platform/fleet/fleet_directory.h"
-#include "platform/registry_service/pool_query.h"
 
 namespace roamlink {
 namespace {
@@ -15,22 +13,72 @@ constexpr Duration kDeliveryTimeout = 5s;
 
 }  // namespace
 
-Result<std::vector<std::optional<RegistryStatus>>> distribute_map(const FleetAuthority& authority,
-                                                                  Duration timeout) {
-  const ServerId any_server = authority.get_pool_map()->get_servers().front().id;
-  return query_pool_status(authority.get_server_identity(any_server), timeout);
+ServerIdentity get_operator_identity(const FleetAuthority& authority) {
+  return authority.get_server_identity(authority.get_pool_map()->get_servers().front().id);
+}
+
+Result<void> PoolSnapshot::check_directory_is_current() const {
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    const std::optional<RegistryStatus>& status = statuses[index];
+    if (!status || status->map_fingerprint == map->get_fingerprint()) continue;
+    if (status->epoch < map->get_epoch() &&
+        status->refused_map.fingerprint != map->get_fingerprint()) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        fmt::format(
+            "the fleet directory is outdated, and its changes have no effect: server {} has "
+            "a pool map of epoch {} with changes that its own, of epoch {}, lacks; use the "
+            "current directory, or update this one with 'roamlink pool sync'",
+            map->get_servers()[index].name, status->epoch, map->get_epoch()));
+  }
+  return {};
+}
+
+Result<PoolSnapshot> distribute_map(const FleetAuthority& authority, Duration timeout) {
+  return query_pool_status(get_operator_identity(authority), timeout).map([&](auto statuses) {
+    return PoolSnapshot{authority.get_pool_map(), std::move(statuses)};
+  });
+}
+
+Result<PoolSnapshot> distribute_map(const std::string& fleet_directory, Duration timeout) {
+  std::optional<PoolSnapshot> outdated;
+  while (true) {
+    const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
+    if (!authority) return tl::unexpected(authority.error());
+    if (outdated && outdated->map->get_epoch() == authority->get_pool_map()->get_epoch()) {
+      return *outdated;
+    }
+    Result<PoolSnapshot> snapshot = distribute_map(*authority, timeout);
+    if (!snapshot || snapshot->check_directory_is_current()) return snapshot;
+    outdated = *std::move(snapshot);
+  }
+}
+
+Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Duration timeout,
+                                          std::span<const std::string> revoked_names) {
+  Result<FleetDirectory> fleet = FleetDirectory::open(fleet_directory);
+  if (!fleet) return fleet;
+  return distribute_map(fleet->get_authority(), timeout)
+      .and_then(&PoolSnapshot::check_directory_is_current)
+      .and_then([&] {
+        return find_registered_certificates(get_operator_identity(fleet->get_authority()),
+                                            revoked_names, timeout);
+      })
+      .and_then([&](const auto& certificates) { return fleet->import_certificates(certificates); })
+      .map([&] { return *std::move(fleet); });
 }
 
 Result<MapDelivery> deliver_map(const std::string& fleet_directory) {
-  const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
-  if (!authority) return tl::unexpected(authority.error());
-  const PoolMap& map = *authority->get_pool_map();
-  return distribute_map(*authority, kDeliveryTimeout).map([&](const auto& statuses) {
-    MapDelivery delivery{map.get_epoch()};
-    for (std::size_t index = 0; index < statuses.size(); ++index) {
-      const ServerInfo& server = map.get_servers()[index];
+  const Result<PoolSnapshot> pool = distribute_map(fleet_directory, kDeliveryTimeout);
+  return pool.and_then(&PoolSnapshot::check_directory_is_current).map([&] {
+    MapDelivery delivery{pool->map->get_epoch()};
+    for (std::size_t index = 0; index < pool->statuses.size(); ++index) {
+      const ServerInfo& server = pool->map->get_servers()[index];
+      const std::optional<RegistryStatus>& status = pool->statuses[index];
       if (server.state == ServerState::kLost) continue;
-      const bool has_map = statuses[index] && statuses[index]->epoch >= map.get_epoch();
+      const bool has_map = status && status->map_fingerprint == pool->map->get_fingerprint();
       (has_map ? delivery.confirmed_names : delivery.unconfirmed_names).push_back(server.name);
     }
     return delivery;

@@ -1,17 +1,38 @@
 #pragma once
 
-#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "crypto/fleet_authority.h"
-#include "registry/registry_status.h"
+#include "platform/fleet/fleet_directory.h"
+#include "platform/registry_service/pool_query.h"
 
 namespace roamlink {
 
-/// Gives the current map to every server that answers, and returns the statuses in the map's order.
-[[nodiscard]] Result<std::vector<std::optional<RegistryStatus>>> distribute_map(
-    const FleetAuthority& authority, Duration timeout);
+/// Returns an identity with which a command can query the servers of the current map.
+[[nodiscard]] ServerIdentity get_operator_identity(const FleetAuthority& authority);
+
+/// The map of a fleet directory, and the statuses of its servers after they were given that map.
+struct PoolSnapshot {
+  std::shared_ptr<const PoolMap> map;
+  ServerStatuses statuses;
+
+  /// Fails if a server has a map that `map` does not equal or succeed.
+  [[nodiscard]] Result<void> check_directory_is_current() const;
+};
+
+[[nodiscard]] Result<PoolSnapshot> distribute_map(const FleetAuthority& authority,
+                                                  Duration timeout);
+/// As above without the directory's lock. Repeats if another command signs a map meanwhile.
+[[nodiscard]] Result<PoolSnapshot> distribute_map(const std::string& fleet_directory,
+                                                  Duration timeout);
+
+/// Opens the directory for a change. Fails if a server that answers within `timeout` shows that it
+/// is outdated. Also records the certificates that the pool has registered for `revoked_names`,
+/// which another copy of the directory may have issued.
+[[nodiscard]] Result<FleetDirectory> open_current_fleet(
+    const std::string& fleet_directory, Duration timeout,
+    std::span<const std::string> revoked_names = {});
 
 /// The servers, other than lost ones, by whether they have the current map.
 struct MapDelivery {
@@ -20,7 +41,8 @@ struct MapDelivery {
   std::vector<std::string> unconfirmed_names;
 };
 
-/// Distributes the map of `fleet_directory` until every server has it, or for a few seconds.
+/// Distributes the map of `fleet_directory` until every server has it, or for a few seconds. Fails
+/// if the directory is outdated.
 [[nodiscard]] Result<MapDelivery> deliver_map(const std::string& fleet_directory);
 
 /// Delivers a map that revokes a device, and prints the result. Fails if no server confirms it.

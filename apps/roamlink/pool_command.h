@@ -15,7 +15,7 @@ using PoolOptions = FleetOptions;
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
                               const std::function<Result<void>(const PoolOptions&)>& action);
 
-/// Adds `add`, `remove`, `finish` and `publish`.
+/// Adds `add`, `remove`, `finish`, `publish` and `sync`.
 void add_membership_subcommands(CLI::App& pool);
 
 /// Runs every server of the pool until a termination signal, or until none is left.

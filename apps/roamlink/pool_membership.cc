@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/time_util.h"
@@ -17,6 +18,7 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kQueryTimeout = 500ms;
+constexpr Duration kDownloadTimeout = 2s;
 constexpr auto kPollInterval = 100ms;
 
 struct MembershipOptions {
@@ -26,35 +28,40 @@ struct MembershipOptions {
   unsigned timeout_s = 600;
 };
 
-/// Returns the names of the servers that keep the change from completing.
-Result<std::vector<std::string>> list_pending_servers(const FleetAuthority& authority) {
-  const auto statuses = distribute_map(authority, kQueryTimeout);
-  if (!statuses) return tl::unexpected(statuses.error());
-  const PoolMap& map = *authority.get_pool_map();
+/// Returns the names of the servers that keep the change from its next step: the pending servers
+/// must have recovered before they join, and all must have merged before the final map.
+std::vector<std::string> list_blocking_servers(const PoolSnapshot& pool) {
+  const bool has_pending = has_pending_servers(pool.map->get_contents());
   std::vector<std::string> silent_names;
   std::vector<std::string> merging_names;
-  for (std::size_t index = 0; index < statuses->size(); ++index) {
-    const ServerInfo& server = map.get_servers()[index];
-    const std::optional<RegistryStatus>& status = (*statuses)[index];
+  for (std::size_t index = 0; index < pool.statuses.size(); ++index) {
+    const ServerInfo& server = pool.map->get_servers()[index];
+    const std::optional<RegistryStatus>& status = pool.statuses[index];
     if (server.state == ServerState::kLost) continue;
     if (!status) {
       silent_names.push_back(server.name);
-    } else if (status->epoch != map.get_epoch() || !status->is_handoff_complete) {
+    } else if (status->epoch != pool.map->get_epoch() ||
+               (has_pending ? status->is_recovering() || !status->storage_error.empty()
+                            : !status->is_handoff_complete)) {
       merging_names.push_back(server.name);
     }
   }
   return silent_names.empty() ? merging_names : silent_names;
 }
 
-/// Signs the final map, unless another command has changed the map since `checked_epoch`.
-Result<void> publish_final_map(const PoolOptions& options, std::uint64_t checked_epoch) {
+/// Signs the map of the next step, unless another command has changed the map since
+/// `checked_epoch`.
+Result<void> publish_next_map(const PoolOptions& options, std::uint64_t checked_epoch) {
   Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
-  const PoolMapContents contents = fleet->get_authority().get_pool_map()->get_contents();
+  PoolMapContents contents = fleet->get_authority().get_pool_map()->get_contents();
   if (contents.epoch != checked_epoch) return {};
-  return fleet->publish_pool_map(complete_membership_change(contents))
-      .and_then([&] { return distribute_map(fleet->get_authority(), kQueryTimeout); })
-      .map([](const auto& /*statuses*/) {});
+  if (has_pending_servers(contents)) {
+    mark_pending_servers_joining(contents);
+  } else {
+    contents = complete_membership_change(contents);
+  }
+  return fleet->publish_pool_map(contents);
 }
 
 /// Does not hold the fleet's lock while it waits, so that a phone can be revoked meanwhile.
@@ -63,10 +70,11 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
   const TimePoint deadline = read_clock() + membership.timeout_s * 1s;
   std::vector<std::string> reported_names;
   while (true) {
-    const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
-    if (!authority) return tl::unexpected(authority.error());
-    const PoolMapContents& contents = authority->get_pool_map()->get_contents();
-    if (!is_membership_changing(contents)) {
+    const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
+    if (auto result = pool.and_then(&PoolSnapshot::check_directory_is_current); !result)
+      return result;
+    const PoolMapContents& contents = pool->map->get_contents();
+    if (!is_membership_changing(contents) && !has_pending_servers(contents)) {
       print_record(
           options.is_json,
           {{"event", "membership_changed"},
@@ -77,16 +85,15 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
                       contents.servers.size() < kHomeServerCount ? " It tolerates no crash." : ""));
       return {};
     }
-    const auto pending_names = list_pending_servers(*authority);
-    if (!pending_names) return tl::unexpected(pending_names.error());
     if (membership.skips_wait) return {};
-    if (pending_names->empty()) {
-      if (Result<void> result = publish_final_map(options, contents.epoch); !result) return result;
+    const std::vector<std::string> blocking_names = list_blocking_servers(*pool);
+    if (blocking_names.empty()) {
+      if (Result<void> result = publish_next_map(options, contents.epoch); !result) return result;
       continue;
     }
-    const std::string names = fmt::format("{}", fmt::join(*pending_names, ", "));
-    if (std::exchange(reported_names, *pending_names) != *pending_names) {
-      print_record(options.is_json, {{"event", "handoff_waiting"}, {"servers", *pending_names}},
+    const std::string names = fmt::format("{}", fmt::join(blocking_names, ", "));
+    if (std::exchange(reported_names, blocking_names) != blocking_names) {
+      print_record(options.is_json, {{"event", "handoff_waiting"}, {"servers", blocking_names}},
                    fmt::format("Waiting for {}", names));
     }
     if (termination.wait_for(kPollInterval) || read_clock() >= deadline) {
@@ -103,12 +110,21 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
 Result<void> begin_change(
     const PoolOptions& options,
     const std::function<Result<void>(const FleetAuthority&, PoolMapContents&)>& edit_servers) {
-  Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
+  Result<FleetDirectory> fleet = open_current_fleet(options.fleet_directory, kQueryTimeout);
   if (!fleet) return tl::unexpected(fleet.error());
   const PoolMapContents previous = fleet->get_authority().get_pool_map()->get_contents();
   PoolMapContents contents = previous;
   return edit_servers(fleet->get_authority(), contents).and_then([&] {
     return contents == previous ? Result<void>() : fleet->publish_pool_map(contents);
+  });
+}
+
+/// Lets the pending servers join if they are ready, so that they can replace all of the others.
+Result<void> admit_ready_servers(const PoolOptions& options) {
+  return distribute_map(options.fleet_directory, kQueryTimeout).and_then([&](const auto& pool) {
+    const bool is_ready = has_pending_servers(pool.map->get_contents()) &&
+                          pool.check_directory_is_current() && list_blocking_servers(pool).empty();
+    return is_ready ? publish_next_map(options, pool.map->get_epoch()) : Result<void>();
   });
 }
 
@@ -121,7 +137,7 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
   }
   const Result<void> begun =
       begin_change(options, [&](const FleetAuthority& authority, PoolMapContents& contents) {
-        return mark_servers_joining(authority, specs, contents);
+        return add_pending_servers(authority, specs, contents);
       });
   if (!begun) return begun;
   for (const ServerSpec& spec : specs) {
@@ -137,10 +153,12 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
 
 Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions& membership) {
   const ServerState state = membership.is_lost ? ServerState::kLost : ServerState::kLeaving;
-  return begin_change(options,
-                      [&](const FleetAuthority&, PoolMapContents& contents) {
-                        return mark_servers_removed(membership.servers, state, contents);
-                      })
+  return admit_ready_servers(options)
+      .and_then([&] {
+        return begin_change(options, [&](const FleetAuthority&, PoolMapContents& contents) {
+          return mark_servers_removed(membership.servers, state, contents);
+        });
+      })
       .and_then([&] { return finish_change(options, membership); });
 }
 
@@ -160,6 +178,40 @@ Result<void> run_pool_publish(const PoolOptions& options) {
   return {};
 }
 
+/// Signs a map with the servers of the pool's newest map and with every known revocation.
+Result<void> sign_merged_map(const PoolOptions& options) {
+  Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
+  if (!fleet) return tl::unexpected(fleet.error());
+  const FleetAuthority& authority = fleet->get_authority();
+  const auto encoded_maps = download_pool_maps(get_operator_identity(authority), kDownloadTimeout);
+  if (!encoded_maps) return tl::unexpected(encoded_maps.error());
+  if (encoded_maps->empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no server answered; run this command where UDP reaches the servers");
+  }
+  const PoolMap& own_map = *authority.get_pool_map();
+  std::optional<PoolMapContents> newest;
+  std::set<std::uint32_t> serials(own_map.get_contents().revoked_serials.begin(),
+                                  own_map.get_contents().revoked_serials.end());
+  for (const Bytes& encoded : *encoded_maps) {
+    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
+    if (!map) return tl::unexpected(map.error());
+    if ((*map)->get_fingerprint() == own_map.get_fingerprint() || own_map.is_successor_of(**map)) {
+      continue;
+    }
+    const PoolMapContents& contents = (*map)->get_contents();
+    serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
+    if (!newest || contents.epoch > newest->epoch) newest = contents;
+  }
+  if (!newest) return {};
+  newest->revoked_serials.assign(serials.begin(), serials.end());
+  return fleet->publish_pool_map(*std::move(newest));
+}
+
+Result<void> run_pool_sync(const PoolOptions& options) {
+  return sign_merged_map(options).and_then([&] { return run_pool_publish(options); });
+}
+
 }  // namespace
 
 void add_membership_subcommands(CLI::App& pool) {
@@ -171,7 +223,7 @@ void add_membership_subcommands(CLI::App& pool) {
         ->type_name("SECONDS")
         ->capture_default_str();
     command.add_flag("--no-wait", membership->skips_wait,
-                     "Return once the handoff has begun; complete it with 'roamlink pool finish'");
+                     "Return once the change is signed; complete it with 'roamlink pool finish'");
     return command;
   };
   add_subcommand(
@@ -199,6 +251,11 @@ void add_membership_subcommands(CLI::App& pool) {
       {"publish", "Give the current pool map, with its revocations, to every server.",
        "roamlink pool publish --fleet-dir fleet"},
       run_pool_publish);
+  add_pool_subcommand(
+      pool,
+      {"sync", "Update a restored fleet directory with the pool's servers and revocations.",
+       "roamlink pool sync --fleet-dir fleet"},
+      run_pool_sync);
 }
 
 }  // namespace roamlink

@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -5,7 +6,7 @@
 #include "base/time_util.h"
 #include "common/output.h"
 #include "map_distribution.h"
-#include "platform/fleet/fleet_directory.h"
+#include "platform/registry_service/port_probe.h"
 #include "pool_command.h"
 
 namespace roamlink {
@@ -13,14 +14,52 @@ namespace {
 
 constexpr Duration kQueryTimeout = 1s;
 
-std::string_view get_health_name(const std::optional<RegistryStatus>& status) {
-  if (!status) return "unreachable";
-  if (!status->storage_error.empty()) return "storage_failed";
-  return status->is_recovering() ? "recovering" : "up";
+/// What the operator's machine observed of one server.
+struct ServerReport {
+  const ServerInfo& server;
+  const std::optional<RegistryStatus>& status;
+  /// The servers that answer the operator and that this one does not reach.
+  std::vector<std::string> unreachable_names;
+  std::vector<std::uint16_t> blocked_ports;
+};
+
+std::string_view get_health_name(const ServerReport& report) {
+  if (!report.status) return "unreachable";
+  if (!report.status->storage_error.empty()) return "storage_failed";
+  if (report.status->is_recovering()) return "recovering";
+  // Both ends of a broken link report it. The end that still reaches a majority is usable.
+  if (report.status->is_partitioned && !report.unreachable_names.empty()) return "partitioned";
+  return report.blocked_ports.empty() ? "up" : "port_blocked";
+}
+
+Result<std::vector<ServerReport>> collect_reports(const PoolSnapshot& pool) {
+  std::vector<ServerReport> reports;
+  std::vector<const ServerInfo*> answering_servers;
+  for (const ServerInfo& server : pool.map->get_servers()) {
+    reports.push_back({server, pool.statuses[reports.size()]});
+    if (reports.back().status) answering_servers.push_back(&server);
+  }
+  const auto silent_addresses = find_silent_ports(*pool.map, answering_servers, kQueryTimeout);
+  if (!silent_addresses) return tl::unexpected(silent_addresses.error());
+  for (ServerReport& report : reports) {
+    if (!report.status) continue;
+    for (const ServerPort port : kDevicePorts) {
+      if (absl::c_linear_search(*silent_addresses, report.server.get_address(port))) {
+        report.blocked_ports.push_back(report.server.get_port(port));
+      }
+    }
+    for (const ServerInfo* other : answering_servers) {
+      if (absl::c_linear_search(report.status->unreachable_servers, other->id)) {
+        report.unreachable_names.push_back(other->name);
+      }
+    }
+  }
+  return reports;
 }
 
 std::string_view get_membership_name(ServerState state) {
   switch (state) {
+    case ServerState::kPending:
     case ServerState::kJoining:
       return "joining";
     case ServerState::kLeaving:
@@ -33,13 +72,13 @@ std::string_view get_membership_name(ServerState state) {
   return "active";
 }
 
-Json describe_server(const PoolMap& pool_map, const ServerInfo& server,
-                     const std::optional<RegistryStatus>& status) {
+Json describe_server(const PoolMap& pool_map, const ServerReport& report) {
+  const auto& [server, status, unreachable_names, blocked_ports] = report;
   Json description{{"name", server.name},
                    {"address", server.get_address(ServerPort::kRegistry).to_string()},
                    {"zone", server.zone},
                    {"membership", get_membership_name(server.state)},
-                   {"state", get_health_name(status)}};
+                   {"state", get_health_name(report)}};
   if (!status) return description;
   description["epoch"] = status->epoch;
   description["record_count"] = status->record_count;
@@ -48,6 +87,12 @@ Json describe_server(const PoolMap& pool_map, const ServerInfo& server,
   description["stale_lookup_count"] = status->counters.stale_lookup_count;
   description["refused_count"] = status->counters.refused_count;
   description["shed_count"] = status->counters.shed_count;
+  description["device_counts"] = Json::object();
+  for (const auto& [version, count] : status->device_counts) {
+    description["device_counts"][std::to_string(version)] = count;
+  }
+  if (!unreachable_names.empty()) description["cannot_reach"] = unreachable_names;
+  if (!blocked_ports.empty()) description["blocked_ports"] = blocked_ports;
   for (const ServerId id : status->unmerged_servers) {
     if (const ServerInfo* other = pool_map.find_server(id)) {
       description["waiting_for"].push_back(other->name);
@@ -55,6 +100,24 @@ Json describe_server(const PoolMap& pool_map, const ServerInfo& server,
   }
   if (!status->storage_error.empty()) description["storage_error"] = status->storage_error;
   return description;
+}
+
+std::string format_note(const Json& server) {
+  std::string note;
+  const auto append_list = [&](const char* key, std::string_view label, auto values) {
+    if (!server.contains(key)) return;
+    server[key].get_to(values);
+    note += fmt::format("  {} {}", label, fmt::join(values, ", "));
+  };
+  const Json device_counts = server.value("device_counts", Json::object());
+  for (const auto& [version, count] : device_counts.items()) {
+    note += fmt::format("  v{}: {}", version, count.dump());
+  }
+  append_list("waiting_for", "waiting for", std::vector<std::string>());
+  append_list("cannot_reach", "cannot reach", std::vector<std::string>());
+  append_list("blocked_ports", "no answer on UDP port", std::vector<int>());
+  if (server.contains("storage_error")) note += "  " + server.value("storage_error", "");
+  return note;
 }
 
 void print_table(const Json& servers) {
@@ -72,35 +135,35 @@ void print_table(const Json& servers) {
         row.value("address", "ADDRESS"), address_width, row.value("zone", "ZONE"), zone_width,
         row.value("membership", "MEMBERSHIP"), row.value("state", "STATE"), records, note)));
   };
-  print_row(Json::object(), "RECORDS", "");
+  print_row(Json::object(), "RECORDS", "  DEVICES BY WIRE VERSION");
   for (const Json& server : servers) {
-    std::string note;
-    if (server.contains("waiting_for")) {
-      note = fmt::format("  waiting for {}",
-                         fmt::join(server["waiting_for"].get<std::vector<std::string>>(), ", "));
-    }
-    if (server.contains("storage_error")) note += "  " + server.value("storage_error", "");
-    print_row(server, server.contains("record_count") ? server["record_count"].dump() : "-", note);
+    print_row(server, server.contains("record_count") ? server["record_count"].dump() : "-",
+              format_note(server));
   }
 }
 
 }  // namespace
 
 Result<void> run_pool_status(const PoolOptions& options) {
-  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
-  if (!authority) return tl::unexpected(authority.error());
-  const PoolMap& pool_map = *authority->get_pool_map();
+  const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
+  const Result<std::vector<ServerReport>> reports = pool.and_then(collect_reports);
+  if (!reports) return tl::unexpected(reports.error());
+  const PoolMap& pool_map = *pool->map;
   const std::vector<ServerInfo>& servers = pool_map.get_servers();
-  const auto statuses = distribute_map(*authority, kQueryTimeout);
-  if (!statuses) return tl::unexpected(statuses.error());
 
   Json descriptions = Json::array();
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    descriptions.push_back(describe_server(pool_map, servers[index], (*statuses)[index]));
-  }
+  for (const ServerReport& report : *reports)
+    descriptions.push_back(describe_server(pool_map, report));
   const auto up_count =
-      static_cast<std::size_t>(std::ranges::count(*statuses, "up", get_health_name));
-  const bool tolerates_crash = up_count == servers.size() && up_count >= kHomeServerCount;
+      static_cast<std::size_t>(std::ranges::count(*reports, "up", get_health_name));
+  std::size_t member_count = 0;
+  bool tolerates_crash = true;
+  for (const ServerReport& report : *reports) {
+    if (report.server.state == ServerState::kPending) continue;
+    ++member_count;
+    tolerates_crash &= get_health_name(report) == "up" && report.unreachable_names.empty();
+  }
+  tolerates_crash &= member_count >= kHomeServerCount;
   if (!options.is_json) print_table(descriptions);
   print_record(options.is_json,
                {{"epoch", pool_map.get_epoch()},
@@ -111,12 +174,12 @@ Result<void> run_pool_status(const PoolOptions& options) {
                fmt::format("Epoch {}: {} of {} servers up. The pool tolerates {}.",
                            pool_map.get_epoch(), up_count, servers.size(),
                            tolerates_crash ? "the crash of any one server" : "no crash"));
-  if (std::ranges::none_of(*statuses, [](const auto& status) { return status.has_value(); })) {
+  if (std::ranges::none_of(pool->statuses, [](const auto& status) { return status.has_value(); })) {
     return make_error(ErrorCode::kUnavailable,
                       "no server answered within 1 s; start them with 'roamlink pool up' or "
                       "'roamlink-server', and check that UDP reaches their ports");
   }
-  return {};
+  return pool->check_directory_is_current();
 }
 
 }  // namespace roamlink

@@ -42,6 +42,9 @@ Json format_transfer_rows(Json transfers) {
 std::string format_status(const Json& status, bool owns_endpoint) {
   std::string text = fmt::format("Device {}{}", format_cell(status.at("name")),
                                  owns_endpoint ? " ('roamlink up' is not running)" : "");
+  if (const Json error = status.value("pool_error", Json()); !error.is_null()) {
+    text += "\nError: " + format_cell(error);
+  }
   const auto append_section = [&](std::string_view title, const Json& rows,
                                   const std::vector<std::string>& columns) {
     text += rows.empty() ? fmt::format("\n\n{}: none", title)

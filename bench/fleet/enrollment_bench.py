@@ -27,8 +27,8 @@ def main() -> None:
         servers = (f"--server=s{index}=127.0.0.{index + 1}:7400" for index in range(SERVER_COUNT))
         run_fleet_command(directory, "init", *servers)
         for arguments in (
-            ["enroll", "--roster", "roster.csv"],
-            ["enroll", "one-more"],
+            ["enroll", "--no-publish", "--roster", "roster.csv"],
+            ["enroll", "--no-publish", "one-more"],
             ["enroll", "--replace", "--no-publish", "phone-1"],
         ):
             print(f"{run_fleet_command(directory, *arguments):6.2f} s  fleet {' '.join(arguments)}")

@@ -83,6 +83,8 @@ class EndpointCore {
 
   /// Returns the newest pool map. The reference is valid until the next non-const call.
   [[nodiscard]] const PoolMap& get_pool_map() const;
+  /// Returns `EndpointStatus::pool_error`, in constant time.
+  [[nodiscard]] std::string_view get_pool_error() const;
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;

@@ -49,8 +49,12 @@ class RandomSource {
   virtual void fill_bytes(MutableByteView output) = 0;
 };
 
-/// Small values that are worth keeping across restarts and safe to lose: the pool key, the newest
-/// pool map and peers' certificates. Keys consist of lowercase letters, digits and '-'.
+/// The key of the newest pool map. A device that loses this value trusts revoked devices again
+/// until it reaches the pool, so store it durably and repeat a failed write.
+inline constexpr std::string_view kPoolMapCacheKey = "pool-map";
+
+/// Small values that are worth keeping across restarts: the newest pool map, and the pool key and
+/// peers' certificates, which are safe to lose. Keys consist of lowercase letters, digits and '-'.
 class StateCache {
  public:
   virtual ~StateCache() = default;

@@ -77,6 +77,9 @@ struct EndpointStatus {
   std::vector<LinkStatus> links;
   std::vector<PeerStatus> peers;
   DropCounters dropped_datagrams;
+  /// Why the device cannot use the pool or its newest map until an operator acts: it is revoked, or
+  /// needs an upgrade. Empty otherwise.
+  std::string pool_error;
 };
 
 }  // namespace roamlink

@@ -34,7 +34,7 @@ struct DevicePermissions {
 struct Certificate {
   CertificateRole role = CertificateRole::kDevice;
   std::string name;
-  /// Unique within the fleet, and never 0. A later certificate has a higher serial.
+  /// Unique within the fleet, and never 0. A later certificate of a name has a higher serial.
   std::uint32_t serial = 0;
   PublicKey public_key{};
   Signature signature{};

@@ -83,7 +83,7 @@ void FleetAuthority::append_server(PoolMapContents& contents, const ServerSpec& 
 }
 
 Result<void> FleetAuthority::publish_pool_map(PoolMapContents contents) {
-  contents.epoch = pool_map_ ? pool_map_->get_epoch() + 1 : 1;
+  contents.epoch = pool_map_ ? std::max(pool_map_->get_epoch(), contents.epoch) + 1 : 1;
   return PoolMap::sign(contents, signing_key_).map([&](auto pool_map) {
     pool_map_ = std::move(pool_map);
   });

@@ -34,7 +34,6 @@ class FleetAuthority {
 
   [[nodiscard]] const SymmetricKey& get_root_secret() const { return root_secret_; }
   [[nodiscard]] std::uint32_t get_next_serial() const { return next_serial_; }
-  /// For load generators, whose certificates must not share serials with those of real devices.
   void set_next_serial(std::uint32_t serial) { next_serial_ = serial; }
   [[nodiscard]] const AuthorityKey& get_authority_key() const {
     return signing_key_.get_public_key();
@@ -52,7 +51,8 @@ class FleetAuthority {
 
   /// Appends a server to `contents` under a new id, for `publish_pool_map`.
   void append_server(PoolMapContents& contents, const ServerSpec& spec, ServerState state) const;
-  /// Signs `contents` under the next epoch and makes it the current map. An error changes nothing.
+  /// Signs `contents` under an epoch above its own and the current one, and makes it the current
+  /// map. An error changes nothing.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);
   /// Publishes a map that also revokes `serials`.
   [[nodiscard]] Result<void> revoke_serials(std::span<const std::uint32_t> serials);

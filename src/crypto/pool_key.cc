@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "wire/byte_io.h"
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
@@ -58,6 +58,42 @@ std::optional<PoolKeys> decode_pool_keys(ByteView encoded) {
   const PoolKeys keys{reader.read_array<kKeySize>(), reader.read_array<kKeySize>(),
                       reader.read_array<kKeySize>()};
   return reader.is_complete() ? std::optional(keys) : std::nullopt;
+}
+
+Bytes encode_pool_key_request(const PoolKeyRequest& request) {
+  Bytes encoded(kMaxCertificateSize + sizeof(VersionRange));
+  ByteWriter writer(encoded);
+  encode_certificate(request.certificate, writer);
+  write_version_range(request.versions, writer);
+  encoded.resize(writer.get_size());
+  return encoded;
+}
+
+std::optional<PoolKeyRequest> decode_pool_key_request(ByteView encoded) {
+  ByteReader reader(encoded);
+  // Only version 1 has no range.
+  const PoolKeyRequest request{
+      decode_certificate(reader).value_or(Certificate{}),
+      reader.is_complete() ? VersionRange{1, 1} : read_version_range(reader)};
+  skip_extension_fields(reader);
+  return reader.is_valid() ? std::optional(request) : std::nullopt;
+}
+
+Bytes encode_pool_key_response(const PoolKeyResponse& response) {
+  const Bytes keys = response.keys ? encode_pool_keys(*response.keys) : Bytes();
+  Bytes encoded(sizeof(VersionRange) + 1 + keys.size());
+  ByteWriter writer(encoded);
+  write_version_range(response.versions, writer);
+  writer.write_sized_bytes(keys);
+  return encoded;
+}
+
+std::optional<PoolKeyResponse> decode_pool_key_response(ByteView encoded) {
+  ByteReader reader(encoded);
+  const PoolKeyResponse response{read_version_range(reader),
+                                 decode_pool_keys(reader.read_sized_bytes(sizeof(PoolKeys)))};
+  skip_extension_fields(reader);
+  return reader.is_valid() ? std::optional(response) : std::nullopt;
 }
 
 }  // namespace roamlink

@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "crypto/certificate.h"
 #include "crypto/primitives.h"
+#include "wire/version_range.h"
 
 // The keys that a device shares with every server of its pool. Any server derives them from the
 // pool secret with no state; each derivation is one HChaCha20 block. They are the same after every
@@ -32,5 +34,22 @@ struct PoolKeys {
 
 [[nodiscard]] Bytes encode_pool_keys(const PoolKeys& keys);
 [[nodiscard]] std::optional<PoolKeys> decode_pool_keys(ByteView encoded);
+
+/// The payload of the first Noise message of the pool key handshake.
+struct PoolKeyRequest {
+  Certificate certificate;
+  VersionRange versions;  ///< The device's.
+};
+[[nodiscard]] Bytes encode_pool_key_request(const PoolKeyRequest& request);
+[[nodiscard]] std::optional<PoolKeyRequest> decode_pool_key_request(ByteView encoded);
+
+/// The payload of the second Noise message.
+struct PoolKeyResponse {
+  VersionRange versions;  ///< The server's.
+  /// Absent if the two ranges of versions do not overlap, or else if the device is revoked.
+  std::optional<PoolKeys> keys;
+};
+[[nodiscard]] Bytes encode_pool_key_response(const PoolKeyResponse& response);
+[[nodiscard]] std::optional<PoolKeyResponse> decode_pool_key_response(ByteView encoded);
 
 }  // namespace roamlink

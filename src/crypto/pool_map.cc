@@ -52,15 +52,33 @@ PoolMap::PoolMap(PoolMapContents contents, Bytes encoded)
   for (auto server = servers.begin(); server != servers.end(); ++server) {
     const auto first_in_zone =
         server->zone.empty() ? server : std::ranges::find(servers, server->zone, &ServerInfo::zone);
-    placements_.push_back(
-        {.seed = mix_bits(to_underlying(server->id) + 1U),
-         .id = server->id,
-         .zone_index = static_cast<std::uint16_t>(first_in_zone - servers.begin()),
-         .state = server->state == ServerState::kLost ? ServerState::kLeaving : server->state});
+    if (server->state != ServerState::kPending)
+      placements_.push_back(
+          {.seed = mix_bits(to_underlying(server->id) + 1U),
+           .id = server->id,
+           .zone_index = static_cast<std::uint16_t>(first_in_zone - servers.begin()),
+           .state = server->state == ServerState::kLost ? ServerState::kLeaving : server->state});
     for (const SocketAddress& address : server->addresses) {
       relays_.emplace(address.with_port(server->get_port(ServerPort::kRelay)), server->id);
     }
   }
+}
+
+std::uint64_t PoolMap::get_fingerprint() const {
+  return ByteReader(get_encoded().last(sizeof(Signature))).read<std::uint64_t>() | 1;
+}
+
+bool PoolMap::is_successor_of(const PoolMap& earlier) const {
+  const auto is_consistent = [&](const ServerInfo& server) {
+    if (server.id >= earlier.contents_.next_server_id) return true;
+    const ServerInfo* known = earlier.find_server(server.id);
+    return known != nullptr && known->name == server.name &&
+           (known->state != ServerState::kLost || server.state == ServerState::kLost);
+  };
+  return get_epoch() > earlier.get_epoch() &&
+         contents_.next_server_id >= earlier.contents_.next_server_id &&
+         std::ranges::all_of(contents_.servers, is_consistent) &&
+         std::ranges::includes(contents_.revoked_serials, earlier.contents_.revoked_serials);
 }
 
 const ServerInfo* PoolMap::find_server(ServerId id) const {

@@ -20,6 +20,7 @@ inline constexpr std::size_t kHomeServerCount = 3;
 inline constexpr std::size_t kMaxServerCount = 1024;
 inline constexpr std::size_t kMaxServerAddressCount = 8;
 inline constexpr std::size_t kMaxRevokedSerialCount = 100'000;
+inline constexpr std::size_t kMaxPoolMapExtensionSize = 32'768;
 /// An upper bound for an encoded pool map that is within the limits above.
 inline constexpr std::size_t kMaxPoolMapSize = 1 << 20;
 
@@ -28,8 +29,9 @@ enum class ServerPort : std::uint8_t { kRegistry, kRelay, kReplication, kMetrics
 inline constexpr std::uint16_t kServerPortCount = 4;
 
 /// A map with a joining, leaving or lost server describes a membership change in progress. A lost
-/// server is placed like a leaving one, but the operator has declared that it will not return.
-enum class ServerState : std::uint8_t { kActive, kJoining, kLeaving, kLost };
+/// server is placed like a leaving one, but the operator has declared that it will not return. A
+/// pending server becomes joining once it runs; until then no quorum and no recovery waits for it.
+enum class ServerState : std::uint8_t { kActive, kJoining, kLeaving, kLost, kPending };
 
 struct ServerInfo {
   ServerId id{};
@@ -62,6 +64,8 @@ struct PoolMapContents {
   ServerId next_server_id{};
   std::vector<ServerInfo> servers;             ///< In ascending order of id.
   std::vector<std::uint32_t> revoked_serials;  ///< In ascending order.
+  /// The fields that a later release appended. They are kept when the map is signed again.
+  Bytes extension_fields;
 
   friend bool operator==(const PoolMapContents&, const PoolMapContents&) = default;
 };
@@ -83,6 +87,11 @@ class PoolMap {
   [[nodiscard]] const PoolMapContents& get_contents() const { return contents_; }
   [[nodiscard]] std::uint64_t get_epoch() const { return contents_.epoch; }
   [[nodiscard]] const std::vector<ServerInfo>& get_servers() const { return contents_.servers; }
+  /// Distinguishes the maps that two copies of a fleet directory signed for one epoch. Never 0.
+  [[nodiscard]] std::uint64_t get_fingerprint() const;
+  /// Returns whether this map has a higher epoch than `earlier` and undoes none of its permanent
+  /// changes: a revocation, the assignment of a server id, or the loss or removal of a server.
+  [[nodiscard]] bool is_successor_of(const PoolMap& earlier) const;
   /// Returns null if the map has no such server.
   [[nodiscard]] const ServerInfo* find_server(ServerId id) const;
   [[nodiscard]] const ServerInfo* find_server(std::string_view name) const;
@@ -94,8 +103,9 @@ class PoolMap {
     return is_revoked(certificate.serial);
   }
 
-  /// Selects among the servers that are not joining, by rendezvous hashing, in distinct zones as
-  /// far as the pool has them. Takes time linear in the server count and does not allocate.
+  /// Selects among the servers that are neither pending nor joining, by rendezvous hashing, in
+  /// distinct zones as far as the pool has them. Takes time linear in the server count and does not
+  /// allocate.
   [[nodiscard]] HomeServers get_home_servers(DeviceId device) const;
   /// Selects among the active and joining servers: the result after the membership change.
   [[nodiscard]] HomeServers get_next_home_servers(DeviceId device) const;

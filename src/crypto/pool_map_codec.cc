@@ -17,7 +17,8 @@ constexpr std::size_t kMaxHeaderSize = 32;
 constexpr std::size_t kMaxEncodedServerSize = 600;
 constexpr std::size_t kMaxEncodedSerialSize = 4;
 static_assert(kMaxHeaderSize + kMaxServerCount * kMaxEncodedServerSize +
-                  kMaxRevokedSerialCount * kMaxEncodedSerialSize + sizeof(Signature) <=
+                  kMaxRevokedSerialCount * kMaxEncodedSerialSize + kMaxPoolMapExtensionSize +
+                  sizeof(Signature) <=
               kMaxPoolMapSize);
 
 template <typename... Arguments>
@@ -34,7 +35,7 @@ Result<void> validate_server(const ServerInfo& server) {
   }
   constexpr unsigned kMaxBasePort = UINT16_MAX - (kServerPortCount - 1);
   if (server.addresses.empty() || server.addresses.size() > kMaxServerAddressCount ||
-      server.host.size() > kMaxHostSize || server.state > ServerState::kLost) {
+      server.host.size() > kMaxHostSize || server.state > ServerState::kPending) {
     return make_invalid_error(
         "server '{}' needs 1 to {} addresses, a host of at most {} bytes and a known state",
         server.name, kMaxServerAddressCount, kMaxHostSize);
@@ -128,10 +129,14 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
           contents.revoked_serials.end()) {
     return make_invalid_error("server ids and revoked serials must be strictly ascending");
   }
+  if (contents.extension_fields.size() > kMaxPoolMapExtensionSize) {
+    return make_invalid_error("the extension fields exceed {} bytes", kMaxPoolMapExtensionSize);
+  }
   const auto count_servers = [&](ServerState state) {
     return std::ranges::count(servers, state, &ServerInfo::state);
   };
-  if (count_servers(ServerState::kJoining) == std::ssize(servers) ||
+  if (count_servers(ServerState::kJoining) + count_servers(ServerState::kPending) ==
+          std::ssize(servers) ||
       count_servers(ServerState::kActive) + count_servers(ServerState::kJoining) == 0) {
     return make_invalid_error("a pool needs a server before and after a membership change");
   }
@@ -140,7 +145,8 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
 
 Bytes encode_pool_map_contents(const PoolMapContents& contents) {
   Bytes encoded(kMaxHeaderSize + contents.servers.size() * kMaxEncodedServerSize +
-                contents.revoked_serials.size() * kMaxEncodedSerialSize);
+                contents.revoked_serials.size() * kMaxEncodedSerialSize +
+                contents.extension_fields.size());
   ByteWriter writer(encoded);
   writer.write(kPoolMapVersion);
   writer.write(contents.epoch);
@@ -149,6 +155,7 @@ Bytes encode_pool_map_contents(const PoolMapContents& contents) {
   for (const ServerInfo& server : contents.servers) encode_server(server, writer);
   writer.write(contents.revoked_serials.size(), 4);
   for (const std::uint32_t serial : contents.revoked_serials) writer.write(serial);
+  writer.write_bytes(contents.extension_fields);
   encoded.resize(writer.get_size());
   return encoded;
 }
@@ -170,7 +177,10 @@ Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
   for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
     contents.revoked_serials.push_back(reader.read<std::uint32_t>());
   }
-  if (!reader.is_complete()) return make_error(ErrorCode::kCorruptData, "malformed pool map");
+  // This release knows no extension field, and no defect in them may cost it the revocations.
+  const ByteView extension_fields = reader.read_remaining();
+  contents.extension_fields.assign(extension_fields.begin(), extension_fields.end());
+  if (!reader.is_valid()) return make_error(ErrorCode::kCorruptData, "malformed pool map");
   if (const auto result = validate_pool_map_contents(contents); !result) {
     return make_error(ErrorCode::kCorruptData, "invalid pool map: " + result.error().message);
   }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "crypto/primitives.h"
 #include "crypto/replay_window.h"
@@ -24,21 +25,30 @@ class NonceSequence {
   explicit NonceSequence(RandomSource& random);
 
   AeadNonce generate_nonce() { return {next_.domain, next_.counter++}; }
+  [[nodiscard]] std::uint64_t get_next_counter() const { return next_.counter; }
 
  private:
   AeadNonce next_;
 };
 
-/// Rejects repeated nonces of one sender's current NonceSequence. A nonce of another sequence
-/// starts a new window, so the messages must also be idempotent.
+/// Rejects repeated nonces of one sender, whose every start has another NonceSequence. The latest
+/// sequence has a window for reordering; the others accept only counters above their highest.
 class NonceWindow {
  public:
+  /// Past this count of sequences, the one that has been inactive for longest is forgotten.
+  static constexpr std::size_t kMaxInactiveSequenceCount = 255;
+
   /// Records `nonce`, whose datagram was authenticated. Returns false if it is a replay.
   [[nodiscard]] bool accept_nonce(AeadNonce nonce);
 
  private:
+  /// Makes the sequence of `nonce` the latest. Returns false if `nonce` is a replay.
+  [[nodiscard]] bool switch_sequence(AeadNonce nonce);
+
   std::optional<AeadNonce> base_;
+  std::uint64_t next_counter_ = 0;  ///< One above the highest of the latest sequence.
   ReplayWindow window_;
+  std::vector<AeadNonce> inactive_sequences_;  ///< Their next nonces, oldest first.
 };
 
 /// Builds one sealed datagram: write the prefix, call `begin_plaintext`, write it, and seal.

@@ -137,7 +137,6 @@ void BeaconClient::send_beacon(const Route& route, Beacon beacon) {
 void BeaconClient::record_traffic(Link& link, const Beacon& beacon, TimePoint now) {
   // The budgets never go into debt, so this device keeps a chance however many others send.
   (void)link.multicast_budget.try_consume(1, now);
-  if (beacon.kind == BeaconKind::kAnnouncement) (void)link.periodic_budget.try_consume(1, now);
   if (beacon.kind == BeaconKind::kUplinkSolicitation) link.solicitation_time = now;
   if (now - link.census_time > kCensusInterval) {
     link.census.reset();
@@ -147,6 +146,16 @@ void BeaconClient::record_traffic(Link& link, const Beacon& beacon, TimePoint no
   if (beacon.certificate.size() >= sizeof(Signature)) {
     link.census.set(beacon.certificate.last(sizeof(Signature)).front());
   }
+}
+
+void BeaconClient::charge_announcement(Link& link, const Certificate& certificate, TimePoint now) {
+  if (now - link.charge_time > kAnnouncementInterval / 2) {
+    link.charged_devices.reset();
+    link.charge_time = now;
+  }
+  const std::size_t hash = certificate.signature.front();
+  if (!link.charged_devices.test(hash)) (void)link.periodic_budget.try_consume(1, now);
+  link.charged_devices.set(hash);
 }
 
 bool BeaconClient::should_answer(const Link& link, const Beacon& beacon) {
@@ -179,6 +188,7 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   }
   std::optional<Certificate> certificate = context_.verify_device_certificate(beacon.certificate);
   if (!certificate) return false;
+  if (beacon.kind == BeaconKind::kAnnouncement) charge_announcement(*link, *certificate, now);
   if (is_answered) {
     send_beacon(route, {.uplinks = link->uplinks});
   } else if (beacon.pool_map_epoch < epoch) {

@@ -57,6 +57,10 @@ class BeaconClient {
     /// Hashes of the devices heard since `census_time`, as an estimate of their number.
     std::bitset<256> census;
     TimePoint census_time = kDistantPast;
+    /// Hashes of the devices whose announcements have been charged to `periodic_budget` since
+    /// `charge_time`.
+    std::bitset<256> charged_devices;
+    TimePoint charge_time = kDistantPast;
   };
 
   [[nodiscard]] Link* find_link(LinkId id);
@@ -66,6 +70,8 @@ class BeaconClient {
   void multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family, TimePoint now);
   void send_beacon(const Route& route, Beacon beacon);
   static void record_traffic(Link& link, const Beacon& beacon, TimePoint now);
+  /// Charges each device once per interval, so that no single one can silence the others.
+  static void charge_announcement(Link& link, const Certificate& certificate, TimePoint now);
   [[nodiscard]] bool should_answer(const Link& link, const Beacon& beacon);
 
   DirectoryContext& context_;

@@ -231,6 +231,12 @@ const PoolMap& DirectoryClient::get_pool_map() const {
   return implementation_->registry_.get_pool_map();
 }
 
+bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }
+
+std::string_view DirectoryClient::get_pool_error() const {
+  return implementation_->registry_.get_pool_error();
+}
+
 bool DirectoryClient::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
   return implementation_->handle_datagram(route, datagram, now);
 }

@@ -57,6 +57,7 @@ struct RecordAcknowledged {
 struct LookupCompleted {
   DeviceId peer{};
   Result<DirectoryRecord> record;  ///< kNotFound or kUnavailable on failure.
+  bool is_peer_revoked = false;    ///< With kNotFound: the peer last registered a revoked key.
 };
 /// A verified, unrevoked certificate from a home server, a lookup or a beacon.
 struct CertificateFound {
@@ -70,13 +71,16 @@ struct BindingEnded {
   RelayBinding binding;
 };
 struct PoolMapChanged {};
+/// `is_revoked()` has become true.
+struct DeviceRevoked {};
 
 }  // namespace directory_event
 
 using DirectoryEvent =
     std::variant<directory_event::ReachabilityChanged, directory_event::RecordAcknowledged,
                  directory_event::LookupCompleted, directory_event::CertificateFound,
-                 directory_event::BindingEnded, directory_event::PoolMapChanged>;
+                 directory_event::BindingEnded, directory_event::PoolMapChanged,
+                 directory_event::DeviceRevoked>;
 
 /// A device's client of the pool and of local discovery. Composes the registry client, the relay
 /// bindings and the beacons. Performs no I/O and reads no clock.
@@ -134,6 +138,11 @@ class DirectoryClient {
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
   [[nodiscard]] const PoolMap& get_pool_map() const;
+  /// Returns whether a server or the pool map has said that this device is revoked.
+  [[nodiscard]] bool is_revoked() const;
+  /// Returns why the device cannot use the pool or its newest map until an operator acts: a
+  /// revocation, or an unsupported version. Empty if there is no such reason.
+  [[nodiscard]] std::string_view get_pool_error() const;
 
   /// Processes a datagram of DatagramProtocol::kLocal, kRegistry or kRelay. Returns whether it was
   /// an authentic message about one of this device's bindings.

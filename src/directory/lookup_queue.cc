@@ -13,32 +13,58 @@ constexpr Duration kQuorumTimeout = 1s;
 /// Allows a handshake and a few retries over a geostationary link.
 constexpr Duration kLookupTimeout = 4s;
 
+LookupQueue::Lookup* find_lookup(auto& lookups, DeviceId peer) {
+  const auto lookup = std::ranges::find(lookups, peer, &LookupQueue::Lookup::peer);
+  return lookup == lookups.end() ? nullptr : &*lookup;
+}
+
+/// Returns whether a request that was sent after the start of `waiter` may still be answered.
+bool has_request(const RetryState& retry, const LookupQueue::Waiter& waiter) {
+  return !retry.attempts.empty() && retry.attempts.back().request_id >= waiter.first_request_id;
+}
+
 }  // namespace
 
 void LookupQueue::start_lookup(DeviceId peer, TimePoint now) {
-  waiting_lookups_.push_back({.peer = peer, .start_time = now, .retry = {.is_lookup = true}});
+  Lookup* lookup = find_lookup(active_lookups_, peer);
+  if (lookup == nullptr) lookup = find_lookup(waiting_lookups_, peer);
+  if (lookup == nullptr) lookup = &waiting_lookups_.emplace_back(Lookup{.peer = peer});
+  lookup->waiters.push_back({now, channel_.nonces.get_next_counter()});
   activate_lookups();
 }
 
-void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, TimePoint send_time) {
+void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, RequestAttempt attempt,
+                               TimePoint now) {
   using enum RegistryReplyStatus;
+  const std::span answered_waiters(
+      lookup.waiters.begin(),
+      std::ranges::upper_bound(lookup.waiters, attempt.request_id, {}, &Waiter::first_request_id));
+  if (answered_waiters.empty()) return;
   const bool has_record = (reply.status == kRecord || reply.status == kStaleRecord) &&
                           accept_certificate(lookup.peer, reply);
   DirectoryRecord record{.version = reply.version,
                          .is_stale = reply.status == kStaleRecord,
                          .content = Bytes(reply.content.begin(), reply.content.end())};
-  if (reply.status == kRecord && has_record) {
-    finish_lookup(lookup, std::move(record));
-  } else if (reply.status == kRecord || reply.status == kNotFound) {
-    finish_lookup(lookup, make_error(ErrorCode::kNotFound,
-                                     "the peer has never registered, or it was revoked"));
-  } else if (reply.status == kStaleRecord || reply.status == kUnavailable) {
-    lookup.was_refused = true;
+  if (reply.status == kStaleRecord || reply.status == kUnavailable) {
+    for (Waiter& waiter : answered_waiters) waiter.was_refused = true;
     if (has_record && (!lookup.stale_record || lookup.stale_record->version < record.version)) {
       lookup.stale_record = std::move(record);
-      lookup.stale_origin_time = send_time - reply.age;
+      lookup.stale_origin_time = attempt.send_time - reply.age;
     }
+    return;
   }
+  if (reply.status != kRecord && reply.status != kNotFound && reply.status != kPeerRevoked) return;
+  answer_time_ = now;
+  lookup.stale_record.reset();
+  // The remaining waiters start with fresh retries; requests in flight can still answer them.
+  lookup.retry = {.is_lookup = true, .attempts = std::move(lookup.retry.attempts)};
+  if (has_record) return finish_waiters(lookup, answered_waiters.size(), record);
+  const bool is_peer_revoked = reply.status == kPeerRevoked;
+  finish_waiters(lookup, answered_waiters.size(),
+                 make_error(ErrorCode::kNotFound,
+                            is_peer_revoked ? "the peer was revoked"
+                                            : "the peer has never registered, or it was revoked"),
+                 is_peer_revoked);
 }
 
 bool LookupQueue::accept_certificate(DeviceId peer, const RegistryReply& reply) {
@@ -53,22 +79,36 @@ bool LookupQueue::accept_certificate(DeviceId peer, const RegistryReply& reply) 
 }
 
 void LookupQueue::fail_lookups(const Error& error) {
-  while (!active_lookups_.empty()) finish_lookup(active_lookups_.front(), tl::unexpected(error));
+  while (!active_lookups_.empty()) {
+    Lookup& lookup = active_lookups_.front();
+    finish_waiters(lookup, lookup.waiters.size(), tl::unexpected(error));
+  }
 }
 
 void LookupQueue::advance(TimePoint now) {
   for (std::size_t index = 0; index < active_lookups_.size();) {
     Lookup& lookup = active_lookups_[index];
     if (now >= get_deadline(lookup)) {
-      expire_lookup(lookup, now);
+      expire_oldest_waiter(lookup, now);
       continue;
     }
-    if (channel_.keys && now >= lookup.retry.timeout) {
-      channel_.send_request(lookup.retry, channel_.get_home_servers(lookup.peer),
-                            {.kind = RegistryRequestKind::kLookup, .peer = lookup.peer},
-                            /*is_urgent=*/false, now);
-    }
+    if (channel_.keys) send_requests(lookup, now);
     ++index;
+  }
+}
+
+void LookupQueue::send_requests(Lookup& lookup, TimePoint now) {
+  RetryState& retry = lookup.retry;
+  if (now >= retry.timeout) {
+    channel_.send_request(retry, channel_.get_home_servers(lookup.peer),
+                          {.kind = RegistryRequestKind::kLookup, .peer = lookup.peer},
+                          /*is_urgent=*/false, now);
+  }
+  // A new lookup does not inherit the backoff of an older one. Its request leaves at the next
+  // `advance`.
+  if (retry.step == RetryState::Step::kSend && retry.backoff_count > 0 &&
+      !has_request(retry, lookup.waiters.back())) {
+    retry.restart_rotation();
   }
 }
 
@@ -82,35 +122,43 @@ TimePoint LookupQueue::get_next_timeout() const {
 }
 
 TimePoint LookupQueue::get_deadline(const Lookup& lookup) {
-  return lookup.start_time + (lookup.was_refused ? kQuorumTimeout : kLookupTimeout);
+  const Waiter& waiter = lookup.waiters.front();
+  return waiter.start_time + (waiter.was_refused ? kQuorumTimeout : kLookupTimeout);
 }
 
-void LookupQueue::expire_lookup(Lookup& lookup, TimePoint now) {
+void LookupQueue::expire_oldest_waiter(Lookup& lookup, TimePoint now) {
   if (lookup.stale_record) {
     lookup.stale_record->age = now - lookup.stale_origin_time;
-    return finish_lookup(lookup, *std::move(lookup.stale_record));
+    return finish_waiters(lookup, 1, *lookup.stale_record);
   }
-  finish_lookup(lookup, make_error(ErrorCode::kUnavailable,
-                                   lookup.was_refused
-                                       ? "the peer's home servers have no quorum"
-                                       : "none of the peer's home servers answered the lookup"));
+  Error error{ErrorCode::kUnavailable, "none of the peer's home servers answered the lookup"};
+  if (lookup.waiters.front().was_refused) {
+    error.message = "the peer's home servers have no quorum";
+  } else if (!channel_.version_mismatch.empty()) {
+    error = {ErrorCode::kUnsupportedVersion, channel_.version_mismatch};
+  }
+  finish_waiters(lookup, 1, tl::unexpected(error));
 }
 
-void LookupQueue::finish_lookup(Lookup& lookup, Result<DirectoryRecord> record) {
-  channel_.events.emplace_back(directory_event::LookupCompleted{lookup.peer, std::move(record)});
+void LookupQueue::finish_waiters(Lookup& lookup, std::size_t waiter_count,
+                                 const Result<DirectoryRecord>& record, bool is_peer_revoked) {
+  channel_.events.insert(channel_.events.end(), waiter_count,
+                         directory_event::LookupCompleted{lookup.peer, record, is_peer_revoked});
+  lookup.waiters.erase(lookup.waiters.begin(),
+                       lookup.waiters.begin() + static_cast<std::ptrdiff_t>(waiter_count));
+  if (!lookup.waiters.empty()) return;
   active_lookups_.erase(active_lookups_.begin() + (&lookup - active_lookups_.data()));
   activate_lookups();
 }
 
 void LookupQueue::activate_lookups() {
-  for (auto waiting = waiting_lookups_.begin();
-       waiting != waiting_lookups_.end() && active_lookups_.size() < kMaxActiveLookupCount;) {
-    if (std::ranges::find(active_lookups_, waiting->peer, &Lookup::peer) != active_lookups_.end()) {
-      ++waiting;
-      continue;
+  while (!waiting_lookups_.empty() && active_lookups_.size() < kMaxActiveLookupCount) {
+    Lookup& lookup = active_lookups_.emplace_back(std::move(waiting_lookups_.front()));
+    waiting_lookups_.pop_front();
+    // The time in this queue counts towards the timeout only while the pool answers nothing.
+    for (Waiter& waiter : lookup.waiters) {
+      waiter.start_time = std::max(waiter.start_time, answer_time_);
     }
-    active_lookups_.push_back(std::move(*waiting));
-    waiting = waiting_lookups_.erase(waiting);
   }
 }
 

@@ -8,14 +8,21 @@
 
 namespace roamlink {
 
-/// Runs a limited number of lookups at a time, and at most one for each peer, in order of start.
+/// Reads a limited number of peers at a time. Lookups of one peer share their requests, and
+/// complete in order of start.
 class LookupQueue {
  public:
+  /// One call of `start_lookup`.
+  struct Waiter {
+    TimePoint start_time;
+    /// Replies to earlier requests may have been read before `start_time`, and do not count.
+    std::uint64_t first_request_id = 0;
+    bool was_refused = false;
+  };
   struct Lookup {
     DeviceId peer{};
-    TimePoint start_time;
-    RetryState retry;
-    bool was_refused = false;
+    std::vector<Waiter> waiters;  ///< Oldest first; never empty.
+    RetryState retry{.is_lookup = true};
     /// The best answer from a minority, and the time from which its age counts.
     std::optional<DirectoryRecord> stale_record;
     TimePoint stale_origin_time;
@@ -25,8 +32,9 @@ class LookupQueue {
 
   void start_lookup(DeviceId peer, TimePoint now);
   [[nodiscard]] std::vector<Lookup>& get_active_lookups() { return active_lookups_; }
-  /// Precondition: `reply` answers an attempt of the active `lookup` that was sent at `send_time`.
-  void handle_reply(Lookup& lookup, const RegistryReply& reply, TimePoint send_time);
+  /// Precondition: `reply` answers `attempt` of the active `lookup`.
+  void handle_reply(Lookup& lookup, const RegistryReply& reply, RequestAttempt attempt,
+                    TimePoint now);
   void fail_lookups(const Error& error);
   /// Ends the lookups that timed out, and sends requests if the channel has keys.
   void advance(TimePoint now);
@@ -36,13 +44,17 @@ class LookupQueue {
   [[nodiscard]] static TimePoint get_deadline(const Lookup& lookup);
   /// Raises CertificateFound if the reply has a trusted certificate of `peer`.
   [[nodiscard]] bool accept_certificate(DeviceId peer, const RegistryReply& reply);
-  void finish_lookup(Lookup& lookup, Result<DirectoryRecord> record);
-  void expire_lookup(Lookup& lookup, TimePoint now);
+  /// Completes the oldest `waiter_count` waiters, and erases `lookup` if it has no other.
+  void finish_waiters(Lookup& lookup, std::size_t waiter_count,
+                      const Result<DirectoryRecord>& record, bool is_peer_revoked = false);
+  void expire_oldest_waiter(Lookup& lookup, TimePoint now);
+  void send_requests(Lookup& lookup, TimePoint now);
   void activate_lookups();
 
   RegistryChannel& channel_;
   std::vector<Lookup> active_lookups_;
   std::list<Lookup> waiting_lookups_;
+  TimePoint answer_time_ = kDistantPast;  ///< Of the last answer from a quorum.
 };
 
 }  // namespace roamlink

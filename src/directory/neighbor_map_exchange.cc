@@ -1,5 +1,7 @@
 #include "directory/neighbor_map_exchange.h"
 
+#include <algorithm>
+
 namespace roamlink {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr double kChunkBurstCount = 25;
 constexpr Duration kRetryInterval = 200ms;
 // The next beacon with a newer epoch starts another download.
 constexpr unsigned kMaxAttemptCount = 10;
+constexpr Duration kTurnDuration = 1s;
+constexpr std::size_t kMaxSourceCount = 8;
 
 }  // namespace
 
@@ -18,14 +22,35 @@ NeighborMapExchange::NeighborMapExchange(DirectoryContext& context)
 
 void NeighborMapExchange::handle_neighbor_epoch(const Route& route, std::uint64_t epoch,
                                                 TimePoint now) {
-  if (source_ || epoch <= context_.get_pool_map().get_epoch()) return;
-  source_ = Source{route, epoch};
-  send_request(*source_, now);
+  if (epoch <= context_.get_pool_map().get_epoch() ||
+      std::ranges::find(sources_, route, &Source::route) != sources_.end()) {
+    return;
+  }
+  if (sources_.size() == kMaxSourceCount) remove_slowest_source();
+  if (sources_.size() == kMaxSourceCount) return;
+  sources_.push_back({route, epoch});
+  if (sources_.size() == 1) start_turn(now);
 }
 
-void NeighborMapExchange::send_request(Source& source, TimePoint now) {
-  ++source.attempt_count;
-  source.retry_time = now + kRetryInterval;
+void NeighborMapExchange::remove_slowest_source() {
+  const auto slowest =
+      std::ranges::min_element(sources_.begin() + 1, sources_.end(), {}, [](const Source& source) {
+        return source.turn_count == 0 ? UINT64_MAX
+                                      : source.download.get_offset() / source.turn_count;
+      });
+  if (slowest->turn_count > 0) sources_.erase(slowest);
+}
+
+void NeighborMapExchange::start_turn(TimePoint now) {
+  ++sources_.front().turn_count;
+  turn_end_ = now + kTurnDuration;
+  send_request(now);
+}
+
+void NeighborMapExchange::send_request(TimePoint now) {
+  Source& source = sources_.front();
+  ++source.unanswered_count;
+  retry_time_ = now + kRetryInterval;
   context_.send_local_message(source.route, PoolMapRequest{source.download.get_offset()});
 }
 
@@ -43,28 +68,33 @@ void NeighborMapExchange::handle_request(const Route& route, const PoolMapReques
 std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
                                                           const PoolMapResponse& response,
                                                           TimePoint now) {
-  if (!source_ || route != source_->route ||
-      !source_->download.add_chunk(response.epoch, response.chunk)) {
+  const auto source = std::ranges::find(sources_, route, &Source::route);
+  if (source == sources_.end() || !source->download.add_chunk(response.epoch, response.chunk)) {
     return std::nullopt;
   }
-  std::optional<Bytes> encoded = source_->download.take_encoded_map();
+  source->unanswered_count = 0;
+  const bool has_turn = source == sources_.begin();
+  std::optional<Bytes> encoded = source->download.take_encoded_map();
   if (encoded) {
-    source_.reset();
-  } else {
-    source_->attempt_count = 0;
-    send_request(*source_, now);
+    // The next `advance` ends the turn, after the caller has had its chance to adopt the map.
+    source->epoch = 0;
+    if (has_turn) turn_end_ = now;
+  } else if (has_turn) {
+    send_request(now);
   }
   return encoded;
 }
 
 void NeighborMapExchange::advance(TimePoint now) {
-  if (!source_ || now < source_->retry_time) return;
-  if (source_->attempt_count == kMaxAttemptCount ||
-      source_->epoch <= context_.get_pool_map().get_epoch()) {
-    source_.reset();
-  } else {
-    send_request(*source_, now);
-  }
+  if (now < get_next_timeout()) return;
+  const auto is_finished = [&](const Source& source) {
+    return source.unanswered_count >= kMaxAttemptCount ||
+           source.epoch <= context_.get_pool_map().get_epoch();
+  };
+  if (now < turn_end_ && !is_finished(sources_.front())) return send_request(now);
+  std::ranges::rotate(sources_, sources_.begin() + 1);
+  std::erase_if(sources_, is_finished);
+  if (!sources_.empty()) start_turn(now);
 }
 
 }  // namespace roamlink

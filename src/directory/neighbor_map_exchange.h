@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/token_bucket.h"
 #include "crypto/pool_map_download.h"
 #include "directory/directory_context.h"
@@ -7,13 +9,14 @@
 namespace roamlink {
 
 /// Copies the signed pool map between neighbors, so that revocations reach devices that have no
-/// route to the pool. Downloads from one neighbor at a time.
+/// route to the pool. Nothing proves that a neighbor will deliver the map that it announces, so the
+/// sources take turns, each with a download of its own.
 class NeighborMapExchange {
  public:
   /// `context` must outlive this object.
   explicit NeighborMapExchange(DirectoryContext& context);
 
-  /// Starts a download if the unrevoked neighbor at `route` has a newer map.
+  /// Makes the neighbor at `route` a source if it has a newer map.
   void handle_neighbor_epoch(const Route& route, std::uint64_t epoch, TimePoint now);
   void handle_request(const Route& route, const PoolMapRequest& request, TimePoint now);
   /// Returns the encoded map, unverified, when it is complete.
@@ -23,7 +26,7 @@ class NeighborMapExchange {
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return source_ ? source_->retry_time : kNever;
+    return sources_.empty() ? kNever : std::min(retry_time_, turn_end_);
   }
 
  private:
@@ -31,14 +34,19 @@ class NeighborMapExchange {
     Route route;
     std::uint64_t epoch = 0;
     PoolMapDownload download;
-    TimePoint retry_time = kNever;
-    unsigned attempt_count = 0;
+    unsigned turn_count = 0;
+    unsigned unanswered_count = 0;
   };
 
-  void send_request(Source& source, TimePoint now);
+  /// Removes the source that has delivered least per turn, if any has had one.
+  void remove_slowest_source();
+  void start_turn(TimePoint now);
+  void send_request(TimePoint now);
 
   DirectoryContext& context_;
-  std::optional<Source> source_;
+  std::vector<Source> sources_;  ///< In the order of their turns, from the current one.
+  TimePoint turn_end_ = kDistantPast;
+  TimePoint retry_time_ = kNever;
   TokenBucket response_budget_;
 };
 

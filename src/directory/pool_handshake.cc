@@ -56,9 +56,10 @@ std::optional<PoolHandshake::Completion> PoolHandshake::handle_reply(
   const std::optional<NoiseInitiator>& initiator = handshakes_[attempt->server->id].initiator;
   const auto completion =
       initiator ? initiator->read_response(datagram.noise_message) : std::nullopt;
-  if (!completion) return std::nullopt;
-  channel_.scheduler.record_success(retry_, *attempt, now);
-  return Completion{decode_pool_keys(completion->payload)};
+  const auto response = completion ? decode_pool_key_response(completion->payload) : std::nullopt;
+  if (!response) return std::nullopt;
+  if (response->keys) channel_.scheduler.record_success(retry_, *attempt, now);
+  return Completion{attempt->server, *response};
 }
 
 void PoolHandshake::send_request(const RequestAttempt& attempt) {
@@ -66,8 +67,8 @@ void PoolHandshake::send_request(const RequestAttempt& attempt) {
   if (!handshake.initiator) {
     handshake.initiator = NoiseInitiator::start_handshake(
         channel_.identity.get_key_pair(), attempt.server->public_key,
-        as_byte_view(kPoolHandshakePrologue), encode_certificate(channel_.identity.certificate),
-        random_);
+        as_byte_view(kPoolHandshakePrologue),
+        encode_pool_key_request({channel_.identity.certificate}), random_);
     if (!handshake.initiator) return;
   }
   channel_.sink.send_datagram(

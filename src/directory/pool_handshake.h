@@ -17,7 +17,8 @@ void store_pool_keys(StateCache& cache, const Certificate& certificate, const Po
 class PoolHandshake {
  public:
   struct Completion {
-    std::optional<PoolKeys> keys;  ///< Absent if the device is revoked.
+    const ServerInfo* server = nullptr;
+    PoolKeyResponse response;
   };
 
   PoolHandshake(RegistryChannel& channel, RandomSource& random)

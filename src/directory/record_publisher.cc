@@ -18,11 +18,12 @@ void RecordPublisher::publish_record(ByteView content, bool has_path) {
 void RecordPublisher::enter_phase(Phase phase) {
   phase_ = phase;
   sends_certificate_ = phase == Phase::kClaimingGeneration;
+  if (sends_certificate_) ByteWriter(claim_).write(channel_.nonces.get_next_counter());
   retry_ = {};
 }
 
 void RecordPublisher::start_update() {
-  if (++version_ % kVersionsPerGeneration == 0) return enter_phase(Phase::kClaimingGeneration);
+  if (is_generation_claim(++version_)) return enter_phase(Phase::kClaimingGeneration);
   if (phase_ != Phase::kPublishing) return enter_phase(Phase::kPublishing);
   retry_.attempts.clear();
   // New content is no reason to think that an overloaded or unreachable pool has recovered.
@@ -54,12 +55,12 @@ void RecordPublisher::advance(TimePoint now) {
   if (phase_ == Phase::kIdle || now < retry_.timeout) return;
   const Bytes certificate =
       sends_certificate_ ? encode_certificate(channel_.identity.certificate) : Bytes();
-  const RegistryRequest request{.kind = phase_ == Phase::kReadingVersion
-                                            ? RegistryRequestKind::kReadVersion
-                                            : RegistryRequestKind::kUpdate,
-                                .version = version_,
-                                .certificate = certificate,
-                                .content = phase_ == Phase::kPublishing ? content_ : ByteView()};
+  const RegistryRequest request{
+      .kind = phase_ == Phase::kReadingVersion ? RegistryRequestKind::kReadVersion
+                                               : RegistryRequestKind::kUpdate,
+      .version = version_,
+      .certificate = certificate,
+      .content = phase_ == Phase::kPublishing ? ByteView(content_) : claim_};
   channel_.send_request(retry_, channel_.get_home_servers(channel_.identity.device_id), request,
                         is_urgent_, now);
 }

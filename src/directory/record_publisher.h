@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "directory/registry_channel.h"
@@ -8,9 +9,10 @@ namespace roamlink {
 
 /// Writes the device's record, with one request in flight.
 ///
-/// The device stores no version. It reads the pool's, writes an empty record in the next
-/// generation, and publishes content only after that is acknowledged. So no version ever names two
-/// contents, even if an update of an earlier start is still in the network.
+/// The device stores no version. It reads the pool's, claims the next generation, and publishes
+/// content only after that is acknowledged. A replica votes for only one of two different claims,
+/// so no version names two contents, even if an update of an earlier start is still in the network
+/// or a copy of the device starts at the same time.
 class RecordPublisher {
  public:
   explicit RecordPublisher(RegistryChannel& channel) : channel_(channel) {}
@@ -35,6 +37,7 @@ class RecordPublisher {
   Phase phase_ = Phase::kIdle;
   std::uint64_t version_ = 0;  ///< Of the latest write; 0 before the first.
   Bytes content_;
+  std::array<std::uint8_t, sizeof(std::uint64_t)> claim_{};  ///< Unique to this start.
   bool is_urgent_ = false;
   bool sends_certificate_ = false;
   RetryState retry_;

@@ -17,7 +17,8 @@ RegistryChannel::Servers RegistryChannel::get_all_servers() const {
   const Servers homes = get_home_servers(identity.device_id);
   Servers servers = homes;
   for (const ServerInfo& server : pool_map->get_servers()) {
-    if (server.state != ServerState::kLost && !absl::c_linear_search(homes, &server)) {
+    if (server.state != ServerState::kLost && server.state != ServerState::kPending &&
+        !absl::c_linear_search(homes, &server)) {
       servers.push_back(&server);
     }
   }

@@ -23,10 +23,12 @@ struct RegistryChannel {
   NonceSequence nonces;
   std::optional<PoolKeys> keys;
   std::vector<RegistryEvent> events;
+  /// Set by a server with no common wire version, and cleared by any successful request.
+  std::string version_mismatch;
 
   /// Returns the home servers of `device` that are not lost.
   [[nodiscard]] Servers get_home_servers(DeviceId device) const;
-  /// Returns this device's home servers, followed by all others that are not lost.
+  /// Returns this device's home servers, followed by all others that are neither lost nor pending.
   [[nodiscard]] Servers get_all_servers() const;
   /// Sends the attempts of `request` that are due. Precondition: `keys` has a value.
   void send_request(RetryState& state, const Servers& servers, const RegistryRequest& request,

@@ -11,7 +11,8 @@
 namespace roamlink {
 namespace {
 
-constexpr std::string_view kPoolMapCacheKey = "pool-map";
+constexpr std::string_view kRevokedMessage =
+    "this device's certificate was revoked; enroll it again";
 /// After this many unanswered datagrams of an update, its home servers may all have been replaced,
 /// so the device asks the other servers for a newer map.
 constexpr unsigned kMapProbeDatagramCount = 9;
@@ -28,7 +29,8 @@ std::shared_ptr<const PoolMap> load_newest_pool_map(const DeviceIdentity& identi
 
 bool is_progress(RegistryReplyStatus status) {
   using enum RegistryReplyStatus;
-  return status == kVersion || status == kRecord || status == kNotFound || status == kPoolMapChunk;
+  return status == kVersion || status == kRecord || status == kNotFound || status == kPeerRevoked ||
+         status == kPoolMapChunk;
 }
 
 }  // namespace
@@ -51,6 +53,7 @@ class RegistryClient::Implementation {
                  .keys = load_pool_keys(cache, identity_->certificate)},
         publisher_(channel_),
         lookups_(channel_) {
+    is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
   }
 
@@ -74,13 +77,18 @@ class RegistryClient::Implementation {
 
   bool adopt_pool_map(ByteView encoded, TimePoint now) {
     auto map = PoolMap::decode(encoded, identity_->authority_key);
+    if (!map && map.error().code == ErrorCode::kUnsupportedVersion) {
+      map_error_ = "this device cannot learn new revocations: " + map.error().message;
+    }
     if (!map || (*map)->get_epoch() <= channel_.pool_map->get_epoch()) return false;
+    map_error_.clear();
     // Attempts point into the old map.
     visit_requests([](RetryState& retry) { retry.attempts.clear(); });
     channel_.pool_map = *std::move(map);
     if (channel_.pool_map->get_epoch() >= announced_epoch_) map_request_.reset();
     cache_.store_value(kPoolMapCacheKey, encoded);
     channel_.events.emplace_back(directory_event::PoolMapChanged{});
+    if (channel_.pool_map->is_revoked(identity_->certificate)) record_revocation(now);
     restart_requests(now);
     return true;
   }
@@ -114,6 +122,13 @@ class RegistryClient::Implementation {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   [[nodiscard]] RegistryChannel& get_channel() { return channel_; }
 
+  [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+
+  [[nodiscard]] std::string_view get_pool_error() const {
+    if (is_revoked_) return kRevokedMessage;
+    return map_error_.empty() ? channel_.version_mismatch : map_error_;
+  }
+
   std::optional<RegistryEvent> poll_event() {
     if (event_index_ == channel_.events.size()) return std::nullopt;
     RegistryEvent event = std::move(channel_.events[event_index_++]);
@@ -138,6 +153,12 @@ class RegistryClient::Implementation {
     for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) visit(lookup.retry);
   }
 
+  void record_revocation(TimePoint now) {
+    if (std::exchange(is_revoked_, true)) return;
+    channel_.events.emplace_back(directory_event::DeviceRevoked{});
+    next_timeout_ = std::min(next_timeout_, now);
+  }
+
   /// Sends at the next `advance`, so that several links added together cause one datagram.
   void restart_requests(TimePoint now) {
     visit_requests([&](RetryState& retry) {
@@ -149,8 +170,7 @@ class RegistryClient::Implementation {
   void run_requests(TimePoint now) {
     next_timeout_ = kNever;
     if (is_revoked_) {
-      return lookups_.fail_lookups(
-          {ErrorCode::kPermissionDenied, "this device's certificate was revoked; enroll it again"});
+      return lookups_.fail_lookups({ErrorCode::kPermissionDenied, std::string(kRevokedMessage)});
     }
     lookups_.advance(now);
     next_timeout_ = lookups_.get_next_timeout();
@@ -194,11 +214,20 @@ class RegistryClient::Implementation {
     if (datagram.type == RegistryDatagramType::kCookie) return handshake_->handle_cookie(datagram);
     const auto completion = handshake_->handle_reply(datagram, now);
     if (!completion) return false;
+    const auto& [versions, keys] = completion->response;
+    if (!versions.overlaps(kSupportedVersions)) {
+      // The handshake continues: another server may match, or this one after an upgrade.
+      channel_.version_mismatch =
+          describe_version_mismatch("server", completion->server->name, versions);
+      return true;
+    }
+    channel_.version_mismatch.clear();
     handshake_.reset();
-    is_revoked_ = !completion->keys;
-    if (completion->keys && !channel_.keys) {
-      channel_.keys = completion->keys;
-      store_pool_keys(cache_, identity_->certificate, *completion->keys);
+    if (!keys) {
+      record_revocation(now);
+    } else if (!channel_.keys) {
+      channel_.keys = keys;
+      store_pool_keys(cache_, identity_->certificate, *keys);
       channel_.events.emplace_back(registry_event::PoolKeysAcquired{});
     }
     return true;
@@ -218,7 +247,7 @@ class RegistryClient::Implementation {
                !dispatch_reply(request_id, *reply, now)) {
       ++drop_counters_.replayed_count;
     } else {
-      is_revoked_ |= reply->status == RegistryReplyStatus::kRevoked;
+      if (reply->status == RegistryReplyStatus::kRevoked) record_revocation(now);
       handle_pool_epoch(reply->epoch, now);
     }
   }
@@ -229,6 +258,10 @@ class RegistryClient::Implementation {
       const RequestAttempt* attempt = retry != nullptr ? retry->find_attempt(request_id) : nullptr;
       if (attempt != nullptr && is_progress(reply.status)) {
         channel_.scheduler.record_success(*retry, *attempt, now);
+        channel_.version_mismatch.clear();
+      } else if (attempt != nullptr && reply.status == RegistryReplyStatus::kUnsupportedVersion) {
+        channel_.version_mismatch =
+            describe_version_mismatch("server", attempt->server->name, reply.versions);
       }
       return attempt;
     };
@@ -242,7 +275,7 @@ class RegistryClient::Implementation {
     }
     for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) {
       if (const RequestAttempt* attempt = match_attempt(&lookup.retry)) {
-        lookups_.handle_reply(lookup, reply, attempt->send_time);
+        lookups_.handle_reply(lookup, reply, *attempt, now);
         return true;
       }
     }
@@ -258,7 +291,8 @@ class RegistryClient::Implementation {
     if (!map_request_->download.add_chunk(reply.epoch, reply.chunk)) return;
     RetryState& retry = map_request_->retry;
     if (const std::optional<Bytes> encoded = map_request_->download.take_encoded_map()) {
-      adopt_pool_map(*encoded, now);
+      // Another download would give the same map of an unknown format.
+      if (!adopt_pool_map(*encoded, now) && !map_error_.empty()) map_request_.reset();
     } else {
       retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
     }
@@ -276,6 +310,7 @@ class RegistryClient::Implementation {
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
   std::uint64_t announced_epoch_ = 0;
+  std::string map_error_;  ///< Why a newer, authentic map could not be read.
   std::size_t event_index_ = 0;
   TimePoint next_timeout_ = kNever;
 };
@@ -324,6 +359,12 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 
 void RegistryClient::start_lookup(DeviceId peer, TimePoint now) {
   implementation_->start_lookup(peer, now);
+}
+
+bool RegistryClient::is_revoked() const { return implementation_->is_revoked(); }
+
+std::string_view RegistryClient::get_pool_error() const {
+  return implementation_->get_pool_error();
 }
 
 void RegistryClient::handle_datagram(const Route& /*route*/, MutableByteView datagram,

@@ -22,7 +22,7 @@ struct PoolKeysAcquired {};
 using RegistryEvent =
     std::variant<registry_event::PoolKeysAcquired, directory_event::RecordAcknowledged,
                  directory_event::LookupCompleted, directory_event::CertificateFound,
-                 directory_event::PoolMapChanged>;
+                 directory_event::PoolMapChanged, directory_event::DeviceRevoked>;
 
 /// A device's client of the registry: the pool key handshake, updates, lookups and new pool maps.
 /// Performs no I/O and reads no clock.
@@ -57,6 +57,8 @@ class RegistryClient {
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
   void start_lookup(DeviceId peer, TimePoint now);
+  [[nodiscard]] bool is_revoked() const;
+  [[nodiscard]] std::string_view get_pool_error() const;
 
   /// Processes a datagram of DatagramProtocol::kRegistry.
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);

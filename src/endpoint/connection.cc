@@ -259,8 +259,11 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
 }
 
 TimePoint Connection::advance_handshake(TimePoint now) {
-  const bool is_unknown =
-      (is_peer_unregistered_ || is_peer_revoked_) && !initiator_->get_peer_serial();
+  // A lookup that is still to come may find the certificate of a replacement.
+  const bool is_revoked =
+      is_peer_revoked_ || ((is_peer_unregistered_ || !context_.paths.links.has_reached_pool()) &&
+                           !initiator_->get_peer_serial() && context_.peers.is_revoked(peer_));
+  const bool is_unknown = (is_peer_unregistered_ || is_revoked) && !initiator_->get_peer_serial();
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
@@ -269,7 +272,7 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     initiator_->use_all_homes();
   }
   if (now >= failure_time) {
-    const CloseReason reason = is_peer_revoked_ ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
+    const CloseReason reason = is_revoked ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
     if (is_unknown) calls_.close_calls(reason);
     release_transfers(is_unknown ? reason : CloseReason::kPeerUnreachable, now);
     // A call that was opened later has its own timeout, and gets a new handshake.
@@ -302,6 +305,9 @@ TimePoint Connection::advance_channel(TimePoint now) {
 }
 
 TimePoint Connection::advance(TimePoint now) {
+  if (context_.paths.directory.is_revoked() && (channel_ || has_sessions())) {
+    close(CloseReason::kRevoked, now);
+  }
   if (!channel_ && !initiator_ && has_sessions()) start_handshake(now);
   TimePoint timeout = kNever;
   if (channel_) {

@@ -155,6 +155,7 @@ bool Device::process_directory_events(TimePoint now) {
                                }
                              }
                            },
+                           [&](const DeviceRevoked&) { update_connections([](Connection&) {}); },
                            [&](const PoolMapChanged&) {
                              close_revoked_connections(now);
                              gateway_.request_review();
@@ -220,7 +221,9 @@ std::optional<Event> Device::poll_event() {
 }
 
 EndpointStatus Device::get_status(TimePoint now) const {
-  EndpointStatus status{.name = keys_.get_identity().certificate.name, .dropped_datagrams = drops_};
+  EndpointStatus status{.name = keys_.get_identity().certificate.name,
+                        .dropped_datagrams = drops_,
+                        .pool_error = std::string(get_pool_error())};
   for (const LocalLink* link : links_.get_links()) {
     status.links.push_back(
         {.id = link->get_id(),

@@ -23,6 +23,7 @@ class Device : private PeerConnector, private GatewayHost {
     return keys_.get_identity().certificate;
   }
   [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
+  [[nodiscard]] std::string_view get_pool_error() const { return directory_.get_pool_error(); }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   /// Refuses a `name` that is invalid or the device's own.
   [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const;

@@ -46,7 +46,15 @@ std::optional<Certificate> PeerDirectory::load_certificate(DeviceId peer) const 
   return is_trusted ? certificate : std::nullopt;
 }
 
+bool PeerDirectory::is_revoked(DeviceId peer) const {
+  if (revoked_peers_.contains(peer)) return true;
+  const std::optional<Bytes> encoded = cache_.load_value(make_certificate_key(peer));
+  const std::optional<Certificate> cached = encoded ? decode_certificate(*encoded) : std::nullopt;
+  return cached && directory_.get_pool_map().is_revoked(*cached);
+}
+
 void PeerDirectory::store_certificate(DeviceId peer, const Certificate& certificate) {
+  revoked_peers_.erase(peer);
   const std::string key = make_certificate_key(peer);
   const Bytes encoded = encode_certificate(certificate);
   if (cache_.load_value(key) != encoded) cache_.store_value(key, encoded);
@@ -106,6 +114,8 @@ Result<PeerRecord> PeerDirectory::describe_record(const DirectoryRecord& record)
 }
 
 void PeerDirectory::handle_lookup(const directory_event::LookupCompleted& completed) {
+  if (completed.is_peer_revoked) revoked_peers_.insert(completed.peer);
+  if (completed.record) revoked_peers_.erase(completed.peer);
   const auto entry = lookups_.find(completed.peer);
   if (entry == lookups_.end()) return;
   PendingLookup lookup = std::move(entry->second.front());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <string>
@@ -22,6 +23,8 @@ class PeerDirectory {
 
   /// Returns the cached certificate of `peer`, if it is still trusted.
   [[nodiscard]] std::optional<Certificate> load_certificate(DeviceId peer) const;
+  /// Returns whether the last certificate of `peer` that the pool or the cache had is revoked.
+  [[nodiscard]] bool is_revoked(DeviceId peer) const;
   void store_certificate(DeviceId peer, const Certificate& certificate);
 
   [[nodiscard]] Result<void> add_address(DeviceId peer, const SocketAddress& address);
@@ -48,6 +51,7 @@ class PeerDirectory {
   EventQueue& events_;
   absl::flat_hash_map<DeviceId, std::vector<SocketAddress>> addresses_;
   absl::flat_hash_map<DeviceId, std::vector<PendingLookup>> lookups_;  ///< Oldest first.
+  absl::flat_hash_set<DeviceId> revoked_peers_;  ///< According to their last lookups.
   std::size_t reported_lookup_count_ = 0;
   std::uint64_t last_lookup_id_ = 0;
 };

@@ -19,7 +19,7 @@ RegistryReply make_record_reply(RegistryReplyStatus status, const RecordView& re
   return {.status = status,
           .version = record.version,
           .certificate = record.certificate,
-          .content = record.content};
+          .content = is_generation_claim(record.version) ? ByteView() : record.content};
 }
 
 }  // namespace
@@ -108,7 +108,7 @@ void Coordinator::handle_message(ServerId voter, const replication::Confirmation
   if (found == operations_.end() || !found->second.record) return;
   Operation& operation = found->second;
   if (operation.kind == RegistryRequestKind::kUpdate &&
-      confirmation.version > operation.record->get_version()) {
+      (confirmation.version > operation.record->get_version() || confirmation.has_other_content)) {
     return finish_operation(found->first, operation, {.status = RegistryReplyStatus::kSuperseded});
   }
   insert_server(operation.durable_voters, voter);
@@ -183,8 +183,9 @@ RegistryReply Coordinator::build_success_reply(const Operation& operation) {
     return {.status = RegistryReplyStatus::kVersion, .version = record.version};
   }
   ++context_.counters.lookup_count;
-  if (!operation.record || context_.pool.get_map()->is_revoked(record.serial)) {
-    return {.status = RegistryReplyStatus::kNotFound};
+  if (!operation.record) return {.status = RegistryReplyStatus::kNotFound};
+  if (context_.pool.get_map()->is_revoked(record.serial)) {
+    return {.status = RegistryReplyStatus::kPeerRevoked};
   }
   return make_record_reply(RegistryReplyStatus::kRecord, record);
 }

@@ -10,19 +10,23 @@
 
 namespace roamlink {
 
+/// Pending servers do not count, because they have no part in the placement.
 [[nodiscard]] bool is_membership_changing(const PoolMapContents& contents);
 
-/// Adds the servers as joining. One that is already joining with the same address is skipped, so
-/// that an interrupted command can be repeated.
-[[nodiscard]] Result<void> mark_servers_joining(const FleetAuthority& authority,
-                                                std::span<const ServerSpec> specs,
-                                                PoolMapContents& contents);
-/// Gives the servers `state`, which is kLeaving or kLost. A joining server holds no record alone,
-/// so it is dropped at once. A lost server stays lost.
+/// Adds the servers as pending. One that is already pending or joining with the same address is
+/// skipped, so that an interrupted command can be repeated.
+[[nodiscard]] Result<void> add_pending_servers(const FleetAuthority& authority,
+                                               std::span<const ServerSpec> specs,
+                                               PoolMapContents& contents);
+[[nodiscard]] bool has_pending_servers(const PoolMapContents& contents);
+/// Makes the pending servers joining. Quorums include them from then on, so they should be running.
+void mark_pending_servers_joining(PoolMapContents& contents);
+/// Gives the servers `state`, which is kLeaving or kLost. A pending or joining server holds no
+/// record alone, so it is dropped at once. A lost server stays lost.
 [[nodiscard]] Result<void> mark_servers_removed(std::span<const std::string> names,
                                                 ServerState state, PoolMapContents& contents);
-/// Returns the map after the change. Precondition: every server of `contents` that is not lost has
-/// reported `is_handoff_complete` in its epoch.
+/// Returns the map after the change. Preconditions: no server is pending, and every server of
+/// `contents` that is not lost has reported `is_handoff_complete` in its epoch.
 [[nodiscard]] PoolMapContents complete_membership_change(PoolMapContents contents);
 
 }  // namespace roamlink

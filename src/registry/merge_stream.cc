@@ -15,6 +15,7 @@ constexpr Duration kRoundInterval = 1s;
 /// Spreads the first rounds, whose replies would otherwise overflow the receive buffer together.
 constexpr Duration kMaxFirstRoundDelay = 10ms;
 constexpr Duration kReplyTimeout = 200ms;
+constexpr std::uint64_t kStalledTimeoutCount = 15;
 /// How long a page may trail the last page of its burst before it counts as lost.
 constexpr Duration kReorderTimeout = 5ms;
 /// A request yields about 50 KB. The initial window fits in a default socket buffer.
@@ -58,7 +59,10 @@ void MergeStream::handle_fetch_end(const replication::FetchEnd& end, TimePoint n
   if (fetch_ids_.empty()) start_fetch_pass(now);
 }
 
+bool MergeStream::is_stalled() const { return timeout_count_ >= kStalledTimeoutCount; }
+
 void MergeStream::handle_timeout(TimePoint now) {
+  if (phase_ != Phase::kIdle) ++timeout_count_;
   if (phase_ == Phase::kListing) {
     request_pages(now);
   } else {
@@ -95,15 +99,18 @@ PageEnd MergeStream::consume_pages() {
     const PageExtent page = unconsumed_pages_.extract(unconsumed_pages_.begin()).mapped();
     // A duplicate must not trigger a request, or each duplicate would start a stream of its own.
     if (page.end_cursor > cursor_ || page.end == PageEnd::kLog) end = std::max(end, page.end);
+    if (page.end_cursor > cursor_) timeout_count_ = 0;
     cursor_ = std::max(cursor_, page.end_cursor);
   }
   return end;
 }
 
 void MergeStream::start_fetch_pass(TimePoint now) {
-  std::erase_if(missing_records_, [&](const replication::ListEntry& entry) {
-    return context_.table.get_version(entry.device) >= entry.version;
-  });
+  const std::size_t fetched_count =
+      std::erase_if(missing_records_, [&](const replication::ListEntry& entry) {
+        return context_.table.get_version(entry.device) >= entry.version;
+      });
+  if (fetched_count > 0 || missing_records_.empty()) timeout_count_ = 0;
   if (missing_records_.empty()) {
     missing_records_.shrink_to_fit();
     phase_ = Phase::kIdle;

@@ -30,6 +30,8 @@ class MergeStream {
 
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
   [[nodiscard]] const std::optional<CompletedRound>& get_last_round() const { return last_round_; }
+  /// Returns whether requests have timed out for about 3 s without any progress.
+  [[nodiscard]] bool is_stalled() const;
   /// Returns whether the first round is complete and its records are durable.
   [[nodiscard]] bool is_merged() const {
     return merge_sequence_ && context_.log.is_durable(*merge_sequence_);
@@ -55,6 +57,8 @@ class MergeStream {
   ServerId peer_;
   Phase phase_ = Phase::kIdle;
   TimePoint timeout_;
+  /// Consecutive. A count rather than a time, so that a pause of this server stalls no stream.
+  std::uint64_t timeout_count_ = 0;
   std::uint64_t round_id_ = 0;
   CompletedRound round_;
   std::uint64_t peer_start_id_ = 0;

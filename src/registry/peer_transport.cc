@@ -3,12 +3,6 @@
 #include <array>
 
 namespace roamlink {
-namespace {
-
-/// Leaves room for IPv6 and a tunnel between zones within an MTU of 1,500.
-constexpr std::size_t kMaxReplicationDatagramSize = 1372;
-
-}  // namespace
 
 PeerTransport::PeerTransport(const PoolView& pool, ServerId sender, DatagramSink& sink,
                              RandomSource& random, DropCounters& drop_counters)
@@ -76,7 +70,9 @@ std::optional<ReplicationHeader> PeerTransport::open_datagram(
   if (!get_peer(header->sender).received_nonces.accept_nonce(*nonce)) {
     return drop_datagram(drop_counters_.replayed_count);
   }
-  if (!decode_replication_messages(*plaintext, messages)) {
+  if (header->wire_version != kWireVersion) {
+    messages.clear();
+  } else if (!decode_replication_messages(*plaintext, messages)) {
     return drop_datagram(drop_counters_.malformed_count);
   }
   return header;

@@ -29,7 +29,8 @@ class PeerTransport {
   void send_reply(const Route& route, ServerId recipient, const ReplicationMessage& message);
 
   /// Decrypts `datagram` in place and fills `messages`, which point into it. Returns nothing, and
-  /// counts the drop, if any part of it is invalid.
+  /// counts the drop, if any part of it is invalid. A datagram of another wire version has no
+  /// messages.
   [[nodiscard]] std::optional<ReplicationHeader> open_datagram(
       MutableByteView datagram, std::vector<ReplicationMessage>& messages);
 

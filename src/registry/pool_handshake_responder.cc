@@ -18,13 +18,10 @@ constexpr Duration kCookiePeriod = 30s;
 
 }  // namespace
 
-PoolHandshakeResponder::PoolHandshakeResponder(const PoolView& pool, DeviceReplySender& replies,
-                                               RandomSource& random, RegistryCounters& counters)
-    : pool_(pool),
+PoolHandshakeResponder::PoolHandshakeResponder(ReplicaContext& context, DeviceReplySender& replies)
+    : context_(context),
       replies_(replies),
-      random_(random),
-      counters_(counters),
-      cookie_key_(generate_random<SymmetricKey>(random)),
+      cookie_key_(generate_random<SymmetricKey>(context.random)),
       total_budget_(kHandshakesPerSecond, kHandshakeBurstCount),
       cookieless_budget_(kCookielessShare * kHandshakesPerSecond,
                          kCookielessShare * kHandshakeBurstCount) {}
@@ -48,28 +45,34 @@ bool PoolHandshakeResponder::handle_request_within_budget(const Route& route,
 
 void PoolHandshakeResponder::handle_request(const Route& route,
                                             const UnsealedRegistryDatagram& request) {
-  const ServerIdentity& identity = pool_.get_identity();
+  const ServerIdentity& identity = context_.pool.get_identity();
   const std::optional<NoiseResponder> responder = NoiseResponder::read_initiation(
       identity.get_key_pair(), as_byte_view(kPoolHandshakePrologue), request.noise_message);
-  const std::optional<Certificate> certificate =
-      responder ? decode_certificate(responder->get_payload()) : std::nullopt;
-  if (!certificate || certificate->public_key != responder->get_remote_static_key() ||
-      certificate->role != CertificateRole::kDevice ||
-      !verify_certificate(*certificate, identity.authority_key)) {
-    ++counters_.dropped_datagrams.unauthenticated_count;
+  const std::optional<PoolKeyRequest> payload =
+      responder ? decode_pool_key_request(responder->get_payload()) : std::nullopt;
+  if (!payload || payload->certificate.public_key != responder->get_remote_static_key() ||
+      payload->certificate.role != CertificateRole::kDevice ||
+      !verify_certificate(payload->certificate, identity.authority_key)) {
+    ++context_.counters.dropped_datagrams.unauthenticated_count;
     return;
   }
-  // An empty payload tells the device that it is revoked.
-  Bytes payload;
-  if (!pool_.get_map()->is_revoked(*certificate)) {
-    ++counters_.handshake_count;
-    payload = encode_pool_keys(derive_pool_keys(identity.pool_secret, certificate->serial,
-                                                compute_device_id(certificate->name)));
+  const auto& [certificate, versions] = *payload;
+  const bool is_revoked = context_.pool.get_map()->is_revoked(certificate);
+  if (!is_revoked) context_.versions.record_device(certificate.serial, versions);
+  PoolKeyResponse response;
+  if (!versions.overlaps(kSupportedVersions)) {
+    context_.versions.record_mismatch("device", certificate.name, versions);
+  } else if (!is_revoked) {
+    ++context_.counters.handshake_count;
+    response.keys = derive_pool_keys(identity.pool_secret, certificate.serial,
+                                     compute_device_id(certificate.name));
   }
-  replies_.send_unsealed(route,
-                         {.type = RegistryDatagramType::kHandshakeReply,
-                          .request_id = request.request_id,
-                          .noise_message = responder->write_response(payload, random_).response});
+  replies_.send_unsealed(
+      route, {.type = RegistryDatagramType::kHandshakeReply,
+              .request_id = request.request_id,
+              .noise_message =
+                  responder->write_response(encode_pool_key_response(response), context_.random)
+                      .response});
 }
 
 std::uint64_t PoolHandshakeResponder::compute_cookie(const SocketAddress& address,

@@ -2,16 +2,15 @@
 
 #include "base/token_bucket.h"
 #include "registry/device_reply_sender.h"
-#include "registry/registry_status.h"
+#include "registry/replica_context.h"
 
 namespace roamlink {
 
-/// Gives the pool keys to devices that hold a valid certificate. Keeps no state per device and
-/// needs no quorum. Handshakes have their own budget, so that they cannot starve updates.
+/// Gives the pool keys to devices that hold a valid certificate. Needs no quorum.
+/// Handshakes have their own budget, so that they cannot starve updates.
 class PoolHandshakeResponder {
  public:
-  PoolHandshakeResponder(const PoolView& pool, DeviceReplySender& replies, RandomSource& random,
-                         RegistryCounters& counters);
+  PoolHandshakeResponder(ReplicaContext& context, DeviceReplySender& replies);
 
   /// Returns false if the budget is exhausted. A request without a valid cookie gets one instead
   /// once such requests have used their share, so forged source addresses cannot take the rest.
@@ -23,10 +22,8 @@ class PoolHandshakeResponder {
  private:
   [[nodiscard]] std::uint64_t compute_cookie(const SocketAddress& address, TimePoint time) const;
 
-  const PoolView& pool_;
+  ReplicaContext& context_;
   DeviceReplySender& replies_;
-  RandomSource& random_;
-  RegistryCounters& counters_;
   SymmetricKey cookie_key_;
   TokenBucket total_budget_;
   TokenBucket cookieless_budget_;

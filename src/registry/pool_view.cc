@@ -56,6 +56,10 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }
 
+bool PoolView::is_merge_source(ServerId server) const {
+  return is_peer(server) && map_->find_server(server)->state != ServerState::kPending;
+}
+
 bool PoolView::may_coordinate(const Placement& placement) const {
   return is_member_ && absl::c_linear_search(placement.old_homes, get_own_id());
 }

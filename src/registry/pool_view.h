@@ -41,6 +41,8 @@ class PoolView {
   [[nodiscard]] bool is_member() const { return is_member_; }
   /// Returns the other servers that are not lost, in ascending order; none for a non-member.
   [[nodiscard]] const std::vector<ServerId>& get_peers() const { return peers_; }
+  /// Returns whether `server` is a peer that may hold records. A pending server is not.
+  [[nodiscard]] bool is_merge_source(ServerId server) const;
   [[nodiscard]] bool is_peer(ServerId server) const;
   [[nodiscard]] Placement compute_placement(DeviceId device) const;
   /// Only an old home coordinates: a voter that loses its disk may fall back to the old map, and

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -28,6 +29,10 @@ class StoredRecord {
             std::nullopt,
             bytes.first(certificate_size_),
             bytes.last(content_size_)};
+  }
+  /// Returns whether this record has `version` and content other than `content`.
+  [[nodiscard]] bool conflicts_with(std::uint64_t version, ByteView content) const {
+    return version == version_ && !std::ranges::equal(content, get_view().content);
   }
   [[nodiscard]] DeviceId get_device() const { return device_; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }

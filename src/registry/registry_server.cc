@@ -29,6 +29,7 @@ class RegistryServer::Implementation {
                  .transport = transport_,
                  .random = random,
                  .counters = counters_,
+                 .versions = versions_,
                  .start_id = generate_random<std::uint64_t>(random) | 1,  // 0 means unknown.
                  .next_request_id = generate_random<std::uint64_t>(random),
                  .votes_before_fsync = options.votes_before_fsync,
@@ -44,6 +45,7 @@ class RegistryServer::Implementation {
                               TimePoint now) {
     if (const ByteView response = stun_.answer_request(datagram, route.remote, now);
         !response.empty()) {
+      ++counters_.stun_response_count;
       client_sink_.send_datagram(route, TrafficClass::kCheck, response);
       return;
     }
@@ -54,17 +56,26 @@ class RegistryServer::Implementation {
   void handle_replication_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
     const std::optional<ReplicationHeader> header = transport_.open_datagram(datagram, messages_);
     if (!header) return;
+    if (header->wire_version != kWireVersion) {
+      const ServerInfo* sender = pool_.get_map()->find_server(header->sender);
+      return versions_.record_mismatch(sender != nullptr ? "server" : "command",
+                                       sender != nullptr ? sender->name : "roamlink",
+                                       {header->wire_version, header->wire_version});
+    }
     input_time_ = std::min(input_time_, now);
     if (auto map = map_exchange_.handle_datagram(route, *header, messages_, now)) {
       adopt_pool_map(std::move(map), now);
     }
     // Votes and merges count only within one epoch.
-    const bool is_from_peer = header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender);
+    const bool is_from_peer =
+        header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender) && log_.is_loaded();
     for (const ReplicationMessage& message : messages_) {
       if (const auto* request = std::get_if<replication::StatusRequest>(&message)) {
         transport_.send_reply(
             route, header->sender,
             replication::StatusReply{request->request_id, encode_registry_status(get_status())});
+      } else if (header->sender == kOperatorId) {
+        answer_operator_read(route, message, now);
       } else if (is_from_peer) {
         dispatch_message(header->sender, message, now);
       }
@@ -96,6 +107,12 @@ class RegistryServer::Implementation {
 
   void adopt_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
     if (map->get_epoch() <= pool_.get_epoch()) return;
+    if (!map->is_successor_of(*pool_.get_map())) {
+      return map_exchange_.refuse_map({map->get_epoch(), map->get_fingerprint(),
+                                       "it undoes a revocation or a change of servers, so an "
+                                       "outdated fleet directory signed it"},
+                                      now);
+    }
     input_time_ = std::min(input_time_, now);
     transport_.flush_messages();
     const bool has_same_servers = map->get_servers() == pool_.get_map()->get_servers();
@@ -104,8 +121,10 @@ class RegistryServer::Implementation {
     if (!has_same_servers) {
       table_.update_placements();
       synchronizer_.restart_merges(has_skipped_epoch, now);
-      epoch_notices_.start_rounds(devices_.list_serials(), now);
     }
+    versions_.remove_revoked_devices(*pool_.get_map());
+    epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
+    epoch_notices_.start_rounds(devices_.list_serials(), now);
     for (const ServerId peer : pool_.get_peers()) {
       transport_.queue_message(peer, replication::EpochNotice{});
     }
@@ -120,16 +139,35 @@ class RegistryServer::Implementation {
   [[nodiscard]] RegistryStatus get_status() const {
     RegistryStatus status{
         .epoch = pool_.get_epoch(),
+        .map_fingerprint = pool_.get_map()->get_fingerprint(),
+        .refused_map = map_exchange_.get_refused_map(),
         .record_count = table_.get_record_count(),
         .unmerged_servers = synchronizer_.get_unmerged_servers(),
+        .unreachable_servers = synchronizer_.get_unreachable_servers(),
         .is_handoff_complete = synchronizer_.is_handoff_complete() && !epoch_notices_.is_active(),
         .storage_error = log_.get_error(),
-        .counters = counters_};
+        .counters = counters_,
+        .device_counts = versions_.get_device_counts(),
+        .version_mismatch = versions_.get_last_mismatch()};
+    status.is_partitioned =
+        2 * status.unreachable_servers.size() > synchronizer_.get_stream_count();
+    status.counters.unsupported_version_count = versions_.get_mismatch_count();
     status.counters.commit_count = log_.get_commit_count();
     return status;
   }
 
  private:
+  /// Gives an operator's command this server's copy of a record, for its certificate.
+  void answer_operator_read(const Route& route, const ReplicationMessage& message, TimePoint now) {
+    const auto* read = std::get_if<replication::Read>(&message);
+    if (read == nullptr) return;
+    replication::ReadReply reply{.request_id = read->request_id};
+    if (const RecordEntry* entry = table_.find_entry(read->device)) {
+      reply.newer_record = entry->get_view(now);
+    }
+    transport_.send_reply(route, kOperatorId, reply);
+  }
+
   void dispatch_message(ServerId peer, const ReplicationMessage& message, TimePoint now) {
     std::visit(
         Overloaded{
@@ -158,8 +196,8 @@ class RegistryServer::Implementation {
     }
   }
 
-  /// A device that makes no request until the last server of its map stops could never find the
-  /// pool.
+  /// Otherwise an idle device would learn of a revocation late, and could not find the pool once
+  /// the last server of its map has stopped.
   void send_epoch_notices(TimePoint now) {
     while (const std::optional<std::uint32_t> serial = epoch_notices_.poll_recipient(now)) {
       if (const DeviceContact* contact = devices_.find_contact(*serial)) {
@@ -172,6 +210,7 @@ class RegistryServer::Implementation {
   DatagramSink& client_sink_;
   StunResponder stun_;
   RegistryCounters counters_;
+  VersionCensus versions_;
   PoolView pool_;
   RecordTable table_;
   WriteLog log_;

@@ -50,7 +50,8 @@ class RegistryServer {
   /// Returns how many client datagrams the driver should let wait, which is few under overload.
   [[nodiscard]] std::size_t get_queue_limit(TimePoint now) const;
 
-  /// Adopts `pool_map` if it is newer, and spreads it to the other servers.
+  /// Adopts `pool_map` if it is a successor of the current map, and spreads it to the other
+  /// servers.
   void adopt_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now);
   /// The pointer changes when a newer map is adopted.
   [[nodiscard]] const std::shared_ptr<const PoolMap>& get_pool_map() const;

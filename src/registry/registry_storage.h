@@ -25,6 +25,9 @@ class RegistryStorage {
   using BatchVisitor = absl::FunctionRef<void(std::uint64_t index, ByteView batch)>;
 
   virtual ~RegistryStorage() = default;
+  /// Returns false if the stored batches could not be read. The server then lacks records that it
+  /// has confirmed, so it takes no part in quorums and merges.
+  [[nodiscard]] virtual bool is_readable() const { return true; }
   /// Visits the intact batches in ascending order of index. Called once, before any commit.
   virtual void load_batches(BatchVisitor visit_batch) = 0;
   /// Precondition: `poll_commit` has returned the result of the previous commit.

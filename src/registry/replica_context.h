@@ -5,6 +5,7 @@
 #include "registry/peer_transport.h"
 #include "registry/record_table.h"
 #include "registry/registry_status.h"
+#include "registry/version_census.h"
 #include "registry/write_log.h"
 
 namespace roamlink {
@@ -17,6 +18,7 @@ struct ReplicaContext {
   PeerTransport& transport;
   RandomSource& random;
   RegistryCounters& counters;
+  VersionCensus& versions;
   /// Random at each start. Sequence numbers of the table are meaningful only with it.
   const std::uint64_t start_id;
   /// Random at each start, so that no reply meant for another start or server matches a request.

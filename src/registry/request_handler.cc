@@ -27,7 +27,7 @@ RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator
       devices_(devices),
       is_shedding_enabled_(is_shedding_enabled),
       retry_after_budget_(kRetryAftersPerSecond, kRetryAfterBurstCount),
-      handshakes_(context.pool, replies, context.random, context.counters) {}
+      handshakes_(context, replies) {}
 
 void RequestHandler::handle_datagram(const Route& route, MutableByteView datagram,
                                      Duration queueing_delay, TimePoint now) {
@@ -96,7 +96,12 @@ void RequestHandler::dispatch_request(const Requester& requester,
       request.kind == RegistryRequestKind::kLookup ? request.peer : header.device;
   if (map.is_revoked(header.serial)) {
     ++context_.counters.dropped_datagrams.unauthenticated_count;
-    replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
+    return replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
+  }
+  context_.versions.record_device(header.serial, request.versions);
+  if (!request.versions.overlaps(kSupportedVersions)) {
+    context_.versions.record_mismatch("device", find_device_name(header.device), request.versions);
+    replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnsupportedVersion});
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
                                     .chunk = get_pool_map_chunk(map, request.offset)});
@@ -113,7 +118,8 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
                                    const RegistryRequest& request, TimePoint now) {
   const RecordEntry* entry = context_.table.find_entry(header.device);
   const RecordView stored = entry != nullptr ? entry->record->get_view() : RecordView();
-  if (stored.version > request.version) {
+  if (stored.version > request.version ||
+      (entry != nullptr && entry->record->conflicts_with(request.version, request.content))) {
     return replies_.send_reply(requester, {.status = RegistryReplyStatus::kSuperseded});
   }
   if (request.version - stored.version > kMaxVersionIncrement) {
@@ -132,6 +138,13 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
                                        .content = request.content},
                                       now);
   coordinator_.start_update(requester, *entry, request.certificate.empty(), now);
+}
+
+std::string RequestHandler::find_device_name(DeviceId device) const {
+  const RecordEntry* entry = context_.table.find_entry(device);
+  const std::optional<Certificate> certificate =
+      entry != nullptr ? decode_certificate(entry->record->get_view().certificate) : std::nullopt;
+  return certificate ? certificate->name : fmt::format("{:016x}", to_underlying(device));
 }
 
 bool RequestHandler::may_coordinate(DeviceId device) const {

@@ -28,6 +28,8 @@ class RequestHandler {
                         const RegistryRequest& request, TimePoint now);
   void handle_update(const Requester& requester, const RegistryRequestHeader& header,
                      const RegistryRequest& request, TimePoint now);
+  /// Returns the id in hexadecimal if this server has no record of `device`.
+  [[nodiscard]] std::string find_device_name(DeviceId device) const;
   [[nodiscard]] bool may_coordinate(DeviceId device) const;
   [[nodiscard]] bool should_shed(Duration queueing_delay, bool is_urgent, TimePoint now);
   void shed_request(const Route& route, std::uint64_t request_id, TimePoint now);

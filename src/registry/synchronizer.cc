@@ -25,7 +25,7 @@ void Synchronizer::restart_merges(bool has_skipped_epoch, TimePoint now) {
 
 void Synchronizer::create_streams(TimePoint now) {
   for (const ServerId peer : context_.pool.get_peers()) {
-    streams_.try_emplace(peer, context_, peer, now);
+    if (context_.pool.is_merge_source(peer)) streams_.try_emplace(peer, context_, peer, now);
   }
   next_timeout_ = now;
 }
@@ -57,6 +57,7 @@ void Synchronizer::handle_message(ServerId peer, const replication::ListRequest&
 }
 
 void Synchronizer::handle_message(ServerId peer, const replication::ListPage& page, TimePoint now) {
+  if (!streams_.contains(peer)) return;
   MergeStream& stream = streams_.at(peer);
   stream.handle_page(page, now);
   next_timeout_ = std::min(next_timeout_, stream.get_next_timeout());
@@ -79,12 +80,17 @@ void Synchronizer::handle_message(ServerId /*peer*/, const replication::RecordCo
 }
 
 void Synchronizer::handle_message(ServerId peer, const replication::FetchEnd& end, TimePoint now) {
+  if (!streams_.contains(peer)) return;
   MergeStream& stream = streams_.at(peer);
   stream.handle_fetch_end(end, now);
   next_timeout_ = std::min(next_timeout_, stream.get_next_timeout());
 }
 
 void Synchronizer::advance(TimePoint now) {
+  if (!context_.log.is_loaded()) {
+    next_timeout_ = kNever;
+    return;
+  }
   is_recovered_ = is_recovered_ || has_merged_from_all();
   if (now < next_timeout_) return;
   next_timeout_ = kNever;
@@ -95,8 +101,10 @@ void Synchronizer::advance(TimePoint now) {
 }
 
 bool Synchronizer::is_caught_up(const Placement& placement) const {
-  if (!context_.pool.is_member() || !placement.has_replica(context_.pool.get_own_id()))
+  if (!context_.pool.is_member() || !context_.log.is_loaded() ||
+      !placement.has_replica(context_.pool.get_own_id())) {
     return false;
+  }
   return is_recovered_ || std::ranges::all_of(placement.get_replicas(), [&](ServerId replica) {
            const auto stream = streams_.find(replica);
            return stream == streams_.end() || stream->second.is_merged();
@@ -127,6 +135,14 @@ std::vector<ServerId> Synchronizer::get_unmerged_servers() const {
   std::vector<ServerId> servers;
   for (const auto& [peer, stream] : streams_) {
     if (!is_recovered_ && !stream.is_merged()) servers.push_back(peer);
+  }
+  return servers;
+}
+
+std::vector<ServerId> Synchronizer::get_unreachable_servers() const {
+  std::vector<ServerId> servers;
+  for (const auto& [peer, stream] : streams_) {
+    if (stream.is_stalled()) servers.push_back(peer);
   }
   return servers;
 }

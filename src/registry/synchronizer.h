@@ -35,6 +35,9 @@ class Synchronizer {
   [[nodiscard]] std::optional<TimePoint> find_complete_time(const Placement& placement) const;
   /// Returns the peers that keep this server from voting.
   [[nodiscard]] std::vector<ServerId> get_unmerged_servers() const;
+  /// Returns the peers with which merges have made no progress for several seconds.
+  [[nodiscard]] std::vector<ServerId> get_unreachable_servers() const;
+  [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
   [[nodiscard]] bool is_handoff_complete() const;
 
  private:

@@ -12,8 +12,11 @@ void Voter::handle_forward(ServerId coordinator, const replication::Forward& for
                            TimePoint now) {
   const RecordEntry* entry = context_.table.apply_record(forward.record, now);
   if (entry == nullptr || !synchronizer_.is_caught_up(entry->placement)) return;
-  const PendingVote pending{entry->sequence,
-                            {coordinator, {forward.request_id, entry->record->get_version()}}};
+  const PendingVote pending{
+      entry->sequence,
+      {coordinator,
+       {forward.request_id, entry->record->get_version(),
+        entry->record->conflicts_with(forward.record.version, forward.record.content)}}};
   if (context_.votes_before_fsync) {
     pending_votes_.push_front({0, pending.vote});
   } else if (context_.log.is_durable(entry->sequence)) {

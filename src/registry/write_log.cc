@@ -33,6 +33,7 @@ WriteLog::WriteLog(RegistryStorage& storage, PoolView& pool, RecordTable& table,
       pool_(pool),
       table_(table),
       commit_interval_(commit_interval),
+      is_loaded_(storage.is_readable()),
       next_commit_time_(now) {
   storage_.load_batches([&](std::uint64_t index, ByteView batch) {
     progress_.next_index = index + 1;
@@ -49,7 +50,8 @@ void WriteLog::load_batch(ByteView batch, TimePoint now) {
   if (reader.read<std::uint8_t>() != kBatchFormatVersion) return;
   if (const ByteView encoded = reader.read_sized_bytes(kMaxPoolMapSize); !encoded.empty()) {
     auto map = PoolMap::decode(encoded, pool_.get_identity().authority_key);
-    if (map && (*map)->get_epoch() > pool_.get_epoch()) {
+    if (map && (*map)->get_fingerprint() != pool_.get_map()->get_fingerprint() &&
+        !pool_.get_map()->is_successor_of(**map)) {
       pool_.set_map(*std::move(map));
       table_.update_placements();
     }

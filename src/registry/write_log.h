@@ -14,7 +14,8 @@ namespace roamlink {
 /// twice the size of the live records by rewriting them.
 class WriteLog {
  public:
-  /// Loads the stored records into `table`, and the stored map into `pool` if it is newer.
+  /// Loads the stored records into `table`, and the stored map into `pool` unless the map of `pool`
+  /// succeeds it.
   WriteLog(RegistryStorage& storage, PoolView& pool, RecordTable& table, Duration commit_interval,
            TimePoint now);
 
@@ -28,6 +29,7 @@ class WriteLog {
   [[nodiscard]] bool is_durable(std::uint64_t sequence) const {
     return sequence <= progress_.durable_sequence;
   }
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] bool is_map_durable() const { return progress_.epoch == pool_.get_epoch(); }
   /// Returns why the last commit failed, or an empty string if it succeeded.
   [[nodiscard]] const std::string& get_error() const { return error_; }
@@ -64,6 +66,7 @@ class WriteLog {
   PoolView& pool_;
   RecordTable& table_;
   Duration commit_interval_;
+  bool is_loaded_;
   Progress progress_;
   std::optional<Progress> pending_progress_;  ///< Takes effect if the commit in progress succeeds.
   TimePoint next_commit_time_;

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "wire/datagram_type.h"
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
@@ -21,7 +22,7 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
     writer.write(beacon.target);
   }
   writer.write_varint(beacon.pool_map_epoch);
-  writer.write_bytes(beacon.certificate);
+  writer.write_sized_bytes(beacon.certificate);
 }
 
 Beacon decode_beacon(ByteReader& reader) {
@@ -35,7 +36,7 @@ Beacon decode_beacon(ByteReader& reader) {
   }
   if (beacon.kind > BeaconKind::kUplinkSolicitation) reader.invalidate();
   beacon.pool_map_epoch = reader.read_varint();
-  beacon.certificate = reader.read_remaining();
+  beacon.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
   return beacon;
 }
 
@@ -65,7 +66,8 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   if (datagram.size() <= kBeaconTagSize) return std::nullopt;
   ByteReader reader(datagram.first(datagram.size() - kBeaconTagSize));
   const auto type = reader.read<std::uint8_t>();
-  if (reader.read<std::uint8_t>() != kWireVersion) return std::nullopt;
+  // A later version only appends extension fields, so that its devices are still discovered.
+  if (reader.read<std::uint8_t>() < kWireVersion) return std::nullopt;
   std::optional<LocalMessage> message;
   if (type == kBeacon) {
     message = decode_beacon(reader);
@@ -74,6 +76,7 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   } else if (type == kPoolMapResponse) {
     message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader)};
   }
+  skip_extension_fields(reader);
   if (!reader.is_complete()) message.reset();
   return message;
 }

@@ -1,13 +1,16 @@
 #include "wire/registry_messages.h"
 
 #include "roamlink/environment.h"
-#include "wire/datagram_type.h"
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
 
 /// About 35 years, which a Duration holds with room for arithmetic.
 constexpr std::uint64_t kMaxDurationMs = std::uint64_t{1} << 40;
+
+/// A request that does not begin with this byte has no version range, and so is of version 1.
+constexpr std::uint8_t kVersionRangeMarker = 0xff;
 
 bool has_record(RegistryReplyStatus status) {
   return status == RegistryReplyStatus::kRecord || status == RegistryReplyStatus::kStaleRecord;
@@ -53,13 +56,14 @@ std::optional<UnsealedRegistryDatagram> decode_unsealed_datagram(ByteView bytes)
   ByteReader reader(bytes);
   UnsealedRegistryDatagram datagram{.type = reader.read<RegistryDatagramType>()};
   if (datagram.type < kHandshakeRequest || datagram.type > kRetryAfter) return std::nullopt;
-  if (reader.read<std::uint8_t>() != kWireVersion) return std::nullopt;
+  if (reader.read<std::uint8_t>() == 0) return std::nullopt;  // The sender's wire version.
   datagram.request_id = reader.read<std::uint64_t>();
   if (datagram.type == kHandshakeRequest || datagram.type == kCookie) {
     datagram.cookie = reader.read<std::uint64_t>();
   }
   if (datagram.type == kRetryAfter) datagram.retry_delay = decode_duration(reader);
   if (datagram.type <= kHandshakeReply) datagram.noise_message = reader.read_remaining();
+  skip_extension_fields(reader);
   return reader.is_complete() ? std::optional(datagram) : std::nullopt;
 }
 
@@ -97,6 +101,8 @@ std::optional<std::uint64_t> decode_reply_header(ByteView datagram) {
 }
 
 void encode_registry_request(const RegistryRequest& request, ByteWriter& writer) {
+  writer.write(kVersionRangeMarker);
+  write_version_range(request.versions, writer);
   writer.write(request.kind);
   switch (request.kind) {
     case RegistryRequestKind::kUpdate:
@@ -117,7 +123,10 @@ void encode_registry_request(const RegistryRequest& request, ByteWriter& writer)
 
 std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
   ByteReader reader(plaintext);
-  RegistryRequest request{.kind = reader.read<RegistryRequestKind>()};
+  const bool has_range = reader.read<std::uint8_t>() == kVersionRangeMarker;
+  RegistryRequest request{.versions = has_range ? read_version_range(reader) : VersionRange{1, 1}};
+  if (reader.is_valid() && !request.versions.overlaps(kSupportedVersions)) return request;
+  request.kind = reader.read<RegistryRequestKind>();
   switch (request.kind) {
     case RegistryRequestKind::kUpdate:
       request.version = reader.read_varint();
@@ -136,6 +145,7 @@ std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
     default:
       reader.invalidate();
   }
+  skip_extension_fields(reader);
   return reader.is_complete() ? std::optional(request) : std::nullopt;
 }
 
@@ -150,6 +160,9 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
   }
   if (reply.status == RegistryReplyStatus::kPoolMapChunk)
     encode_pool_map_chunk(reply.chunk, writer);
+  if (reply.status == RegistryReplyStatus::kUnsupportedVersion) {
+    write_version_range(reply.versions, writer);
+  }
 }
 
 std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
@@ -157,7 +170,7 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
   RegistryReply reply{.status = reader.read<RegistryReplyStatus>(),
                       .epoch = reader.read_varint(),
                       .version = reader.read_varint()};
-  if (reply.status > RegistryReplyStatus::kEpochNotice) return std::nullopt;
+  if (reply.status > RegistryReplyStatus::kUnsupportedVersion) return std::nullopt;
   if (reply.status == RegistryReplyStatus::kStaleRecord) reply.age = decode_duration(reader);
   if (has_record(reply.status)) {
     reply.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
@@ -165,6 +178,10 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
   }
   if (reply.status == RegistryReplyStatus::kPoolMapChunk)
     reply.chunk = decode_pool_map_chunk(reader);
+  if (reply.status == RegistryReplyStatus::kUnsupportedVersion) {
+    reply.versions = read_version_range(reader);
+  }
+  skip_extension_fields(reader);
   return reader.is_complete() ? std::optional(reply) : std::nullopt;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "wire/byte_io.h"
+#include "wire/version_range.h"
 
 // The messages between a device and the registry. See docs/formats/registry.md. Decoded messages
 // point into their input.
@@ -29,10 +30,15 @@ inline constexpr std::size_t kMaxRecordContentSize = 640;
 inline constexpr std::size_t kMaxRecordCertificateSize = 255;
 /// Keeps every registry datagram within the minimum IPv6 MTU.
 inline constexpr std::size_t kMaxPoolMapChunkSize = 1100;
+/// The first version of a generation has no candidates. Its content identifies the claimant.
+[[nodiscard]] constexpr bool is_generation_claim(std::uint64_t version) {
+  return version % kVersionsPerGeneration == 0;
+}
 /// The Noise prologue of the pool key handshake.
 inline constexpr std::string_view kPoolHandshakePrologue = "roamlink pool key 1";
 
-/// The datagrams that are not sealed under a registry key.
+/// The datagrams that are not sealed under a registry key. Their layout is the same in every wire
+/// version, so that the two ends can authenticate a mismatch.
 struct UnsealedRegistryDatagram {
   RegistryDatagramType type{};
   std::uint64_t request_id = 0;
@@ -59,6 +65,8 @@ struct RegistryRequest {
   ByteView content;           ///< kUpdate.
   DeviceId peer{};            ///< kLookup.
   std::uint64_t offset = 0;   ///< kReadPoolMap.
+  /// The device's. If they do not overlap `kSupportedVersions`, no other field is decoded.
+  VersionRange versions;
 };
 
 /// A part of an encoded pool map. The enclosing message has the epoch.
@@ -79,7 +87,9 @@ enum class RegistryReplyStatus : std::uint8_t {
   kSuperseded,  ///< The pool holds a higher version than that of the update.
   kRevoked,
   kPoolMapChunk,
-  kEpochNotice,  ///< Answers no request: the servers of the pool have changed.
+  kEpochNotice,  ///< Answers no request: the pool map has changed.
+  kPeerRevoked,  ///< The record of the peer has a revoked certificate.
+  kUnsupportedVersion,
 };
 
 /// The cleartext prefix of a sealed reply has the request id: the counter of the request's nonce.
@@ -89,10 +99,11 @@ struct RegistryReply {
   RegistryReplyStatus status{};
   std::uint64_t epoch = 0;
   std::uint64_t version = 0;
-  Duration age{};        ///< kStaleRecord: the age when the request arrived.
-  ByteView certificate;  ///< kRecord and kStaleRecord.
-  ByteView content;      ///< kRecord and kStaleRecord.
-  PoolMapChunk chunk;    ///< kPoolMapChunk.
+  Duration age{};         ///< kStaleRecord: the age when the request arrived.
+  ByteView certificate;   ///< kRecord and kStaleRecord.
+  ByteView content;       ///< kRecord and kStaleRecord.
+  PoolMapChunk chunk;     ///< kPoolMapChunk.
+  VersionRange versions;  ///< kUnsupportedVersion: the server's.
 };
 
 /// Durations are whole milliseconds on the wire, rounded up so that an age is never understated.

@@ -4,7 +4,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "wire/datagram_type.h"
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
@@ -31,6 +31,7 @@ void visit_fields(ConstOrMutable<Forward> auto& message, auto& codec) {
 void visit_fields(ConstOrMutable<Confirmation> auto& message, auto& codec) {
   codec.code_fixed(message.request_id);
   codec.code_value(message.version);
+  codec.code_fixed(message.has_other_content);
 }
 void visit_fields(ConstOrMutable<Read> auto& message, auto& codec) {
   codec.code_fixed(message.request_id);
@@ -145,7 +146,7 @@ bool append_message(std::vector<ReplicationMessage>& messages, std::size_t type,
 
 void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer) {
   writer.write(RegistryDatagramType::kReplication);
-  writer.write(kWireVersion);
+  writer.write(header.wire_version);
   writer.write(header.sender);
   writer.write(header.recipient);
   writer.write(header.epoch);
@@ -153,13 +154,13 @@ void encode_replication_header(const ReplicationHeader& header, ByteWriter& writ
 
 std::optional<ReplicationHeader> decode_replication_header(ByteView datagram) {
   ByteReader reader(datagram);
-  if (reader.read<RegistryDatagramType>() != RegistryDatagramType::kReplication ||
-      reader.read<std::uint8_t>() != kWireVersion) {
+  if (reader.read<RegistryDatagramType>() != RegistryDatagramType::kReplication)
     return std::nullopt;
-  }
+  const auto wire_version = reader.read<std::uint8_t>();
   const ReplicationHeader header{.sender = reader.read<ServerId>(),
                                  .recipient = reader.read<ServerId>(),
-                                 .epoch = reader.read<std::uint64_t>()};
+                                 .epoch = reader.read<std::uint64_t>(),
+                                 .wire_version = wire_version};
   return reader.is_valid() ? std::optional(header) : std::nullopt;
 }
 
@@ -175,7 +176,10 @@ RecordView decode_record(ByteReader& reader) {
 
 void encode_replication_message(const ReplicationMessage& message, ByteWriter& writer) {
   writer.write(message.index(), 1);
+  ByteWriter size_field(writer.reserve_bytes(sizeof(std::uint16_t)));
+  const std::size_t start = writer.get_size();
   std::visit([&](const auto& fields) { FieldWriter{writer}.code_value(fields); }, message);
+  size_field.write(writer.get_size() - start, sizeof(std::uint16_t));
 }
 
 bool decode_replication_messages(ByteView plaintext, std::vector<ReplicationMessage>& messages) {
@@ -184,11 +188,14 @@ bool decode_replication_messages(ByteView plaintext, std::vector<ReplicationMess
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<std::uint8_t>();
     if (type == kReplicationPadding) break;
+    ByteReader body(reader.read_bytes(reader.read<std::uint16_t>()));
     if (!append_message(messages, type,
                         std::make_index_sequence<std::variant_size_v<ReplicationMessage>>())) {
-      return false;
+      continue;
     }
-    std::visit([&](auto& fields) { FieldReader{reader}.code_value(fields); }, messages.back());
+    std::visit([&](auto& fields) { FieldReader{body}.code_value(fields); }, messages.back());
+    skip_extension_fields(body);
+    if (!body.is_valid()) return false;
   }
   return reader.is_valid();
 }

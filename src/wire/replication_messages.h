@@ -21,6 +21,7 @@ struct ReplicationHeader {
   ServerId sender{};
   ServerId recipient{};
   std::uint64_t epoch = 0;  ///< Of the sender's pool map.
+  std::uint8_t wire_version = kWireVersion;
 };
 inline constexpr std::size_t kReplicationHeaderSize = 14;
 
@@ -46,6 +47,8 @@ struct Forward {
 struct Confirmation {
   std::uint64_t request_id = 0;
   std::uint64_t version = 0;  ///< The replica's, which is at least the forwarded one.
+  /// The replica has the forwarded version with other content, from a copy of the device.
+  bool has_other_content = false;
 };
 struct Read {
   std::uint64_t request_id = 0;
@@ -126,10 +129,12 @@ using ReplicationMessage =
 /// In the position of a message type, this ends the messages.
 inline constexpr std::uint8_t kReplicationPadding = 0xff;
 
+/// Fits the minimum IPv6 MTU of 1,280, so replication needs no path MTU discovery.
+inline constexpr std::size_t kMaxReplicationDatagramSize = 1232;
 /// Limits that make a message fit in one datagram whatever its values are.
-inline constexpr std::size_t kMaxListEntryCount = 50;
+inline constexpr std::size_t kMaxListEntryCount = 45;
 inline constexpr std::size_t kMaxFetchDeviceCount = 128;
-inline constexpr std::size_t kMaxEncodedStatusSize = 1200;
+inline constexpr std::size_t kMaxEncodedStatusSize = 1170;
 
 void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer);
 [[nodiscard]] std::optional<ReplicationHeader> decode_replication_header(ByteView datagram);
@@ -138,7 +143,8 @@ void encode_record(const RecordView& record, ByteWriter& writer);
 [[nodiscard]] RecordView decode_record(ByteReader& reader);
 
 void encode_replication_message(const ReplicationMessage& message, ByteWriter& writer);
-/// Replaces `messages` with those of `plaintext`. Returns false if any is malformed.
+/// Replaces `messages` with those of `plaintext`. Skips unknown types and fields. Returns
+/// false if any message is malformed.
 [[nodiscard]] bool decode_replication_messages(ByteView plaintext,
                                                std::vector<ReplicationMessage>& messages);
 

@@ -67,6 +67,20 @@ TEST_F(RevocationDuringHandshakeTest, CallClosesWithoutReplacement) {
   EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kRevoked)));
 }
 
+TEST_F(CallLifecycleTest, RevokedDeviceAndItsPeerAreToldWithoutServers) {
+  network.connect(alice, bob);
+  network.revoke_phone(bob);
+  network.add_phone("informed");
+  network.run_for(2s);
+  for (const auto& [caller, callee] : {std::pair{&alice, "bob"}, {&bob, "alice"}}) {
+    ASSERT_THAT(caller->core->open_call(callee, {}, network.now), IsOk());
+    network.run_for(3s);
+    EXPECT_THAT(caller->get_events<CallClosedEvent>(),
+                ElementsAre(IsClosedBy(CloseReason::kRevoked), IsClosedBy(CloseReason::kRevoked)));
+  }
+  EXPECT_THAT(bob.core->get_status(network.now).pool_error, testing::HasSubstr("revoked"));
+}
+
 TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
   const CallId call = network.connect(alice, bob);
   ASSERT_THAT(alice.core->send_frame(call, Bytes(80), {}, network.now), IsOk());

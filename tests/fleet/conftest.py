@@ -1,5 +1,7 @@
 """Fixtures for the tests of `roamlink fleet`."""
 
+import socket
+
 import pytest
 
 
@@ -7,8 +9,12 @@ import pytest
 def fleet_directory(tmp_path, run_roamlink):
     """A fleet with one server, which is not running, and no devices."""
     path = tmp_path / "fleet"
-    run_roamlink("fleet", "init", "--fleet-dir", path, "--server", "a=127.0.0.1:7400")
-    return path
+    # The test owns the replication port, to which commands send their queries.
+    with socket.socket(type=socket.SOCK_DGRAM) as replication_socket:
+        replication_socket.bind(("127.0.0.1", 0))
+        base_port = replication_socket.getsockname()[1] - 2
+        run_roamlink("fleet", "init", "--fleet-dir", path, f"--server=a=127.0.0.1:{base_port}")
+        yield path
 
 
 @pytest.fixture

@@ -139,5 +139,29 @@ TEST_F(FleetDirectoryTest, LoadsIdentityBesideKeyFromDevice) {
   EXPECT_THAT(load_device_identity(issued_path), IsError(ErrorCode::kNotFound, "private key"));
 }
 
+TEST_F(FleetDirectoryTest, ReplacedKeyCannotBeEnrolledAgain) {
+  constexpr auto kReplace = ExistingNamePolicy::kReplace;
+  ASSERT_THAT(enroll({{"bob", PublicKey{1}}}), IsOk());
+  ASSERT_THAT(enroll({{"bob", PublicKey{2}}}, kReplace), IsOk());
+  fs::remove_all(path / "replaced");
+  EXPECT_THAT(enroll({{"bob", PublicKey{1}}}, kReplace), IsError(ErrorCode::kAlreadyExists, "bob"));
+  EXPECT_THAT(enroll({{"carol", PublicKey{1}}}), IsError(ErrorCode::kAlreadyExists, "bob"));
+}
+
+TEST_F(FleetDirectoryTest, ReplacementHasHigherSerial) {
+  for (int round = 0; round < 10; ++round) {
+    const std::uint32_t serial = load_device("alice").certificate.serial;
+    ASSERT_THAT(enroll({{"alice"}}, ExistingNamePolicy::kReplace), IsOk());
+    EXPECT_GT(load_device("alice").certificate.serial, serial);
+  }
+}
+
+TEST_F(FleetDirectoryTest, NamesMustDifferInMoreThanLetterCase) {
+  for (const auto policy : {ExistingNamePolicy::kFail, ExistingNamePolicy::kSkip}) {
+    EXPECT_THAT(enroll({{"Alice"}}, policy), IsError(ErrorCode::kAlreadyExists, "letter case"));
+  }
+  EXPECT_THAT(enroll({{"bob"}, {"BOB"}}), IsError(ErrorCode::kAlreadyExists, "letter case"));
+}
+
 }  // namespace
 }  // namespace roamlink::test

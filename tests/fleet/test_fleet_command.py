@@ -22,7 +22,7 @@ def list_devices(fleet_directory):
 def test_secrets_are_private_under_any_umask(tmp_path, run_roamlink):
     options = ["--fleet-dir", tmp_path / "fleet"]
     run_roamlink("fleet", "init", *options, "--server", "a=localhost:7400", umask=0)
-    run_roamlink("fleet", "enroll", *options, "alice", umask=0)
+    run_roamlink("fleet", "enroll", "--no-publish", *options, "alice", umask=0)
     paths = list(tmp_path.rglob("*"))
     assert tmp_path / "fleet/devices/alice/identity" in paths
     for path in paths:
@@ -149,4 +149,4 @@ def test_only_selected_devices_get_emergency_priority(tmp_path, run_fleet):
     run_fleet("enroll", "--emergency", "bob")
     run_fleet("enroll", "--roster", roster)
     records = list_certificates(run_fleet)
-    assert [name for name, record in records.items() if record["emergency"]] == ["bob", "carol"]
+    assert [name for name, record in records.items() if record.get("emergency")] == ["bob", "carol"]

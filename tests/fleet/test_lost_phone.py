@@ -68,3 +68,12 @@ def test_revoke_and_publish_name_a_stopped_server(loopback_pool, bob, run_operat
     assert "except server1," in run_operator("fleet", "revoke", "bob").stdout
     errors = run_operator("pool", "publish", expected_status=1).stderr
     assert "not confirmed by server1;" in errors
+
+
+def test_later_calls_from_and_to_a_revoked_phone_say_revoked(alice, bob, run_operator):
+    alice.start_up().terminate()
+    bob.start_up().terminate()
+    run_operator("fleet", "revoke", "bob")
+    for caller, callee in ((alice, "bob"), (bob, "alice")):
+        call = caller.run_command("call", callee, "--silent", expected_status=1)
+        assert call.get_events("call_closed")[0]["reason"] == "revoked"

@@ -61,7 +61,7 @@ def check_calls(prefix, pool):
     roamlink = prefix / "bin/roamlink"
     fleet_option = f"--fleet-dir={pool.fleet_directory}"
     devices = pool.fleet_directory / "devices"
-    run_command(roamlink, "fleet", "enroll", fleet_option, "alice", "bob", "carol")
+    run_command(roamlink, "fleet", "enroll", "--no-publish", fleet_option, "alice", "bob", "carol")
     pool.start_process(roamlink, "pool", "up", fleet_option)
     near, far = pool.create_bridge(), pool.create_bridge()
     inbox = pool.directory / "inbox"

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "platform/io/loop_thread.h"
 #include "support/temporary_directory.h"
 
 namespace roamlink::test {
@@ -12,7 +13,7 @@ namespace {
 class FileStateCacheTest : public testing::Test {
  protected:
   FileStateCache open_cache() {
-    return {path_, loop_,
+    return {directory_.get_path(), loop_,
             [this](LogLevel, std::string_view line) { log_lines_.emplace_back(line); }};
   }
 
@@ -55,6 +56,37 @@ TEST_F(FileStateCacheTest, WorksWithoutDiskAndWarnsOnce) {
   finish_writes();
   EXPECT_EQ(cache.load_value("b"), Bytes{2});
   EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr(path_.string())));
+}
+
+TEST_F(FileStateCacheTest, PoolMapSurvivesDeletionOfCacheDirectory) {
+  std::filesystem::create_directory(path_);
+  std::ofstream(path_ / "pool-map") << "a";  // Where release 0.1.0 stored it.
+  std::ignore = open_cache();
+  std::filesystem::remove_all(path_);
+  FileStateCache cache = open_cache();
+  EXPECT_EQ(cache.load_value(kPoolMapCacheKey), Bytes{'a'});
+
+  cache.store_value(kPoolMapCacheKey, Bytes{2});
+  finish_writes();
+  std::filesystem::remove_all(path_);
+  EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{2});
+}
+
+TEST_F(FileStateCacheTest, RepeatsFailedWriteOfPoolMap) {
+  const std::filesystem::path map_path = directory_.get_path() / "newest-pool-map";
+  std::filesystem::create_directory(map_path);
+  FileStateCache cache = open_cache();
+  cache.store_value(kPoolMapCacheKey, Bytes{1});
+  loop_.post([&] { std::filesystem::remove(map_path); });
+  {
+    const LoopThread thread(loop_, "disk");
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+    while (!is_regular_file(map_path) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+  EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{1});
+  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr("revocations")));
 }
 
 }  // namespace

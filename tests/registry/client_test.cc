@@ -312,5 +312,101 @@ TEST_F(ClientTest, DeviceThatFloodsUpdatesIsRateLimited) {
   EXPECT_GT(pool.get_status(first).counters.dropped_datagrams.rate_limited_count, 500);
 }
 
+TEST_F(ClientTest, ConcurrentLookupsOfOnePeerShareTwoRequests) {
+  pool.run_update(writer);
+  for (int index = 0; index < 1000; ++index) pool.start_lookup(reader, writer.get_id());
+  pool.run_for(50ms);
+  EXPECT_EQ(pool.get_history(writer.get_id()).reads.size(), 1000);
+  EXPECT_EQ(pool.get_status(first).counters.lookup_count, 2);
+}
+
+TEST_F(ClientTest, LookupIgnoresReplyToRequestFromBeforeItsStart) {
+  pool.run_update(writer);
+  pool.should_hold = [&](const Packet& packet) { return packet.destination == reader.node; };
+  pool.start_lookup(reader, writer.get_id());
+  pool.run_for(25ms);
+  const std::uint64_t version = pool.run_update(writer);
+  pool.start_lookup(reader, writer.get_id());
+  pool.should_hold = nullptr;
+  deliver_held_packets();
+  pool.run_for(200ms);
+  EXPECT_THAT(reader.last_lookup.value(), IsCurrentVersion(version));
+}
+
+TEST_F(ClientTest, LookupDoesNotWaitForBackoffOfOlderLookup) {
+  const std::uint64_t version = pool.run_update(writer);
+  for (int trial = 0; trial < 20; ++trial) {
+    isolate_server(reader.node);
+    pool.start_lookup(reader, writer.get_id());
+    pool.run_for(3s);
+    pool.should_hold = nullptr;
+    const TimePoint start_time = pool.now;
+    EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+    EXPECT_LT(pool.now - start_time, 150ms);
+  }
+}
+
+TEST_F(ClientTest, QueuedLookupsDoNotTimeOutWhilePoolAnswers) {
+  pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 1ms : 100ms; };
+  for (std::uint64_t index = 0; index < 4000; ++index) pool.start_lookup(reader, DeviceId{index});
+  pool.run_for(10s);
+  for (std::uint64_t index = 0; index < 4000; ++index) {
+    ASSERT_NE(pool.get_history(DeviceId{index}).reads.at(0).outcome, load::ReadOutcome::kRefused);
+  }
+}
+
+TEST_F(ClientTest, CopiesOfOneDeviceNeverShareAnAcknowledgedVersion) {
+  pool.get_delay = [&](const Packet&) { return 1ms * (1 + pool.random() % 8); };
+  TestDevice& copy = pool.add_device();
+  copy.identity = writer.identity;
+  copy.cache = writer.cache;
+  for (int trial = 0; trial < 40; ++trial) {
+    // Half of the trials give each copy a coordinator of its own.
+    pool.should_hold = [&](const Packet& packet) {
+      return trial % 2 == 0 && packet.source == copy.node && packet.destination == first;
+    };
+    for (TestDevice* device : {&writer, &copy}) {
+      pool.start_device(*device);
+      device->acknowledged_version = 0;
+      pool.start_update(*device);
+    }
+    ASSERT_TRUE(pool.run_until(
+        [&] { return writer.acknowledged_version != 0 && copy.acknowledged_version != 0; }, 20s));
+    EXPECT_NE(writer.acknowledged_version, copy.acknowledged_version);
+  }
+  pool.get_history(writer.get_id()) = {};  // The history's checker assumes one writer.
+}
+
+TEST_F(ClientTest, RequestsOfSeveralStartsCannotBeReplayedInTurn) {
+  std::vector<Packet> requests;
+  pool.should_hold = [&](const Packet& packet) {
+    if (packet.source == reader.node) requests.push_back(packet);
+    return false;
+  };
+  for (int start = 0; start < 20; ++start) {
+    pool.start_device(reader);
+    std::ignore = look_up_writer();
+  }
+  isolate_server(reader.node);
+  for (int round = 0; round < 3; ++round) {
+    for (const Packet& request : requests) pool.deliver_packet(request);
+  }
+  pool.run_for(100ms);
+  EXPECT_THAT(pool.held_packets, testing::IsEmpty());
+
+  pool.should_hold = nullptr;
+  EXPECT_THAT(look_up_writer(), IsError(ErrorCode::kNotFound, "never registered"));
+}
+
+TEST_F(ClientTest, IdleDevicesLearnOfRevocationAtOnce) {
+  pool.run_update(writer);
+  pool.run_update(reader);
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{writer.identity->certificate.serial}), IsOk());
+  pool.get_server(third).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(100ms);
+  EXPECT_TRUE(writer.client->is_revoked());
+  EXPECT_TRUE(reader.client->get_pool_map().is_revoked(writer.identity->certificate));
+}
+
 }  // namespace
 }  // namespace roamlink::test

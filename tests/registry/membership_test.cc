@@ -13,7 +13,8 @@ class MembershipTest : public ThreeServerTest {
   void begin_replacement() {
     PoolMapContents contents = get_contents();
     const std::vector<ServerSpec> specs = make_server_specs(6);
-    ASSERT_THAT(mark_servers_joining(pool.fleet, std::span(specs).last(3), contents), IsOk());
+    ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(3), contents), IsOk());
+    mark_pending_servers_joining(contents);
     const std::vector<std::string> names{"server0", "server1", "server2"};
     ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
     pool.publish_map(contents, first);
@@ -110,8 +111,9 @@ TEST_F(MembershipTest, DeclaringServerLostCompletesRecovery) {
 
 TEST_F(MembershipTest, DeviceFindsNewMapWhenAllItsHomesAreGone) {
   PoolMapContents contents = get_contents();
-  ASSERT_THAT(mark_servers_joining(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{make_server_specs(4).back()}, contents),
               IsOk());
+  mark_pending_servers_joining(contents);
   pool.publish_map(contents, first);
   pool.start_server(3);
   TestDevice& device = pool.add_device();  // Its old homes are the servers 0, 1 and 2.
@@ -142,13 +144,86 @@ TEST_F(MembershipTest, DeviceThatSendsNothingDuringHandoffFindsNewServers) {
 
 TEST_F(MembershipTest, RefusesUnknownDuplicateAndLastServer) {
   PoolMapContents contents = get_contents();
-  EXPECT_THAT(mark_servers_joining(pool.fleet, make_server_specs(1), contents),
+  EXPECT_THAT(add_pending_servers(pool.fleet, make_server_specs(1), contents),
               IsError(ErrorCode::kAlreadyExists, "server0"));
   EXPECT_THAT(mark_servers_removed(std::vector<std::string>{"x"}, ServerState::kLost, contents),
               IsError(ErrorCode::kNotFound, "'x'"));
   const std::vector<std::string> names{"server0", "server1", "server2"};
   EXPECT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents),
               IsError(ErrorCode::kLimitExceeded, "no server would remain"));
+}
+
+TEST_F(MembershipTest, PoolToleratesOneFaultAtEachStepOfAnAddition) {
+  std::vector<TestDevice*> devices(8);
+  std::ranges::generate(devices, [&] { return &pool.add_device(); });
+  const auto expect_available = [&] {
+    for (TestDevice* device : devices) {
+      const std::uint64_t version = pool.run_update(*device);
+      EXPECT_THAT(pool.run_lookup(reader, device->get_id()), IsCurrentVersion(version));
+    }
+  };
+  PoolMapContents contents = get_contents();
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
+  pool.publish_map(contents, 0);
+  pool.run_for(100ms);
+  pool.stop_server(1);
+  expect_available();
+  pool.start_server(1);
+  pool.run_for(100ms);
+  EXPECT_FALSE(pool.get_status(1).is_recovering());
+
+  pool.start_server(3);
+  ASSERT_TRUE(wait_for_handoff({3}));
+  pool.stop_server(1);  // The new server can never merge from it under the next map.
+  mark_pending_servers_joining(contents);
+  pool.publish_map(contents, 0);
+  pool.run_for(100ms);
+  expect_available();
+}
+
+TEST_F(MembershipTest, ServerRefusesMapThatUndoesRevocationAlsoAtItsStart) {
+  FleetAuthority backup = pool.fleet;
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{100U}), IsOk());
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(100ms);
+  for (const std::uint32_t serial : {101U, 102U}) {
+    ASSERT_THAT(backup.revoke_serials(std::array{serial}), IsOk());
+  }
+
+  pool.get_server(first).process->adopt_pool_map(backup.get_pool_map(), pool.now);
+  EXPECT_EQ(pool.get_status(first).refused_map.epoch, 3);
+  pool.get_server(second).identity =
+      std::make_shared<ServerIdentity>(backup.get_server_identity(static_cast<ServerId>(second)));
+  pool.start_server(second);
+  pool.run_for(2s);
+  for (const Node server : {first, second, third}) {
+    EXPECT_TRUE(pool.get_server(server).process->get_pool_map()->is_revoked(100));
+  }
+}
+
+TEST_F(MembershipTest, MapThatRestoresRemovedServerIsNoSuccessor) {
+  FleetAuthority backup = pool.fleet;
+  PoolMapContents contents = get_contents();
+  contents.servers.pop_back();
+  ASSERT_THAT(pool.fleet.publish_pool_map(contents), IsOk());
+  EXPECT_TRUE(pool.fleet.get_pool_map()->is_successor_of(*backup.get_pool_map()));
+  for (const std::uint32_t serial : {101U, 102U}) {
+    ASSERT_THAT(backup.revoke_serials(std::array{serial}), IsOk());
+  }
+  EXPECT_FALSE(backup.get_pool_map()->is_successor_of(*pool.fleet.get_pool_map()));
+}
+
+TEST_F(MembershipTest, OnlyTheIsolatedServerReportsAPartition) {
+  isolate_server(first);
+  pool.run_for(5s);
+  EXPECT_TRUE(pool.get_status(first).is_partitioned);
+  EXPECT_FALSE(pool.get_status(second).is_partitioned);
+  EXPECT_THAT(pool.get_status(second).unreachable_servers,
+              testing::ElementsAre(static_cast<ServerId>(first)));
+  pool.should_hold = nullptr;
+  pool.run_for(500ms);
+  EXPECT_THAT(pool.get_status(first).unreachable_servers, testing::IsEmpty());
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ TEST(ReplicationMessageTest, LargestMessagesFitRoundTripAndRejectTruncation) {
   ASSERT_EQ(encodings.size(), std::variant_size_v<ReplicationMessage>);
   std::vector<ReplicationMessage> decoded;
   for (const Bytes& encoded : encodings) {
-    EXPECT_LE(kReplicationHeaderSize + kSealedOverhead + encoded.size(), 1372);
+    EXPECT_LE(kReplicationHeaderSize + kSealedOverhead + encoded.size(), 1280 - 48);
     ASSERT_TRUE(decode_replication_messages(encoded, decoded));
     EXPECT_EQ(encode_message(decoded.at(0)), encoded);
     for (std::size_t size = 1; size < encoded.size(); ++size) {

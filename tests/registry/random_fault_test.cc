@@ -116,7 +116,10 @@ class FaultSchedule {
     const auto active_count =
         std::ranges::count(contents.servers, ServerState::kActive, &ServerInfo::state);
     std::optional<Node> joining_node;
-    if (is_membership_changing(contents) && is_merged) {
+    if (has_pending_servers(contents)) {
+      // Also before they have recovered: that costs availability, but must lose nothing.
+      mark_pending_servers_joining(contents);
+    } else if (is_membership_changing(contents) && is_merged) {
       contents = complete_membership_change(contents);
     } else if (is_membership_changing(contents) && pick(8) != 0) {
       return;
@@ -127,7 +130,7 @@ class FaultSchedule {
     } else if (contents.servers.size() < 7) {
       joining_node = to_underlying(contents.next_server_id);
       const std::array specs{make_server_specs(*joining_node + 1).back()};
-      ASSERT_THAT(mark_servers_joining(pool_.fleet, specs, contents), IsOk());
+      ASSERT_THAT(add_pending_servers(pool_.fleet, specs, contents), IsOk());
     }
     const Node recipient = pick_member();
     repair_server(recipient);

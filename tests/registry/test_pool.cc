@@ -7,6 +7,8 @@ namespace roamlink::test {
 namespace {
 
 constexpr std::size_t kContentSize = 100;
+/// The minimum IPv6 MTU, less the IP and UDP headers.
+constexpr std::size_t kMaxPayloadSize = 1280 - 48;
 
 /// Servers have the addresses of `make_server_specs`, and a device's port is its node.
 SocketAddress get_node_address(Node node) {
@@ -119,6 +121,7 @@ Result<DirectoryRecord> TestPool::run_lookup(TestDevice& reader, DeviceId peer) 
 }
 
 void TestPool::send_packet(Packet packet) {
+  if (packet.payload.size() > kMaxPayloadSize) throw std::logic_error("the packet exceeds the MTU");
   if (should_hold && should_hold(packet)) {
     held_packets.push_back(std::move(packet));
   } else {
@@ -147,6 +150,7 @@ void TestPool::deliver_packet(Packet packet) {
 void TestPool::poll_events(TestDevice& device) {
   while (const std::optional<RegistryEvent> event = device.client->poll_event()) {
     if (const auto* acknowledged = std::get_if<directory_event::RecordAcknowledged>(&*event)) {
+      device.acknowledged_version = acknowledged->version;
       load::WriteEvent& write = get_history(device.get_id()).writes.back();
       write = {write.start_time, now, acknowledged->version};
     } else if (const auto* lookup = std::get_if<directory_event::LookupCompleted>(&*event)) {

@@ -65,6 +65,7 @@ struct TestDevice {
   std::unique_ptr<RegistryClient> client;
   std::map<DeviceId, std::deque<TimePoint>> lookup_start_times;
   std::optional<Result<DirectoryRecord>> last_lookup;
+  std::uint64_t acknowledged_version = 0;
 
   [[nodiscard]] DeviceId get_id() const { return identity->device_id; }
 };

@@ -141,5 +141,22 @@ TEST_F(BeaconClientTest, MulticastRateOfACrowdedLinkDoesNotGrowWithItsPhones) {
   EXPECT_LE(multicast_count_, 200 + 10 * 30);
 }
 
+TEST_F(BeaconClientTest, OneNeighborCannotSuppressAnnouncementOfNewMap) {
+  Phone& informed = add_phone(fleet_, LinkKind::kMesh);
+  Phone& flooder = add_phone(fleet_, LinkKind::kMesh);
+  for (int round = 0; round < 200; ++round) {
+    now_ += 500ms;
+    informed.beacons.advance(now_);
+    flooder.context.send_local_message(
+        {kLink, informed.address},
+        Beacon{.pool_map_epoch = 1, .certificate = flooder.context.get_encoded_certificate()});
+    deliver_datagrams(flooder);
+  }
+  std::ignore = informed.sink.take_datagrams();
+  informed.beacons.announce_pool_map(now_);
+  informed.beacons.advance(now_ + 50ms);
+  EXPECT_THAT(informed.sink.take_datagrams(), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace roamlink::test

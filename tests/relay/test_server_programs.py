@@ -259,3 +259,16 @@ def test_wildcard_relay_answers_from_the_address_that_was_asked(
         client.send(b"\x00\x01\x00\x00" + cookie.to_bytes(4) + bytes(12))
         response = client.recv(100)
         assert int.from_bytes(response[26:28]) ^ (cookie >> 16) == client.getsockname()[1]
+
+
+def test_unreadable_database_stops_only_the_registry_until_it_is_readable(
+    start_program, create_fleet, base_port
+):
+    fleet_directory = create_fleet(f"127.0.0.1:{base_port}")
+    database_path = fleet_directory / "servers/a/data/registry.db"
+    database_path.mkdir(parents=True)
+    start_server(start_program, fleet_directory, "a")
+    wait_until(lambda: fetch_page(base_port + 3, "/healthz") == (503, "storage_failed\n"))
+    assert "roamlink_relay_bindings 0" in fetch_page(base_port + 3, "/metrics")[1]
+    database_path.rmdir()
+    wait_until(lambda: fetch_page(base_port + 3, "/healthz") == (200, "ok\n"))

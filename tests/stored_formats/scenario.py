@@ -84,7 +84,10 @@ class Scenario:
         """Signs a map with an address that nothing serves, and lets erin find the right one."""
         fleet_option = f"--fleet-dir={self.state}/moved-fleet"
         self.name_server.serve({"moved.test": [self.unused_address]})
-        for arguments in (["init", f"--server=moved=moved.test:{SERVER_PORT}"], ["enroll", "erin"]):
+        for arguments in (
+            ["init", f"--server=moved=moved.test:{SERVER_PORT}"],
+            ["enroll", "--no-publish", "erin"],
+        ):
             self.moved_server.run_process(
                 find_program("roamlink"), "fleet", *arguments, fleet_option
             )

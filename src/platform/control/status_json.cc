@@ -102,6 +102,7 @@ Json describe_endpoint(const EndpointStatus& status, std::span<const TransferSta
                                      [&](const TransferStatus& transfer) {
                                        return describe_transfer(transfer, status.links);
                                      })},
+          {"pool_error", status.pool_error.empty() ? Json() : Json(status.pool_error)},
           {"dropped_datagrams",
            {{"malformed", drops.malformed_count},
             {"unauthenticated", drops.unauthenticated_count},

@@ -12,8 +12,6 @@
 namespace roamlink {
 namespace {
 
-constexpr std::string_view kCacheDirectoryName = "cache";
-
 void make_paths_absolute(EndpointOptions& options) {
   options.state_directory = std::filesystem::absolute(options.state_directory);
   TransferSettings& transfer = options.transfer;
@@ -47,7 +45,7 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
       name_(identity_->certificate.name),
       application_log_(options.log),
       log_(std::bind_front(&EndpointDriver::write_log, this)),
-      cache_(options.state_directory / kCacheDirectoryName, disk_loop_, log_),
+      cache_(options.state_directory, disk_loop_, log_),
       transfer_storage_(create_threaded_transfer_storage(
           [this] { media_loop_.post([this] { core_.advance(); }); })),
       core_(media_loop_, log_),
@@ -88,6 +86,7 @@ void EndpointDriver::close() {
     network_.stop_discovery();
     transfer_storage_.reset();
     disk_thread_.reset();
+    cache_.flush_pool_map();
     identity_.reset();
   });
 }

@@ -12,26 +12,36 @@
 
 namespace roamlink {
 
-/// A StateCache in memory, with one file per key that is written in the background. Thread-safe.
+/// A StateCache in memory, with one file per key that is written in the background. The pool map
+/// is kept outside the cache directory, and a failed write of it is repeated. Thread-safe.
 class FileStateCache final : public StateCache {
  public:
   /// Further keys are not cached. It exceeds one certificate per device of a fleet.
   static constexpr std::size_t kMaxValueCount = 100'000;
 
-  /// Reads the files of `directory`, which blocks, and skips those that are unreadable. Writes run
-  /// on `disk_loop`, which must stop before this object is destroyed.
-  FileStateCache(std::filesystem::path directory, EventLoop& disk_loop, LogFunction log);
+  /// Reads the files in `state_directory`, which blocks, and skips those that are unreadable.
+  /// Writes run on `disk_loop`, which must stop before this object is destroyed.
+  FileStateCache(const std::filesystem::path& state_directory, EventLoop& disk_loop,
+                 LogFunction log);
 
   [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
   void store_value(std::string_view key, ByteView value) override;
 
+  /// Writes the pool map if it is not on disk yet. Call it on `disk_loop`, or after that has
+  /// stopped.
+  void flush_pool_map();
+
  private:
   void write_value(const std::string& key);
+  void write_pool_map(ByteView encoded);
 
   std::filesystem::path directory_;
+  std::filesystem::path pool_map_path_;
   EventLoop& disk_loop_;
+  Timer retry_timer_;
   LogFunction log_;
-  bool has_write_error_ = false;  // Used only on `disk_loop_`.
+  bool has_write_error_ = false;  // Used only on `disk_loop_`, as is the next.
+  bool has_pool_map_error_ = false;
   std::mutex mutex_;
   std::map<std::string, Bytes, std::less<>> values_;
   std::set<std::string> unwritten_keys_;

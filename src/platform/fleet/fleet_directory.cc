@@ -1,11 +1,14 @@
 #include "platform/fleet/fleet_directory.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
-#include "platform/fleet/fleet_files.h"
+#include "base/random.h"
 #include "platform/fleet/state_directory.h"
 
 // A change has three steps. New state directories are written under staging/ and synchronized.
@@ -20,7 +23,16 @@ namespace fs = std::filesystem;
 constexpr std::string_view kServersDirectoryName = "servers";
 constexpr std::string_view kDevicesDirectoryName = "devices";
 constexpr std::string_view kStagingDirectoryName = "staging";
+constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
+
+// Each enrollment numbers its devices from a random serial. A counter would repeat the serials that
+// were issued after a backup, and revoking one of two such devices would revoke both. Lower serials
+// are those of servers and of release 0.1.0; those from 0x30000000 are left to load generators.
+constexpr std::uint32_t kMinFirstSerial = 0x0100'0000;
+constexpr std::uint32_t kFirstSerialRange = 0x2000'0000;
+// A replacement needs a higher serial than its predecessor.
+constexpr std::uint32_t kReplacementSerialRange = 0x10'0000;
 
 bool path_exists(const fs::path& path) {
   std::error_code ignored;
@@ -37,18 +49,6 @@ Result<void> check_holds_no_fleet(const fs::path& directory) {
                                   directory.string(), name));
   }
   return {};
-}
-
-Result<FleetAuthority> restore_authority(const fs::path& directory, std::uint32_t next_serial) {
-  const Result<SymmetricKey> root_secret = load_root_secret(directory);
-  if (!root_secret) return tl::unexpected(root_secret.error());
-  const fs::path path = directory / kPoolMapFileName;
-  return read_file(path, kMaxPoolMapSize).and_then([&](const Bytes& encoded) {
-    return FleetAuthority::restore(*root_secret, next_serial, encoded).map_error([&](Error error) {
-      error.message = fmt::format("cannot load '{}': {}", path.string(), error.message);
-      return error;
-    });
-  });
 }
 
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
@@ -69,11 +69,19 @@ fs::path get_device_directory(const fs::path& fleet_directory, std::string_view 
 }
 
 Result<FleetAuthority> load_fleet_authority(const fs::path& directory) {
-  return restore_authority(directory, 0);
+  const Result<SymmetricKey> root_secret = load_root_secret(directory);
+  if (!root_secret) return tl::unexpected(root_secret.error());
+  const fs::path path = directory / kPoolMapFileName;
+  return read_file(path, kMaxPoolMapSize).and_then([&](const Bytes& encoded) {
+    return FleetAuthority::restore(*root_secret, 0, encoded).map_error([&](Error error) {
+      error.message = fmt::format("cannot load '{}': {}", path.string(), error.message);
+      return error;
+    });
+  });
 }
 
 FleetDirectory::FleetDirectory(fs::path directory, FileDescriptor lock, FleetAuthority authority,
-                               std::map<std::string, Certificate> certificates)
+                               IssuedCertificates certificates)
     : directory_(std::move(directory)),
       lock_(std::move(lock)),
       authority_(std::move(authority)),
@@ -102,11 +110,7 @@ Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
   if (!lock) return tl::unexpected(lock.error());
   auto certificates = load_certificates(directory);
   if (!certificates) return tl::unexpected(certificates.error());
-  std::uint32_t last_serial = 0;
-  for (const auto& [name, certificate] : *certificates) {
-    last_serial = std::max(last_serial, certificate.serial);
-  }
-  const Result<FleetAuthority> authority = restore_authority(directory, last_serial + 1);
+  const Result<FleetAuthority> authority = load_fleet_authority(directory);
   if (!authority) return tl::unexpected(authority.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, *std::move(certificates));
   return fleet.install_staged_directories().map([&] { return std::move(fleet); });
@@ -117,7 +121,8 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
   std::vector<Enrollment> selected;
   std::vector<std::string> names;
   for (const Enrollment& enrollment : enrollments) {
-    if (policy == ExistingNamePolicy::kSkip && certificates_.contains(enrollment.name)) continue;
+    if (policy == ExistingNamePolicy::kSkip && certificates_.newest.contains(enrollment.name))
+      continue;
     selected.push_back(enrollment);
     names.push_back(enrollment.name);
   }
@@ -132,13 +137,35 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
       .map([&] { return std::move(names); });
 }
 
+Result<void> FleetDirectory::import_certificates(std::span<const Certificate> certificates) {
+  bool has_change = false;
+  for (Certificate certificate : certificates) {
+    const auto [entry, is_new] = certificates_.newest.try_emplace(certificate.name, certificate);
+    has_change |= is_new;
+    if (entry->second == certificate ||
+        std::ranges::count(certificates_.earlier, certificate) > 0) {
+      continue;
+    }
+    if (certificate.serial > entry->second.serial) std::swap(certificate, entry->second);
+    certificates_.earlier.push_back(std::move(certificate));
+    has_change = true;
+  }
+  return has_change ? store_certificates(directory_, certificates_) : Result<void>();
+}
+
 Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) {
   const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
   std::vector<std::uint32_t> serials;
   for (const std::string& name : names) {
-    const auto entry = certificates_.find(name);
-    if (entry == certificates_.end()) return make_not_enrolled_error(name);
+    const auto entry = certificates_.newest.find(name);
+    if (entry == certificates_.newest.end()) return make_not_enrolled_error(name);
     if (!previous_map->is_revoked(entry->second)) serials.push_back(entry->second.serial);
+  }
+  const std::set<std::string_view> revoked_names(names.begin(), names.end());
+  for (const Certificate& certificate : certificates_.earlier) {
+    if (revoked_names.contains(certificate.name) && !previous_map->is_revoked(certificate)) {
+      serials.push_back(certificate.serial);
+    }
   }
   // With nothing to revoke, the commit still completes one that a crash interrupted.
   const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
@@ -163,14 +190,16 @@ Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
 Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> enrollments,
                                                   ExistingNamePolicy policy) const {
   const bool is_replacement = policy == ExistingNamePolicy::kReplace;
-  if (!is_replacement && certificates_.size() + enrollments.size() > kMaxDeviceCount) {
+  if (!is_replacement && certificates_.newest.size() + enrollments.size() > kMaxDeviceCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("a fleet has at most {} devices", kMaxDeviceCount));
   }
-  // A key identifies one certificate, so the last key of a revoked device cannot return. Keys that
-  // were replaced earlier are not remembered.
-  std::map<PublicKey, std::string_view> key_owners;
-  for (const auto& [name, certificate] : certificates_) key_owners[certificate.public_key] = name;
+  // A key identifies one certificate, so the key of a revoked device cannot return.
+  std::map<PublicKey, std::string> key_owners = list_key_owners();
+  absl::flat_hash_map<std::string, std::string_view> lowercase_names;
+  for (const auto& [name, certificate] : certificates_.newest) {
+    lowercase_names.emplace(absl::AsciiStrToLower(name), name);
+  }
   std::set<std::string_view> names;
   for (const auto& [name, public_key, permissions] : enrollments) {
     if (auto result = validate_device_name(name); !result) return result;
@@ -178,36 +207,79 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
       return make_error(ErrorCode::kInvalidArgument,
                         fmt::format("device name '{}' is given twice", name));
     }
-    if (is_replacement && !certificates_.contains(name)) return make_not_enrolled_error(name);
-    if (!is_replacement &&
-        (certificates_.contains(name) || path_exists(get_device_directory(directory_, name)))) {
+    if (is_replacement && !certificates_.newest.contains(name))
+      return make_not_enrolled_error(name);
+    if (!is_replacement && (certificates_.newest.contains(name) ||
+                            path_exists(get_device_directory(directory_, name)))) {
       return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("device '{}' is already enrolled, so nothing was changed; use "
                                     "--skip-enrolled to keep it, or --replace for a new phone",
                                     name));
     }
-    if (public_key && !key_owners.emplace(*public_key, name).second) {
+    const auto [similar, is_distinct] = lowercase_names.emplace(absl::AsciiStrToLower(name), name);
+    if (!is_replacement && !is_distinct) {
       return make_error(ErrorCode::kAlreadyExists,
-                        fmt::format("the public key for '{}' already belongs to device '{}'; run "
-                                    "'roamlink fleet keygen' with a new state directory",
-                                    name, key_owners[*public_key]));
+                        fmt::format("device name '{}' differs from '{}' only in letter case, so "
+                                    "nothing was changed; choose another name",
+                                    name, similar->second));
+    }
+    if (public_key && !key_owners.emplace(*public_key, name).second) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          fmt::format("the public key for '{}' already belongs to device '{}', or did; run "
+                      "'roamlink fleet keygen' with a new state directory",
+                      name, key_owners[*public_key]));
     }
   }
   return {};
+}
+
+std::map<PublicKey, std::string> FleetDirectory::list_key_owners() const {
+  std::map<PublicKey, std::string> owners;
+  for (const auto& [name, certificate] : certificates_.newest)
+    owners[certificate.public_key] = name;
+  for (const Certificate& certificate : certificates_.earlier) {
+    owners[certificate.public_key] = certificate.name;
+  }
+  // Release 0.1.0 kept a replaced certificate only in its state directory.
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(directory_ / kReplacedDirectoryName, ignored)) {
+    if (const Result<Certificate> certificate = load_certificate(entry.path())) {
+      owners[certificate->public_key] = certificate->name;
+    }
+  }
+  return owners;
 }
 
 Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollments,
                                            RandomSource& random) {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (auto result = create_private_directories(staging_directory); !result) return result;
+  const std::vector<std::uint32_t>& revoked =
+      authority_.get_pool_map()->get_contents().revoked_serials;
+  absl::flat_hash_set<std::uint32_t> used_serials(revoked.begin(), revoked.end());
+  for (const auto& [name, certificate] : certificates_.newest)
+    used_serials.insert(certificate.serial);
+  for (const Certificate& certificate : certificates_.earlier)
+    used_serials.insert(certificate.serial);
+  std::uint32_t serial =
+      kMinFirstSerial + generate_random<std::uint32_t>(random) % kFirstSerialRange;
   for (const auto& [name, public_key, permissions] : enrollments) {
+    if (const auto replaced = certificates_.newest.find(name);
+        replaced != certificates_.newest.end()) {
+      serial = std::max(replaced->second.serial, kMinFirstSerial) +
+               generate_random<std::uint32_t>(random) % kReplacementSerialRange;
+      certificates_.earlier.push_back(replaced->second);
+    }
+    while (!used_serials.insert(serial).second) ++serial;
+    authority_.set_next_serial(serial);
     const DeviceIdentity identity = public_key
                                         ? authority_.issue_device(name, *public_key, permissions)
                                         : authority_.issue_device(name, random, permissions);
     if (auto result = create_state_directory(staging_directory / name, identity); !result) {
       return result;
     }
-    certificates_[name] = identity.certificate;
+    certificates_.newest[name] = identity.certificate;
   }
   return sync_file_system(directory_);
 }
@@ -251,7 +323,7 @@ Result<void> FleetDirectory::install_staged_directories() const try {
     if (auto result = create_private_directories(target.parent_path()); !result) return result;
     // The directory of a replaced device may hold files that are not the fleet's, so it is kept.
     if (path_exists(target)) {
-      const fs::path replaced_directory = directory_ / "replaced";
+      const fs::path replaced_directory = directory_ / kReplacedDirectoryName;
       if (auto result = create_private_directories(replaced_directory); !result) return result;
       fs::rename(target, replaced_directory /
                              fmt::format("{}-before-{}", certificate->name, certificate->serial));
@@ -270,8 +342,8 @@ bool FleetDirectory::is_committed(const Certificate& certificate) const {
     const ServerInfo* server = authority_.get_pool_map()->find_server(certificate.name);
     return server != nullptr && server->public_key == certificate.public_key;
   }
-  const auto entry = certificates_.find(certificate.name);
-  return entry != certificates_.end() && entry->second == certificate;
+  const auto entry = certificates_.newest.find(certificate.name);
+  return entry != certificates_.newest.end() && entry->second == certificate;
 }
 
 }  // namespace roamlink

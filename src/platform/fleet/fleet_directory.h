@@ -10,6 +10,7 @@
 #include "crypto/fleet_authority.h"
 #include "platform/fleet/enrollment.h"
 #include "platform/fleet/file_io.h"
+#include "platform/fleet/fleet_files.h"
 
 namespace roamlink {
 
@@ -45,13 +46,16 @@ class FleetDirectory {
   [[nodiscard]] const FleetAuthority& get_authority() const { return authority_; }
   /// Returns the newest certificate of each device, by name.
   [[nodiscard]] const std::map<std::string, Certificate>& get_certificates() const {
-    return certificates_;
+    return certificates_.newest;
   }
 
   /// Enrolls all of the devices or none, and returns the names that were not skipped.
   [[nodiscard]] Result<std::vector<std::string>> enroll_devices(
       std::span<const Enrollment> enrollments, ExistingNamePolicy policy, RandomSource& random);
-  /// Revokes all of the devices or none. The epoch is unchanged if all were already revoked.
+  /// Records trusted certificates that another copy of this directory may have issued.
+  [[nodiscard]] Result<void> import_certificates(std::span<const Certificate> certificates);
+  /// Revokes every certificate of all of the devices, or none. The epoch is unchanged if all were
+  /// already revoked.
   [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
   /// writes the map to the fleet directory and to each server's state directory within it.
@@ -59,10 +63,12 @@ class FleetDirectory {
 
  private:
   FleetDirectory(std::filesystem::path directory, FileDescriptor lock, FleetAuthority authority,
-                 std::map<std::string, Certificate> certificates);
+                 IssuedCertificates certificates);
 
   [[nodiscard]] Result<void> validate_enrollments(std::span<const Enrollment> enrollments,
                                                   ExistingNamePolicy policy) const;
+  /// Returns the name of each key that was ever certified.
+  [[nodiscard]] std::map<PublicKey, std::string> list_key_owners() const;
   [[nodiscard]] Result<void> stage_devices(std::span<const Enrollment> enrollments,
                                            RandomSource& random);
   /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
@@ -74,7 +80,7 @@ class FleetDirectory {
   std::filesystem::path directory_;
   FileDescriptor lock_;
   FleetAuthority authority_;
-  std::map<std::string, Certificate> certificates_;
+  IssuedCertificates certificates_;
 };
 
 }  // namespace roamlink

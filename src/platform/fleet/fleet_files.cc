@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "crypto/pool_map.h"
 #include "platform/fleet/enrollment.h"
 #include "platform/fleet/file_io.h"
 #include "platform/fleet/tagged_file.h"
@@ -10,7 +11,8 @@ namespace roamlink {
 namespace {
 
 constexpr TaggedFormat kAuthorityFormat{"authority", 1, sizeof(SymmetricKey)};
-constexpr TaggedFormat kCertificatesFormat{"certificates", 1, kMaxDeviceCount* kMaxCertificateSize};
+constexpr TaggedFormat kCertificatesFormat{
+    "certificates", 1, (kMaxDeviceCount + 2 * kMaxRevokedSerialCount) * kMaxCertificateSize};
 
 }  // namespace
 
@@ -30,25 +32,29 @@ Result<void> store_root_secret(const std::filesystem::path& directory,
                                encode_tagged_file(kAuthorityFormat, root_secret));
 }
 
-Result<std::map<std::string, Certificate>> load_certificates(
-    const std::filesystem::path& directory) {
+Result<IssuedCertificates> load_certificates(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kCertificatesFileName;
   const Result<Bytes> body = read_tagged_file(path, kCertificatesFormat);
   if (!body) return tl::unexpected(body.error());
-  std::map<std::string, Certificate> certificates;
+  IssuedCertificates certificates;
   for (ByteReader reader(*body); !reader.is_complete();) {
     const std::optional<Certificate> certificate = decode_certificate(reader);
     if (!certificate) return make_corrupt_file_error(path, kCertificatesFormat);
-    certificates.emplace_hint(certificates.end(), certificate->name, *certificate);
+    const std::size_t name_count = certificates.newest.size();
+    certificates.newest.emplace_hint(certificates.newest.end(), certificate->name, *certificate);
+    if (certificates.newest.size() == name_count) certificates.earlier.push_back(*certificate);
   }
   return certificates;
 }
 
 Result<void> store_certificates(const std::filesystem::path& directory,
-                                const std::map<std::string, Certificate>& certificates) {
-  Bytes body(certificates.size() * kMaxCertificateSize);
+                                const IssuedCertificates& certificates) {
+  Bytes body((certificates.newest.size() + certificates.earlier.size()) * kMaxCertificateSize);
   ByteWriter writer(body);
-  for (const auto& [name, certificate] : certificates) encode_certificate(certificate, writer);
+  for (const auto& [name, certificate] : certificates.newest)
+    encode_certificate(certificate, writer);
+  for (const Certificate& certificate : certificates.earlier)
+    encode_certificate(certificate, writer);
   return write_file_atomically(directory / kCertificatesFileName,
                                encode_tagged_file(kCertificatesFormat, writer.get_written()));
 }

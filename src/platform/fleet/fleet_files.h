@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "crypto/certificate.h"
 
@@ -14,13 +15,18 @@ namespace roamlink {
 inline constexpr std::string_view kAuthorityFileName = "authority";
 inline constexpr std::string_view kCertificatesFileName = "certificates";
 
+struct IssuedCertificates {
+  std::map<std::string, Certificate> newest;  ///< By name.
+  /// The other certificates of those names, so that their keys are never certified again.
+  std::vector<Certificate> earlier;
+};
+
 [[nodiscard]] Result<SymmetricKey> load_root_secret(const std::filesystem::path& directory);
 [[nodiscard]] Result<void> store_root_secret(const std::filesystem::path& directory,
                                              const SymmetricKey& root_secret);
 
-[[nodiscard]] Result<std::map<std::string, Certificate>> load_certificates(
-    const std::filesystem::path& directory);
-[[nodiscard]] Result<void> store_certificates(
-    const std::filesystem::path& directory, const std::map<std::string, Certificate>& certificates);
+[[nodiscard]] Result<IssuedCertificates> load_certificates(const std::filesystem::path& directory);
+[[nodiscard]] Result<void> store_certificates(const std::filesystem::path& directory,
+                                              const IssuedCertificates& certificates);
 
 }  // namespace roamlink

@@ -17,8 +17,17 @@ Result<std::unique_ptr<DiskStorage>> DiskStorage::open(
     storage->damage_ = result.error().message;
     result = storage->replace_damaged_database();
   }
-  if (!result && result.error().code != ErrorCode::kLimitExceeded) {
+  if (!result && result.error().code == ErrorCode::kUnsupportedVersion) {
     return tl::unexpected(result.error());
+  }
+  // A commit would overwrite the batches that were not read. A full disk may have none.
+  std::error_code size_error;
+  const bool has_unread_batches = std::filesystem::file_size(storage->path_, size_error) > 0 &&
+                                  !size_error && storage->damage_.empty();
+  if (!result && (result.error().code != ErrorCode::kLimitExceeded || has_unread_batches)) {
+    storage->read_error_ = result.error();
+    storage->loaded_batches_.clear();
+    storage->database_.reset();
   }
   storage->thread_ = std::jthread(std::bind_front(&DiskStorage::run_commits, storage.get()));
   return storage;
@@ -89,7 +98,7 @@ void DiskStorage::run_commits(const std::stop_token& stop_token) {
   while (has_commit_.wait(lock, stop_token, [&] { return commit_.has_value(); })) {
     const StorageCommit commit = *std::exchange(commit_, std::nullopt);
     lock.unlock();
-    Result<void> result = write_commit(commit);
+    Result<void> result = read_error_ ? tl::unexpected(*read_error_) : write_commit(commit);
     // If the replacement fails, so does the next commit.
     if (!result && result.error().code == ErrorCode::kCorruptData) {
       std::ignore = replace_damaged_database();

@@ -18,7 +18,8 @@ class DiskStorage final : public RegistryStorage {
  public:
   /// Reads the database in `data_directory`. A damaged one gets the suffix ".corrupt", and its
   /// intact batches are copied to a new one. If the disk is full, this succeeds and commits fail
-  /// until there is space.
+  /// until there is space. After any other I/O error, the result is not readable and all its
+  /// commits fail; open it again later. Fails only for a database of an unknown version.
   [[nodiscard]] static Result<std::unique_ptr<DiskStorage>> open(
       const std::filesystem::path& data_directory);
   explicit DiskStorage(std::filesystem::path path) : path_(std::move(path)) {}
@@ -28,6 +29,7 @@ class DiskStorage final : public RegistryStorage {
   /// Returns a descriptor that is readable while `poll_commit` has a result.
   [[nodiscard]] int get_descriptor() const { return completion_.get_descriptor(); }
 
+  [[nodiscard]] bool is_readable() const override { return !read_error_; }
   void load_batches(BatchVisitor visit_batch) override;
   void start_commit(StorageCommit commit, TimePoint now) override;
   [[nodiscard]] std::optional<Result<void>> poll_commit(TimePoint now) override;
@@ -44,6 +46,7 @@ class DiskStorage final : public RegistryStorage {
   std::optional<BatchDatabase> database_;  ///< Absent while it cannot be created.
   std::map<std::uint64_t, Bytes> loaded_batches_;
   std::string damage_;
+  std::optional<Error> read_error_;
   std::mutex mutex_;
   std::condition_variable_any has_commit_;
   std::optional<StorageCommit> commit_;

@@ -1,18 +1,30 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "crypto/identity.h"
 #include "registry/registry_status.h"
 
+// An operator's blocking requests to the servers of `identity.pool_map`. Each also gives that map
+// to the servers that have an older one. `identity` may be that of any server.
+
 namespace roamlink {
 
-/// Asks every server of `identity.pool_map` for its status, and gives that map to each server that
-/// has an older one. `identity` may be that of any server. Blocks until all servers have answered
-/// with that epoch or a later one, or for `timeout`. The result is in the order of
-/// `PoolMap::get_servers()`, with no value for a server that did not answer.
-[[nodiscard]] Result<std::vector<std::optional<RegistryStatus>>> query_pool_status(
-    const ServerIdentity& identity, Duration timeout);
+/// In the order of `PoolMap::get_servers()`, with no value for a server that did not answer.
+using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
+
+/// Returns when every server has adopted or refused the map or has a later one, or after `timeout`.
+[[nodiscard]] Result<ServerStatuses> query_pool_status(const ServerIdentity& identity,
+                                                       Duration timeout);
+/// Returns the encoded map, unverified, of each server that answers within `timeout`.
+[[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
+                                                            Duration timeout);
+/// Returns the trusted certificate in each copy of the records of `names`, from the home servers
+/// that answer within `timeout`.
+[[nodiscard]] Result<std::vector<Certificate>> find_registered_certificates(
+    const ServerIdentity& identity, std::span<const std::string> names, Duration timeout);
 
 }  // namespace roamlink

@@ -52,6 +52,15 @@ Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses, 
   return sockets;
 }
 
+Result<PortSockets> open_client_sockets(const PoolMap& pool_map) {
+  std::vector<SocketAddress> addresses;
+  for (const ServerInfo& server : pool_map.get_servers()) {
+    const SocketAddress wildcard = make_wildcard_address(server.addresses.front().get_family(), 0);
+    if (std::ranges::count(addresses, wildcard) == 0) addresses.push_back(wildcard);
+  }
+  return PortSockets::open(addresses, 0);
+}
+
 std::vector<int> PortSockets::get_descriptors() const {
   std::vector<int> descriptors;
   descriptors.reserve(sockets_.size());

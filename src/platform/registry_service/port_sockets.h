@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "crypto/pool_map.h"
 #include "platform/io/udp_socket.h"
 #include "roamlink/environment.h"
 
@@ -51,5 +52,8 @@ class PortSockets final : public DatagramSink {
   std::size_t queue_limit_ = 0;                 ///< 0 until it is set.
   std::vector<SocketAddress> local_addresses_;  ///< Of the links from 1. Link 0 has no address.
 };
+
+/// Opens a socket on any free port for each address family that the pool uses.
+[[nodiscard]] Result<PortSockets> open_client_sockets(const PoolMap& pool_map);
 
 }  // namespace roamlink

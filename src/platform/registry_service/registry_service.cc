@@ -18,6 +18,7 @@ namespace {
 using Queue = PortSockets::Queue;
 
 constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kReopenInterval = 1s;
 constexpr std::size_t kReceiveBatchSize = 64;
 /// Limits on the reads between two calls of `advance`. Replication completes work that was already
 /// admitted, so it gets more.
@@ -32,14 +33,17 @@ class ThreadedRegistryService final : public RegistryService {
         client_sockets_(std::move(client_sockets)),
         replication_sockets_(std::move(replication_sockets)),
         storage_(std::move(storage)),
-        server_(config_.identity, *storage_, client_sockets_, replication_sockets_, random_,
-                config_.options, read_clock()),
+        server_(create_server()),
         reported_map_(config_.identity->pool_map),
-        status_(server_.get_status()),
+        status_(server_->get_status()),
+        storage_damage_(storage_->get_damage()),
         thread_(std::bind_front(&ThreadedRegistryService::run_loop, this)) {}
 
-  [[nodiscard]] const std::string& get_storage_damage() const override {
-    return storage_->get_damage();
+  [[nodiscard]] std::string get_storage_damage() const override { return storage_damage_; }
+
+  [[nodiscard]] std::shared_ptr<const PoolMap> get_pool_map() const override {
+    const std::scoped_lock lock(status_mutex_);
+    return reported_map_;
   }
 
   [[nodiscard]] RegistryStatus get_status() const override {
@@ -48,6 +52,23 @@ class ThreadedRegistryService final : public RegistryService {
   }
 
  private:
+  std::unique_ptr<RegistryServer> create_server() {
+    return std::make_unique<RegistryServer>(config_.identity, *storage_, client_sockets_,
+                                            replication_sockets_, random_, config_.options,
+                                            read_clock());
+  }
+
+  /// Replaces the storage and the server if the database has become readable.
+  void reopen_storage(TimePoint now) {
+    reopen_time_ = now + kReopenInterval;
+    auto storage = DiskStorage::open(config_.data_directory);
+    if (!storage || !(*storage)->is_readable()) return;
+    server_.reset();
+    storage_ = *std::move(storage);
+    server_ = create_server();
+    server_->adopt_pool_map(reported_map_, read_clock());
+  }
+
   void run_loop(const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "registry");
     std::vector<int> descriptors = client_sockets_.get_descriptors();
@@ -55,15 +76,19 @@ class ThreadedRegistryService final : public RegistryService {
     descriptors.push_back(storage_->get_descriptor());
     while (!stop_token.stop_requested()) {
       const TimePoint start_time = read_clock();
+      if (!storage_->is_readable() && start_time >= reopen_time_) {
+        reopen_storage(start_time);
+        descriptors.back() = storage_->get_descriptor();
+      }
       const bool has_more = receive_datagrams();
-      server_.advance(read_clock());
+      server_->advance(read_clock());
       replication_sockets_.flush_datagrams();
       client_sockets_.flush_datagrams();
-      client_sockets_.set_queue_limit(server_.get_queue_limit(start_time));
+      client_sockets_.set_queue_limit(server_->get_queue_limit(start_time));
       publish_state(start_time);
       if (has_more) continue;
       std::this_thread::sleep_for(start_time + config_.poll_interval - read_clock());
-      wait_for_input(descriptors, std::min(server_.get_next_timeout(), next_status_time_));
+      wait_for_input(descriptors, std::min(server_->get_next_timeout(), next_status_time_));
     }
   }
 
@@ -73,11 +98,11 @@ class ThreadedRegistryService final : public RegistryService {
     std::optional<TimePoint> now;
     const auto handle_replication = [&](const Route& route, MutableByteView payload, Duration) {
       if (!now) now = read_clock();
-      server_.handle_replication_datagram(route, payload, *now);
+      server_->handle_replication_datagram(route, payload, *now);
     };
     const auto handle_client = [&](const Route& route, MutableByteView payload, Duration delay) {
       if (!now) now = read_clock();
-      server_.handle_client_datagram(route, payload, delay, *now);
+      server_->handle_client_datagram(route, payload, delay, *now);
     };
     const auto drain_sockets = [&](PortSockets& sockets, Queue queue, int max_read_count,
                                    const auto& handle) {
@@ -98,14 +123,15 @@ class ThreadedRegistryService final : public RegistryService {
   }
 
   void publish_state(TimePoint now) {
-    if (server_.get_pool_map() != reported_map_) {
-      reported_map_ = server_.get_pool_map();
-      if (config_.handle_pool_map) config_.handle_pool_map(reported_map_);
+    if (server_->get_pool_map() != reported_map_) {
+      if (config_.handle_pool_map) config_.handle_pool_map(server_->get_pool_map());
+      const std::scoped_lock lock(status_mutex_);
+      reported_map_ = server_->get_pool_map();
     }
     if (now < next_status_time_) return;
     next_status_time_ = now + kStatusInterval;
-    server_.record_dropped_requests(client_sockets_.take_drop_count());
-    RegistryStatus status = server_.get_status();
+    server_->record_dropped_requests(client_sockets_.take_drop_count());
+    RegistryStatus status = server_->get_status();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -115,12 +141,14 @@ class ThreadedRegistryService final : public RegistryService {
   PortSockets replication_sockets_;
   std::unique_ptr<DiskStorage> storage_;
   SystemRandom random_;
-  RegistryServer server_;
+  std::unique_ptr<RegistryServer> server_;
   ReceiveBatch batch_{kReceiveBatchSize};
   std::shared_ptr<const PoolMap> reported_map_;
   TimePoint next_status_time_ = kDistantPast;
   mutable std::mutex status_mutex_;
   RegistryStatus status_;
+  std::string storage_damage_;
+  TimePoint reopen_time_ = kDistantPast;
   std::jthread thread_;
 };
 

@@ -27,15 +27,18 @@ struct RegistryServiceConfig {
 /// Runs a RegistryServer on its own thread, sockets and database, until it is destroyed.
 class RegistryService {
  public:
-  /// Fails if a port is in use or the database cannot be opened.
+  /// Fails if a port is in use or the database has an unknown version. After an I/O error, the
+  /// service reports a storage error, and starts over once the database can be read.
   /// Precondition: the map of `config.identity` has the server.
   [[nodiscard]] static Result<std::unique_ptr<RegistryService>> start(RegistryServiceConfig config);
   virtual ~RegistryService() = default;
 
   /// Returns why the database was replaced at the start, or an empty string.
-  [[nodiscard]] virtual const std::string& get_storage_damage() const = 0;
+  [[nodiscard]] virtual std::string get_storage_damage() const = 0;
   /// Thread-safe. The result is at most 100 ms old.
   [[nodiscard]] virtual RegistryStatus get_status() const = 0;
+  /// Thread-safe.
+  [[nodiscard]] virtual std::shared_ptr<const PoolMap> get_pool_map() const = 0;
 };
 
 }  // namespace roamlink
