@@ -3,7 +3,7 @@
 import pytest
 
 
-@pytest.mark.parametrize("revoked_name", ["bob"])
+@pytest.mark.parametrize("revoked_name", ["bob", "alice"])
 def test_send_fails_with_the_reason_revoked(lab, fleet, tmp_path, revoked_name):
     alice, bob = (fleet.add_phone(name, wifi=lab.add_wifi()) for name in ("alice", "bob"))
     source = tmp_path / "video.bin"
