@@ -5,7 +5,7 @@
 namespace roamlink {
 
 GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
-    : timer_(media_loop, [this] { advance(); }), links_(std::move(log)) {}
+    : timer_(media_loop, [this] { advance(); }), log_(log), links_(std::move(log)) {}
 
 void GuardedCore::start(const std::shared_ptr<const DeviceIdentity>& identity,
                         EndpointEnvironment environment, const EndpointSettings& settings) {
@@ -40,6 +40,10 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
       has_call_activity_.notify_all();
     }
     events_.push_event(std::move(*event));
+  }
+  if (core.get_pool_error() != logged_pool_error_) {
+    logged_pool_error_ = core.get_pool_error();
+    if (!logged_pool_error_.empty()) log_(LogLevel::kWarning, logged_pool_error_);
   }
   timer_.set_deadline(std::min(retry_time, core.get_next_timeout()));
 }

@@ -71,6 +71,8 @@ class GuardedCore {
   Timer timer_;
   FairMutex mutex_;
   std::condition_variable_any has_call_activity_;
+  LogFunction log_;
+  std::string logged_pool_error_;
   LinkTable links_;
   EventFilter event_filter_;
   std::optional<EndpointCore> core_;
