@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cassert>
 #include <vector>
 
 namespace roamlink {
@@ -11,6 +12,7 @@ AudioEngine::AudioEngine(std::unique_ptr<AudioSource> source, std::unique_ptr<Au
     : source_(std::move(source)), sink_(std::move(sink)), callbacks_(std::move(callbacks)) {}
 
 void AudioEngine::start() {
+  assert(!capture_thread_.joinable());
   if (source_) {
     capture_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       run_capture(stop_token).or_else(callbacks_.handle_error);

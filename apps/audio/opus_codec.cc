@@ -3,6 +3,7 @@
 #include <opus.h>
 
 #include <algorithm>
+#include <cassert>
 #include <new>
 
 #include "audio/audio_stream.h"
@@ -27,6 +28,7 @@ SpeechEncoder::SpeechEncoder()
 }
 
 Bytes SpeechEncoder::encode_frame(std::span<const float> samples, std::uint32_t bitrate) {
+  assert(samples.size() == kFrameSampleCount);
   const int packet_size =
       static_cast<int>(std::clamp(bitrate, kMinSpeechBitrate, kMaxSpeechBitrate)) / kBitrateStep;
   opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(packet_size * kBitrateStep));

@@ -1,6 +1,7 @@
 #include "audio/playout_buffer.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "audio/audio_stream.h"
 
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxQueuedFrameCount = 1024;
 }  // namespace
 
 void PlayoutBuffer::add_frame(EncodedFrame frame) {
+  assert(frames_.empty() || frame.sequence > frames_.back().sequence);
   if (frames_.size() == kMaxQueuedFrameCount) {
     frames_.pop_front();
   }

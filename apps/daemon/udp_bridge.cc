@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bit>
+#include <cassert>
 #include <optional>
 
 #include "platform/io/native_address.h"
@@ -25,6 +26,7 @@ class UdpBridge final : public Media {
   }
 
   void start(EventLoop& loop, MediaObserver& observer) override {
+    assert(!watcher_);
     watcher_.emplace(loop, socket_.get(), [this, &observer] { read_datagrams(observer); });
   }
 

@@ -1,5 +1,6 @@
 #include "sim/analysis/summary.h"
 
+#include <cassert>
 #include <cmath>
 
 namespace roamlink::sim {
@@ -7,12 +8,14 @@ namespace roamlink::sim {
 void Distribution::sort() { std::ranges::stable_sort(samples_, {}, &Sample::value); }
 
 double Distribution::get_percentile(double share) const {
+  assert(!samples_.empty() && share > 0 && share <= 1);
   const auto rank =
       static_cast<std::size_t>(std::ceil(share * static_cast<double>(samples_.size())));
   return samples_[std::clamp<std::size_t>(rank, 1, samples_.size()) - 1].value;
 }
 
 double Distribution::get_mean() const {
+  assert(!samples_.empty());
   double sum = 0;
   for (const Sample& sample : samples_) sum += sample.value;
   return sum / static_cast<double>(samples_.size());

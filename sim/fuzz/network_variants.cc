@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cassert>
 #include <string_view>
 
 namespace roamlink::sim {
@@ -143,6 +144,7 @@ start_s = [{transfer_start:.3f}, {tcp_start:.3f}]
 }  // namespace
 
 std::string format_network_variant(std::size_t index, double start_s, double duration_s) {
+  assert(index < kNetworkVariantCount);
   const NetworkVariant& variant = kVariants.at(index);
   return fmt::format(fmt::runtime(fmt::format("{}{}", kCommonTables, variant.tables)),
                      fmt::arg("links", variant.links),

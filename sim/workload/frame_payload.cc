@@ -1,6 +1,7 @@
 #include "sim/workload/frame_payload.h"
 
 #include <bit>
+#include <cassert>
 
 #include "crypto/random_sources.h"
 #include "virtual_storage/synthetic_content.h"
@@ -13,6 +14,7 @@ using StampBytes = std::array<std::uint8_t, sizeof(FrameStamp)>;
 }  // namespace
 
 void write_frame_payload(const FrameStamp& stamp, MutableByteView payload) {
+  assert(payload.size() >= sizeof(FrameStamp));
   std::ranges::copy(std::bit_cast<StampBytes>(stamp), payload.begin());
   const std::uint64_t seed = mix_bits((std::uint64_t{stamp.stream} << 32) | stamp.index) +
                              static_cast<std::uint64_t>(stamp.submit_time.count()) +

@@ -1,5 +1,7 @@
 #include "sim/world/address_plan.h"
 
+#include <cassert>
+
 namespace roamlink::sim {
 namespace {
 
@@ -27,6 +29,7 @@ SocketAddress make_address(AddressFamily family, const Ipv4Bytes& ipv6_prefix,
 }  // namespace
 
 SocketAddress make_public_address(AddressOwner owner, AddressFamily family, std::uint16_t port) {
+  assert(owner.index < (1U << 24));
   const auto first_byte =
       static_cast<std::uint8_t>(kFirstPublicByte + static_cast<int>(owner.kind));
   return make_address(family, kPublicIpv6Prefix, make_ipv4_bytes(first_byte, owner.index), port);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cassert>
 #include <cstdint>
 #include <random>
 #include <span>
@@ -54,7 +55,10 @@ class Sampler {
     return probability > 0 && draw_unit() < probability;
   }
   /// Precondition: `count` > 0.
-  [[nodiscard]] std::size_t draw_index(std::size_t count) { return random_() % count; }
+  [[nodiscard]] std::size_t draw_index(std::size_t count) {
+    assert(count > 0);
+    return random_() % count;
+  }
   [[nodiscard]] std::size_t draw_weighted_index(std::span<const double> weights) {
     return std::discrete_distribution<std::size_t>(weights.begin(), weights.end())(random_);
   }

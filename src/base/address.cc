@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cassert>
 #include <charconv>
 
 namespace roamlink {
@@ -29,6 +30,7 @@ AddressScope get_ipv6_scope(ByteView ip) {
 
 SocketAddress::SocketAddress(ByteView ip, std::uint16_t port)
     : port_(port), family_(ip.size() == 4 ? AddressFamily::kIpv4 : AddressFamily::kIpv6) {
+  assert(ip.size() == 4 || ip.size() == 16);
   std::ranges::copy(ip, ip_.begin());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/time_util.h"
 
@@ -11,7 +12,9 @@ class TokenBucket {
  public:
   /// Precondition: `tokens_per_second` > 0.
   TokenBucket(double tokens_per_second, double capacity)
-      : tokens_per_second_(tokens_per_second), capacity_(capacity), tokens_(capacity) {}
+      : tokens_per_second_(tokens_per_second), capacity_(capacity), tokens_(capacity) {
+    assert(tokens_per_second > 0);
+  }
 
   [[nodiscard]] double get_capacity() const { return capacity_; }
 

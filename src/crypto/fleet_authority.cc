@@ -1,6 +1,7 @@
 #include "crypto/fleet_authority.h"
 
 #include <algorithm>
+#include <cassert>
 #include <limits>
 
 #include "base/random.h"
@@ -48,6 +49,7 @@ DeviceIdentity FleetAuthority::issue_device(std::string_view name, RandomSource&
 
 DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicKey& public_key,
                                             DevicePermissions permissions) {
+  assert(validate_device_name(name));
   Certificate certificate{CertificateRole::kDevice, std::string(name), next_serial_++, public_key};
   certificate.allows_emergency = permissions.allows_emergency;
   certificate.signature = sign_certificate(certificate, signing_key_);
@@ -57,6 +59,7 @@ DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicK
 }
 
 ServerIdentity FleetAuthority::get_server_identity(ServerId id) const {
+  assert(pool_map_->find_server(id) != nullptr);
   const ServerInfo& server = *pool_map_->find_server(id);
   Certificate certificate{CertificateRole::kServer, server.name, to_underlying(id) + 1U,
                           server.public_key};

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <cassert>
 #include <string_view>
 
 #include "wire/byte_io.h"
@@ -72,6 +73,7 @@ bool NoiseState::mix_shared_secret(const PrivateKey& private_key, const PublicKe
 }
 
 void NoiseState::encrypt_and_hash(ByteView plaintext, Bytes& output) {
+  assert(key_ != SymmetricKey{});
   const std::size_t offset = output.size();
   output.resize(offset + plaintext.size() + kAeadTagSize);
   const MutableByteView buffer = MutableByteView(output).subspan(offset);

@@ -1,5 +1,7 @@
 #include "crypto/packet_protector.h"
 
+#include <cassert>
+
 namespace roamlink {
 namespace {
 
@@ -36,6 +38,7 @@ std::uint64_t PacketProtector::get_next_packet_number(PacketSpace space) const {
 MutableByteView PacketProtector::seal_packet(PacketSpace space, bool has_media,
                                              MutableByteView buffer, std::size_t payload_size,
                                              TimePoint now) {
+  assert(buffer.size() >= get_packet_header_size(space) + payload_size + kAeadTagSize);
   if (key_update_time_ == kNever) key_update_time_ = now + kKeyUpdateInterval;
   if (now >= key_update_time_ && send_generation_ == receive_generation_) advance_send_key();
 

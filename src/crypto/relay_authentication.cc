@@ -1,5 +1,7 @@
 #include "crypto/relay_authentication.h"
 
+#include <cassert>
+
 namespace roamlink {
 
 ByteView seal_relay_message(const RelayMessage& message, const SymmetricKey& key,
@@ -15,6 +17,7 @@ ByteView append_relay_tag(const SymmetricKey& key, ByteWriter& writer) {
 }
 
 bool verify_relay_tag(ByteView datagram, const SymmetricKey& key) {
+  assert(datagram.size() >= kRelayTagSize);
   constexpr std::uint64_t kTagMask = (std::uint64_t{1} << (8 * kRelayTagSize)) - 1;
   ByteReader reader(datagram);
   const ByteView message = reader.read_bytes(datagram.size() - kRelayTagSize);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <cassert>
 #include <cstddef>
 #include <cstdint>
 
@@ -21,6 +22,7 @@ class ReplayWindow {
 
   /// Preconditions: `is_fresh(number)`, `number` < UINT64_MAX, and its packet was authenticated.
   void record_number(std::uint64_t number) {
+    assert(is_fresh(number) && number < UINT64_MAX);
     if (number >= next_expected_) {
       const std::uint64_t skipped_count = std::min<std::uint64_t>(number - next_expected_, kSize);
       for (std::uint64_t offset = 0; offset < skipped_count; ++offset) {

@@ -1,5 +1,7 @@
 #include "directory/binding_state.h"
 
+#include <cassert>
+
 #include "base/random.h"
 
 namespace roamlink {
@@ -23,6 +25,7 @@ BindRequest BindingState::create_request(TimePoint now) {
 std::optional<BindingState::Answer> BindingState::handle_response(const BindResponse& response,
                                                                   RandomSource& random,
                                                                   TimePoint now) {
+  assert(response.binding == get_binding().id);
   const std::int64_t sequence = expand_truncated(response.sequence, 16, next_sequence_);
   if (sequence < first_awaited_sequence_ || sequence >= next_sequence_ ||
       next_sequence_ - sequence > static_cast<std::int64_t>(kSendTimeCount)) {

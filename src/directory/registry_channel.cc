@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <cassert>
+
 namespace roamlink {
 
 RegistryChannel::Servers RegistryChannel::get_home_servers(DeviceId device) const {
@@ -27,6 +29,7 @@ RegistryChannel::Servers RegistryChannel::get_all_servers() const {
 
 void RegistryChannel::send_request(RetryState& state, const Servers& servers,
                                    const RegistryRequest& request, bool is_urgent, TimePoint now) {
+  assert(keys);
   for (RequestAttempt& attempt : scheduler.start_attempts(state, servers, now)) {
     const AeadNonce nonce = nonces.generate_nonce();
     attempt.request_id = nonce.counter;

@@ -1,6 +1,7 @@
 #include "directory/registry_retry.h"
 
 #include <algorithm>
+#include <cassert>
 #include <numeric>
 #include <tuple>
 
@@ -91,6 +92,7 @@ bool RetryScheduler::set_link_health(LinkId link, std::optional<Duration> server
 std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
                                                          std::span<const ServerInfo* const> servers,
                                                          TimePoint now) {
+  assert(now >= state.timeout);
   std::size_t attempt_count = 1;
   if (state.step == RetryState::Step::kAwaitReply && should_try_all_links(state)) {
     attempt_count = links_.size();

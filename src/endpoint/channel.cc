@@ -1,6 +1,7 @@
 #include "endpoint/channel.h"
 
 #include <algorithm>
+#include <cassert>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -76,6 +77,7 @@ PathDemand Channel::get_demand(TimePoint now) const {
 }
 
 Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimePoint now) {
+  assert(packet.header.space == PacketSpace::kRealtime);
   const std::optional<RealtimePayload> payload = decode_realtime_payload(packet.content.payload);
   if (!payload || payload->frames.empty() == packet.header.has_media)
     return PacketResult::kMalformed;

@@ -1,6 +1,7 @@
 #include "endpoint/connection.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "endpoint/connection_table.h"
 
@@ -210,6 +211,7 @@ void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) 
 }
 
 void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
+  assert(channel_);
   // After a long suspend, packets that waited in a socket must not revive the connection.
   if (now >= get_expiry_time()) return;
   if (!std::exchange(is_confirmed_, true)) ++handshake_count_;

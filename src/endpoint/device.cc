@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/overloaded.h"
 #include "wire/relay_messages.h"
@@ -90,6 +91,7 @@ void Device::handle_certificate(const Certificate& certificate, const std::optio
 }
 
 void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  assert(to_underlying(id) < kMaxLinkCount && !config.addresses.empty());
   LocalLink* link = links_.find_link(id);
   if (link != nullptr && keeps_paths(link->config, config)) {
     has_link_change_ |= link->config.addresses != config.addresses;

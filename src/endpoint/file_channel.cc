@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <cassert>
 #include <utility>
 
 namespace roamlink {
@@ -68,6 +69,7 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
 std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path_id, PacketSpace space,
                                                            ByteView header, ByteView data,
                                                            TimePoint now) {
+  assert(space >= PacketSpace::kFirstFile);
   Path* path = paths_.get_table().find_path(path_id);
   if (path == nullptr) return std::nullopt;
   const bool was_unused = now - std::exchange(path->file_time, now) >= kFileUseDuration;

@@ -50,7 +50,6 @@ class TunnelTable {
 
   /// Drops a message that carries media unless the neighbor was heard at its address within 5 s.
   void send_message(TunnelId id, const TunnelMessage& message, TimePoint now);
-  /// Precondition: `is_tunnel_datagram(datagram)`.
   [[nodiscard]] std::optional<Reception> handle_datagram(const Route& route, ByteView datagram,
                                                          TimePoint now);
   /// Returns whether it removed a tunnel.

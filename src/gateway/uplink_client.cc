@@ -1,6 +1,7 @@
 #include "gateway/uplink_client.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/random.h"
 
@@ -40,6 +41,7 @@ bool is_confirmed(const std::optional<GatewayLink>& link) { return link && link-
 }  // namespace
 
 GatewayLink* UplinkClient::find_link(LinkId id) {
+  assert(is_gateway_link(id));
   std::optional<GatewayLink>& link =
       links_.at(to_underlying(id) - to_underlying(kFirstGatewayLinkId));
   return link ? &*link : nullptr;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <bit>
+#include <cassert>
 #include <utility>
 
 namespace roamlink {
@@ -37,6 +38,7 @@ void Coordinator::start_update(const Requester& requester, const RecordEntry& en
 
 void Coordinator::start_read(const Requester& requester, RegistryRequestKind kind, DeviceId device,
                              TimePoint now) {
+  assert(kind == RegistryRequestKind::kLookup || kind == RegistryRequestKind::kReadVersion);
   start_operation({.requester = requester,
                    .kind = kind,
                    .device = device,

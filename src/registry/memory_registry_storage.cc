@@ -1,5 +1,6 @@
 #include "registry/memory_registry_storage.h"
 
+#include <cassert>
 #include <utility>
 
 namespace roamlink {
@@ -16,6 +17,7 @@ void MemoryRegistryStorage::load_batches(BatchVisitor visit_batch) {
 }
 
 void MemoryRegistryStorage::start_commit(StorageCommit commit, TimePoint now) {
+  assert(!pending_commit_);
   pending_commit_ = std::move(commit);
   completion_time_ = now + commit_latency_;
 }

@@ -1,6 +1,7 @@
 #include "registry/merge_stream.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/random.h"
 #include "crypto/random_sources.h"
@@ -62,6 +63,7 @@ void MergeStream::handle_fetch_end(const replication::FetchEnd& end, TimePoint n
 bool MergeStream::is_stalled() const { return timeout_count_ >= kStalledTimeoutCount; }
 
 void MergeStream::handle_timeout(TimePoint now) {
+  assert(now >= get_next_timeout());
   if (phase_ != Phase::kIdle) ++timeout_count_;
   if (phase_ == Phase::kListing) {
     request_pages(now);

@@ -1,6 +1,7 @@
 #include "relay/binding_table.h"
 
 #include <algorithm>
+#include <cassert>
 #include <tuple>
 #include <vector>
 
@@ -12,6 +13,7 @@ Binding* BindingTable::find_binding(BindingId id) {
 }
 
 BindingTable::InsertResult BindingTable::insert_binding(BindingId id, const Binding& binding) {
+  assert(!bindings_.contains(id));
   absl::InlinedVector<BindingId, 2> replaced_ids;
   bool has_new_serial = false;
   for (const BindingId other_id : get_device_bindings(binding.device)) {
@@ -53,6 +55,7 @@ ByteView BindingTable::find_certificate(DeviceId device) const {
 }
 
 void BindingTable::store_certificate(DeviceId device, ByteView certificate) {
+  assert(!get_device_bindings(device).empty());
   devices_.at(device).certificate.assign(certificate.begin(), certificate.end());
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cassert>
 
 #include "transfer/partial_path.h"
 
@@ -167,11 +168,13 @@ void IncomingTransfer::fail_attempt(const TransferError& error) {
 }
 
 void IncomingTransfer::handle_repeated_offer() {
+  assert(attempt_);
   attempt_->is_acceptance_due = attempt_->accepted_prefix.has_value();
   attempt_->is_progress_due = true;
 }
 
 void IncomingTransfer::handle_query(const TransferQuery& query, TimePoint now) {
+  assert(attempt_);
   attempt_->is_progress_due = true;
   if (!query.final_digest || attempt_->final_digest || !attempt_->buffer) return;
   const std::uint64_t size = query.final_digest->size;
@@ -183,6 +186,7 @@ void IncomingTransfer::handle_query(const TransferQuery& query, TimePoint now) {
 }
 
 bool IncomingTransfer::handle_segment(const FileSegment& segment) {
+  assert(attempt_);
   if (!attempt_->buffer) return true;
   const std::uint64_t end = segment.offset + segment.data.size();
   if (end > attempt_->limit || (record_.is_size_final && end > record_.size)) return false;
@@ -190,6 +194,7 @@ bool IncomingTransfer::handle_segment(const FileSegment& segment) {
 }
 
 std::uint64_t IncomingTransfer::get_granted_size() const {
+  assert(attempt_);
   const std::uint64_t end =
       record_.is_size_final ? std::min(attempt_->limit, record_.size) : attempt_->limit;
   return end - std::min(end, record_.acknowledged.size);
@@ -201,6 +206,7 @@ bool IncomingTransfer::has_all_bytes() const {
 }
 
 TimePoint IncomingTransfer::get_next_timeout() const {
+  assert(attempt_);
   const Attempt& attempt = *attempt_;
   if (!attempt.buffer || attempt.is_writing) return kNever;
   const std::uint64_t size = attempt.buffer->get_contiguous_size();
@@ -245,6 +251,7 @@ void IncomingTransfer::handle_write(const TransferResult<bool>& is_done, bool is
 }
 
 std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, TimePoint now) {
+  assert(attempt_);
   Attempt& attempt = *attempt_;
   const std::uint64_t max_size = context_.settings.max_size_bytes;
   if (attempt.buffer && !attempt.is_writing && attempt.buffer->get_contiguous_offset() > max_size) {
@@ -343,10 +350,12 @@ std::optional<TransferState> IncomingTransfer::get_state() const {
 }
 
 void IncomingTransfer::cancel(TimePoint now) {
+  assert(get_state() && get_state() != TransferState::kCompleted);
   abandon(TransferFailure::kCancelled, /*keeps_bytes=*/false, now);
 }
 
 void IncomingTransfer::confirm(TimePoint now) {
+  assert(get_state() == TransferState::kCompleted);
   record_.phase = RecordPhase::kConfirmed;
   activity_time_ = now;
   requested_read_size_.reset();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cassert>
 
 namespace roamlink {
 namespace {
@@ -94,6 +95,7 @@ bool OutgoingTransfer::submit() {
 }
 
 void OutgoingTransfer::prepare(TimePoint now) {
+  assert(needs_preparation());
   stage_ = Stage::kPreparing;
   tasks_.run_task(
       [record = record_](FileSystem& file_system) -> TransferResult<TransferRecord> {
@@ -255,6 +257,7 @@ bool OutgoingTransfer::is_attempt_due(TimePoint now) const {
 }
 
 void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
+  assert(is_attempt_due(now));
   has_reached_peer_ = true;
   retry_time_ = kDistantPast;
   attempt_ =
@@ -283,6 +286,7 @@ void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now
 }
 
 void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, TimePoint now) {
+  assert(attempt_ && acceptance.handle == attempt_->handle);
   if (attempt_->reader) return;
   attempt_->reader = std::make_shared<SourceReader>(record_);
   is_source_unread_ = false;
@@ -326,6 +330,7 @@ void OutgoingTransfer::raise_started_event() {
 }
 
 void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoint now) {
+  assert(attempt_ && progress.handle == attempt_->handle);
   if (progress.is_complete) return complete(progress.delivered_hash, now);
   Attempt& attempt = *attempt_;
   attempt.limit = std::max(attempt.limit, progress.limit);
@@ -358,6 +363,7 @@ void OutgoingTransfer::complete(const ContentHash& delivered_hash, TimePoint now
 }
 
 void OutgoingTransfer::handle_message(const TransferRejection& rejection, TimePoint now) {
+  assert(attempt_ && rejection.handle == attempt_->handle);
   if (!rejection.failure) return end_attempt(now);
   if (rejection.failure == TransferFailure::kPeerUnreachable) {
     handle_disconnected(TransferFailure::kPeerUnreachable, now);
@@ -485,6 +491,7 @@ std::optional<TransferState> OutgoingTransfer::get_state() const {
 }
 
 void OutgoingTransfer::cancel(TimePoint now) {
+  assert(get_state() && get_state() != TransferState::kCompleted);
   fail({TransferFailure::kCancelled}, saved_record_.has_value(), now);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cassert>
 
 #include "transfer/acknowledgement_tracker.h"
 
@@ -74,6 +75,7 @@ std::size_t PathSender::get_segment_size(TimePoint now) {
 
 bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteView data,
                               TimePoint now) {
+  assert(!data.empty());
   if (data_time_ != kDistantPast && now - data_time_ > kIdleRestartTime) {
     controller_.restart();
   }

@@ -1,6 +1,7 @@
 #include "transfer/peer_sender.h"
 
 #include <algorithm>
+#include <cassert>
 #include <limits>
 
 #include "base/overloaded.h"
@@ -54,6 +55,7 @@ void PeerSender::handle_paths_changed() {
 }
 
 void PeerSender::handle_message(const TransferMessage& message, TimePoint now) {
+  assert(paths_);
   const auto dispatch = [&](const auto& body) {
     if (OutgoingTransfer* transfer = find_transfer(body.handle))
       transfer->handle_message(body, now);

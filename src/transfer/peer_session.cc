@@ -1,6 +1,7 @@
 #include "transfer/peer_session.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/random.h"
 #include "crypto/certificate.h"
@@ -46,6 +47,7 @@ void PeerSession::handle_closed(CloseReason reason, TimePoint now) {
 }
 
 bool PeerSession::handle_packet(const TransferPacket& packet, TimePoint now) {
+  assert(receiver_);
   if (packet.space >= PacketSpace::kFirstFile) {
     const std::optional<FileSegment> segment = decode_file_segment(packet.payload);
     if (segment) receiver_->handle_segment(*segment, packet, now);

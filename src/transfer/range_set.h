@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <cassert>
 #include <cstdint>
 
 #include "wire/transfer_messages.h"
@@ -33,6 +34,7 @@ class RangeSet {
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
   /// Precondition: the set is not empty.
   [[nodiscard]] IntegerRange get_first() const {
+    assert(!ranges_.empty());
     return {ranges_.begin()->second, ranges_.begin()->first};
   }
   [[nodiscard]] const Ranges& get_ranges() const { return ranges_; }

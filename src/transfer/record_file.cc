@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cassert>
 #include <set>
 
 #include "transfer/file_operations.h"
@@ -217,6 +218,7 @@ Result<void> RecordFile::remove(FileSystem& file_system) {
 
 void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
                                std::span<const TransferId> ids) {
+  assert(!ids.empty());
   const std::string& directory = store->get_record_directory();
   const std::string log_path = make_store_path(*store, ids.front(), kUndoLogExtension);
   if (ids.size() > 1) {

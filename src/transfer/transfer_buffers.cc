@@ -1,6 +1,7 @@
 #include "transfer/transfer_buffers.h"
 
 #include <algorithm>
+#include <cassert>
 
 namespace roamlink {
 namespace {
@@ -21,6 +22,7 @@ void SendBuffer::append(SharedBytes data) {
 }
 
 void SendBuffer::acknowledge(std::uint64_t offset) {
+  assert(offset <= get_sent_offset());
   acknowledged_offset_ = std::max(acknowledged_offset_, offset);
   chunks_.erase(chunks_.begin(), chunks_.upper_bound(offset));
   lost_ranges_.erase_below(offset);

@@ -1,5 +1,7 @@
 #include "wire/stream_frame.h"
 
+#include <cassert>
+
 #include "roamlink/environment.h"
 #include "wire/datagram_type.h"
 
@@ -23,6 +25,7 @@ Bytes encode_stream_preface(ByteView server_key) {
 }
 
 Bytes encode_stream_frame(StreamChannel channel, ByteView payload) {
+  assert(!payload.empty() && payload.size() <= kMaxDatagramSize);
   Bytes frame(kFrameHeaderSize + payload.size());
   ByteWriter writer(frame);
   writer.write(channel);

@@ -123,7 +123,7 @@ def test_installation_from_git_url_carries_calls(stopped_pool, tmp_path):
 
 
 def test_example_compiles_under_fetch_content(tmp_path):
-    """Compiles only the application's file. `make test-debug` links the unoptimized library."""
+    """Compiles only the application's file. `make test-tsan` links the unoptimized library."""
     source = TEST_DIRECTORY / "embedder"
     run_command(
         "cmake", "-GNinja", "-S", source, "-B", tmp_path, f"-DROAMLINK_DIRECTORY={SOURCE_DIRECTORY}"

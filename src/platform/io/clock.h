@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cassert>
 #include <ctime>
 
 #include "roamlink/types.h"
@@ -15,6 +16,7 @@ namespace roamlink {
 
 /// Precondition: `duration` >= 0.
 [[nodiscard]] inline timespec to_timespec(Duration duration) {
+  assert(duration >= Duration{});
   const auto seconds = std::chrono::floor<std::chrono::seconds>(duration);
   return {.tv_sec = seconds.count(), .tv_nsec = (duration - seconds).count()};
 }

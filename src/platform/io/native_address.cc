@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cassert>
 #include <cstring>
 
 #include "platform/io/file_descriptor.h"
@@ -40,6 +41,7 @@ SocketAddress to_socket_address(const in6_addr& ip, std::uint16_t port) {
 }
 
 SocketAddress to_socket_address(const sockaddr& address) {
+  assert(address.sa_family == AF_INET || address.sa_family == AF_INET6);
   if (address.sa_family == AF_INET) {
     const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address);
     return to_socket_address(ipv4.sin_addr, ntohs(ipv4.sin_port));

@@ -1,6 +1,7 @@
 #include "platform/network/address_translator.h"
 
 #include <algorithm>
+#include <cassert>
 
 namespace roamlink {
 namespace {
@@ -41,6 +42,7 @@ std::size_t Nat64Prefix::get_ipv6_index(std::size_t ipv4_index) const {
 }
 
 SocketAddress Nat64Prefix::embed_address(const SocketAddress& ipv4) const {
+  assert(ipv4.get_family() == AddressFamily::kIpv4);
   std::array<std::uint8_t, 16> ip = bytes_;
   for (std::size_t index = 0; index < ipv4.get_ip().size(); ++index) {
     ip.at(get_ipv6_index(index)) = ipv4.get_ip()[index];

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <cassert>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -155,6 +156,7 @@ class ThreadedRegistryService final : public RegistryService {
 }  // namespace
 
 Result<std::unique_ptr<RegistryService>> RegistryService::start(RegistryServiceConfig config) {
+  assert(config.identity->pool_map->find_server(config.identity->server_id) != nullptr);
   const ServerInfo& server = *config.identity->pool_map->find_server(config.identity->server_id);
   auto client_sockets =
       PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kRegistry),
