@@ -19,12 +19,22 @@ decays by drift and never exceeds the middle of the bounds. No rule depends on t
 | Question | Rule |
 |---|---|
 | What is base delay? | The least of half the RTT, half the path's lowest RTT and the delay through the pool. |
-| The pool was measured in the same queue | Up to 30 ms are in doubt until the lowest delay has held for 450 ms. A pool delay far above the path's is replaced by the connection's lowest. |
+| The pool was measured in the same queue | Up to 30 ms are in doubt until the delay has been constant for 450 ms. A lowest delay that merely recurs is trusted up to the connection's lowest pool delay, or 70 ms. A pool delay far above the path's is replaced by the connection's lowest. |
 | The route is slower than was measured | Each second of constant delay adds 10 ms. |
 | The lowest delay falls by over 5 ms | A faster path, a drained queue and a clock step look alike, so the lower bound and the trusted offset fall as far. |
 | The estimate is too low | A round trip without queues, on a constant delay, raises it: at once on a path no slower than one that agreed before. |
 | A frame is dropped | The receiver asks for a round trip: at once if it could help, otherwise once per second. |
 
+
+| Run, before rate control | Rules with time limits | Trusted offset |
+|---|---|---|
+| Late frames: the peak at scale 0.05, seed 43, load 1.0 | 4 | 0 |
+| Scale 0.025, load 2.5 | 96 | 0 |
+| After 20 s on a satellite link | 18 | 0 |
+| 15,000 fuzz seeds, with 1 s allowed after a clock step | 268 | 0 |
+| Longest gap after a failover to a 74 ms path with stalls | 2,460 ms | 340 to 400 ms |
+| On time: new and old calls on paths of 66 to 86 ms | 0.939 | 0.942 |
+| The same, with a pool 24 ms farther away | 0.919 | 0.913 |
 
 ## What failed
 
@@ -35,6 +45,7 @@ decays by drift and never exceeds the middle of the bounds. No rule depends on t
 | Counting a plateau from its first sample to its last | Four packets in 5 s looked like 5 s of evidence. Each now counts for at most 150 ms. |
 | 20 ms of trust per second of plateau, and no substitute for a useless pool delay | 104 packets in one run at load 2.5 looked timely and were not. |
 | Starting anew from the next round trip after every fall of the lowest delay | That round trip often met a stall or a wake-up. 323 to 344 of 15,000 fuzz seeds failed for lost frames, against 275 before and 257 with a shift by the fall alone. |
+| Ending all doubt once the lowest delay has recurred twice | A queue that never empties has a floor too. Up to 32 late frames in a run at load 2.5. |
 | No trust from round trips that return over other links | Some calls have no others, and dropped every frame. They count, with the full doubt. |
 | Doubt that ends only with repeated RTTs | Links with 10 ms of jitter never repeat one: 6 stuck calls in 20,000 seeds. |
 | The sender subtracting its own margin | Its doubt concerns the other direction, and it withheld the frames that would have resolved the peer's. It assumes 16 ms. |
@@ -43,6 +54,8 @@ From the first design: a report's age is measured on the peer's clock, so one th
 
 ## Limits
 
-- A queue that is constant within 5 ms for many seconds, in every sample and every measurement of the pool, cannot be told from asymmetry.
+- A queue that is in every sample and in every measurement of the pool cannot be told from asymmetry once it is constant for 450 ms, or if the path looks no slower than usual.
+  Of fuzz seeds 4,000,001 to 4,020,000, which have traces, policers and shared links, 48 deliver a late frame; the first design had 5 in the first 3,000.
+- A step that is first seen over a slower path leaves an error of up to 20 ms. Of seeds 2,000,001 to 2,030,000, 5 had a frame up to 7 ms late; 4 of those have a step.
 - A step that an equal rise of the path's delay hides looks exactly like an outbound queue, until the path recovers.
 - Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up, and frames that would be on time are dropped.

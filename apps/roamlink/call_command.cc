@@ -14,6 +14,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::uint32_t kBitsPerKilobit = 1000;
+constexpr std::uint32_t kMinKilobitsPerSecond = kMinSpeechBitrate / kBitsPerKilobit;
+constexpr std::uint32_t kMaxKilobitsPerSecond = kMaxSpeechBitrate / kBitsPerKilobit;
 
 struct CallCommandOptions {
   DeviceOptions device;
@@ -161,8 +163,7 @@ void add_call_command(CLI::App& app) {
   const auto add_bitrate_option = [&](const char* name, auto& value, const char* description) {
     command.add_option(name, value, description)
         ->type_name("KBIT_S")
-        ->check(make_range_validator(kMinSpeechBitrate / kBitsPerKilobit,
-                                     kMaxSpeechBitrate / kBitsPerKilobit))
+        ->check(make_range_validator(kMinKilobitsPerSecond, kMaxKilobitsPerSecond))
         ->excludes("--udp-bridge");
   };
   add_bitrate_option("--min-bitrate", options->min_kbit_s,

@@ -20,7 +20,7 @@ constexpr Duration kRttJitter = 2 * kJitter;
 // So a base delay is doubted beyond the usual one, and if it is far below the pool's.
 constexpr Duration kUsualBaseDelay = 70ms;
 constexpr Duration kMaxDoubt = 30ms;
-// The doubt ends once packets have confirmed the lowest delay for this long.
+// The doubt of a usual delay ends once packets have confirmed the lowest delay for this long.
 constexpr Duration kMinFloorDuration = 450ms;
 // A silent connection has a packet every few seconds, and no single one may end the doubt.
 constexpr Duration kMaxFloorInterval = 300ms;
@@ -159,7 +159,7 @@ void ClockOffset::record_last_trip(RoundTrip trip, const PathBaseline& baseline)
       pool_delay && *pool_delay <= std::min(trip.base_delay, half_width) + kMaxDoubt;
   if (!matches_pool) trip.base_delay = std::min(trip.base_delay, lowest_pool_delay_);
   const Duration delay = std::min(trip.base_delay, half_width);
-  const Duration excess = delay - std::min(lowest_pool_delay_, kUsualBaseDelay);
+  const Duration excess = delay - get_usual_delay();
   trip.doubt =
       matches_pool && !baseline.is_mixed ? std::clamp(excess, Duration{}, kMaxDoubt) : kMaxDoubt;
   // Doubt applies to what the estimate uses of the base delay, not to what it has rejected already.
@@ -167,12 +167,21 @@ void ClockOffset::record_last_trip(RoundTrip trip, const PathBaseline& baseline)
   last_trip_ = trip;
 }
 
+Duration ClockOffset::get_usual_delay() const {
+  return std::min(lowest_pool_delay_, kUsualBaseDelay);
+}
+
+Duration ClockOffset::get_remaining_doubt() const {
+  if (inbound_plateau_.is_stable() && !last_trip_.has_queue()) return {};
+  if (floor_duration_ < kMinFloorDuration) return last_trip_.doubt;
+  // A queue that never empties has a floor too, so an unusual delay gains trust only slowly.
+  const Duration trusted_delay = get_usual_delay() + floor_duration_ / kPlateauDivisor;
+  return std::clamp(last_trip_.base_delay - trusted_delay, Duration{}, last_trip_.doubt);
+}
+
 Duration ClockOffset::get_supported_offset() const {
   const RoundTrip& trip = last_trip_;
-  const bool is_confirmed =
-      floor_duration_ >= kMinFloorDuration || (inbound_plateau_.is_stable() && !trip.has_queue());
-  const Duration offset =
-      trip.lower_bound + trip.base_delay - (is_confirmed ? Duration{} : trip.doubt);
+  const Duration offset = trip.lower_bound + trip.base_delay - get_remaining_doubt();
   const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
   // A round trip whose answer was delayed for longer than its request never raises the offset.
   if (!inbound_plateau_.contains(trip.upper_bound) || middle > get_estimate() + kJitter)

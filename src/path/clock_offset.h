@@ -77,6 +77,10 @@ class ClockOffset {
   [[nodiscard]] Duration get_estimate() const {
     return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
   }
+  /// Returns the base delay up to which a path is not suspected of a queue.
+  [[nodiscard]] Duration get_usual_delay() const;
+  /// Returns the doubt of `last_trip_` that inbound packets have not dispelled.
+  [[nodiscard]] Duration get_remaining_doubt() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
   void apply_drift(Duration drift);

@@ -116,6 +116,14 @@ TEST(ClockOffsetQueueTest, QueueThatNeverEmptiesMakesNoFrameLate) {
   EXPECT_EQ(listener.receive_frames(120s, route).late_count, 0);
 }
 
+TEST(ClockOffsetQueueTest, QueueThatAlsoInflatesTheNewLinksPoolDelayMakesNoFrameLate) {
+  Listener listener;
+  listener.receive_frames(5s, {make_constant(340ms), make_constant(340ms), 40ms});
+  listener.change_path();
+  const Route route{make_constant(38ms), make_oscillation(92ms, 150ms), 88ms};
+  EXPECT_EQ(listener.receive_frames(4s, route).late_count, 0);
+}
+
 TEST(ClockOffsetQueueTest, QueueAfterASatellitePeriodMakesNoFrameLate) {
   Listener listener;
   listener.receive_frames(300s, make_symmetric_route(600ms, 600ms));
