@@ -71,6 +71,7 @@ void answer_stun_request(ByteView input) {
   request_writer.write(input.size() - kTransactionIdSize, 2);
   request_writer.write(0x2112a442, 4);
   request_writer.write_bytes(input);
+  std::ignore = decode_stun_response(input);
   std::array<std::uint8_t, kMaxStunResponseSize> response{};
   ByteWriter writer(response);
   std::ignore = write_stun_response(request, SocketAddress(Bytes(16), 1), writer);
