@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "crypto/random_sources.h"
+#include "crypto/route_key.h"
 
 namespace roamlink {
 namespace {
@@ -28,15 +29,20 @@ class RoamlinkProtocol final : public RelayProtocol {
 
   void open_flow(Flow& flow, std::uint32_t index) override {
     const DeviceId device{mix_bits(index)};
-    flow.binding = {.binding = make_binding_id(device, mix_bits(~index)),
-                    .serial = index + 1,
-                    .device = device};
+    flow.binding = {.device = device, .serial = index + 1};
     flow.keys = derive_pool_keys(pool_secret_, flow.binding.serial, device);
     const Bytes challenge = exchange_datagram(flow.receiver, relay_, create_request(flow));
     const std::optional<RelayMessage> message = decode_relay_message(challenge);
     if (!message) throw std::runtime_error("the relay sent a malformed challenge");
     flow.binding.cookie = std::get<BindResponse>(*message).cookie;
+    const RouteTableId table{index};
+    const SealedRouteUpdate update =
+        seal_route_update(derive_route_table_key(flow.keys.binding_key, table), table,
+                          {.added = {{.connection = ConnectionId{index}}}});
+    flow.route_key = update.next_key;
+    flow.binding.route_update = update.sealed;
     exchange_datagram(flow.receiver, relay_, create_request(flow));
+    flow.binding.route_update = {};
   }
 
   void renew_flow(Flow& flow) override {
@@ -45,13 +51,16 @@ class RoamlinkProtocol final : public RelayProtocol {
 
   ByteView wrap_packet(const Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
     return seal_relay_message(
-        ForwardRequest{TrafficClass::kVoice, flow.binding.binding, flow.binding.serial, packet},
+        ForwardRequest{TrafficClass::kVoice,
+                       make_binding_id(flow.binding.device, flow.binding.link), flow.binding.serial,
+                       packet},
         flow.keys.forwarding_key, buffer);
   }
 
  private:
   ByteView create_request(Flow& flow) {
     ++flow.binding.sequence;
+    flow.binding.route_proof = compute_route_proof(flow.route_key, flow.binding);
     return seal_relay_message(flow.binding, flow.keys.binding_key, buffer_);
   }
 

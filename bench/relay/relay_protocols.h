@@ -14,13 +14,14 @@ struct Flow {
   UdpSocket receiver;
   PoolKeys keys;
   BindRequest binding;
+  SymmetricKey route_key{};
 };
 
 /// What differs between the relays under test. Methods throw std::runtime_error on failure.
 class RelayProtocol {
  public:
   virtual ~RelayProtocol() = default;
-  /// Makes the relay forward from the flow's sender to its receiver.
+  /// Makes the relay forward from the flow's sender to its receiver, for the connection id `index`.
   virtual void open_flow(Flow& flow, std::uint32_t index) = 0;
   /// Must be called at least every 4 s while packets flow.
   virtual void renew_flow(Flow& flow) = 0;

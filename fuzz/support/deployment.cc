@@ -186,7 +186,7 @@ void Deployment::advance_server(Server& server) {
     send_datagram(get_address(server, ServerPort::kReplication), route.remote, payload);
   }
   while (const std::optional<RelayOutput> output = server.relay->poll_datagram(now)) {
-    send_datagram(get_address(server, ServerPort::kRelay), output->route.remote, output->payload);
+    send_datagram(get_address(server, ServerPort::kRelay), output->flow.remote, output->payload);
   }
 }
 

@@ -16,6 +16,7 @@ void NetworkPartition::finish() {
 void NetworkPartition::handle_event(SimulationEvent event) {
   if (event.kind == EventKind::kSend) {
     gateways_.inherit_origin(*event.datagram);
+    lease_checker_.observe_send(*event.datagram, event.time);
     network_.send_from_phone(std::move(event.datagram), event.time);
   } else if (event.kind == EventKind::kTimer) {
     network_.handle_timer(event.index, event.time);
@@ -41,6 +42,7 @@ void NetworkPartition::schedule_timer(Index timer, RunTime time) {
 }
 
 void NetworkPartition::observe_delivery(Datagram& datagram, RunTime time) {
+  lease_checker_.observe_hop(datagram, time);
   if (datagram.origin.is_for_gateway) {
     gateways_.record_arrival(datagram, time);
   } else {

@@ -159,8 +159,8 @@ bool ServerPartition::drain_relay(const Datagram* request, RunTime send_time) {
     } else if (const auto entry = held_origins_.find(key); entry != held_origins_.end()) {
       origin = entry->second;
     }
-    origin.is_for_gateway = output->route.channel != 0;
-    send_datagram(ServerPort::kRelay, output->route.remote, origin, output->payload, send_time);
+    origin.is_for_gateway = output->flow.channel != 0;
+    send_datagram(ServerPort::kRelay, output->flow.remote, origin, output->payload, send_time);
   }
   return has_forwarded_request;
 }

@@ -12,14 +12,6 @@
 namespace roamlink::sim {
 namespace {
 
-/// The last four bytes identify an IP address of the address plan within its family.
-std::uint64_t pack_address(const SocketAddress& address) {
-  std::array<std::uint8_t, 4> suffix{};
-  std::ranges::copy(address.get_ip().last(4), suffix.begin());
-  return (std::uint64_t{std::bit_cast<std::uint32_t>(suffix)} << 32) |
-         (std::uint64_t{address.get_port()} << 8) | to_underlying(address.get_family());
-}
-
 /// The headers around a packet between phones.
 struct Layers {
   ByteView packet;
@@ -80,6 +72,13 @@ void inspect_payload(Datagram& datagram) {
 }
 
 }  // namespace
+
+std::uint64_t pack_address(const SocketAddress& address) {
+  std::array<std::uint8_t, 4> suffix{};
+  std::ranges::copy(address.get_ip().last(4), suffix.begin());
+  return (std::uint64_t{std::bit_cast<std::uint32_t>(suffix)} << 32) |
+         (std::uint64_t{address.get_port()} << 8) | to_underlying(address.get_family());
+}
 
 ByteView find_peer_packet(ByteView payload) { return remove_headers(payload).packet; }
 

@@ -77,6 +77,8 @@ struct Datagram {
 
 using DatagramPointer = std::unique_ptr<Datagram>;
 
+/// The last four bytes identify an IP address of the address plan within its family.
+[[nodiscard]] std::uint64_t pack_address(const SocketAddress& address);
 /// Returns what remains of `payload` without the headers of tunnels and relays.
 [[nodiscard]] ByteView find_peer_packet(ByteView payload);
 /// Every packet between phones ends with an authentication tag, which identifies it.

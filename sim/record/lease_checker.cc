@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "crypto/random_sources.h"
 #include "sim/record/phone_random.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink::sim {
 namespace {
@@ -13,6 +15,27 @@ constexpr Duration kMaxUnansweredTime = 300ms;
 constexpr Duration kMaxVoiceRtt = 220ms;
 /// The sender measures both limits on a clock that drifts.
 constexpr Duration kClockTolerance = 1ms;
+constexpr Duration kCookieLifetime = 60s;
+
+/// Identifies the relay that sent `datagram` and the address that it sent it to.
+std::uint64_t get_flow_key(const Datagram& datagram) {
+  return mix_bits(pack_address(datagram.destination)) + datagram.origin.server;
+}
+
+/// A route keeps its id when the peer moves, so its evidence is per relay and address.
+std::uint64_t get_evidence_key(const Datagram& datagram) {
+  const DatagramOrigin& origin = datagram.origin;
+  return origin.lease_key + (origin.path_kind == PathKind::kRelayed ? get_flow_key(datagram) : 0);
+}
+
+template <typename Message>
+std::optional<Message> find_relay_message(const Datagram& datagram) {
+  if (datagram.origin.connection_id || datagram.payload.empty()) return std::nullopt;
+  const std::optional<RelayMessage> message =
+      decode_relay_message(find_peer_packet(datagram.payload));
+  const auto* found = message ? std::get_if<Message>(&*message) : nullptr;
+  return found == nullptr ? std::nullopt : std::optional(*found);
+}
 
 /// Returns since when the target link has had the address that the datagram arrived at.
 RunTime get_takeover_time(const World& world, const Datagram& datagram, RunTime now) {
@@ -28,6 +51,49 @@ RunTime get_takeover_time(const World& world, const Datagram& datagram, RunTime 
 
 }  // namespace
 
+void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
+  const std::optional<BindRequest> request = find_relay_message<BindRequest>(datagram);
+  if (!request || request->route_proof == 0 || datagram.origin.is_from_gateway) return;
+  const auto cookie = cookies_.find(to_underlying(request->cookie));
+  if (cookie == cookies_.end()) return;
+  std::vector<Proof>& proofs = proofs_[cookie->second.flow_key];
+  if (std::ranges::count(proofs, datagram.origin.phone, &Proof::phone) == 0) {
+    proofs.push_back({datagram.origin.phone, now});
+  }
+}
+
+void LeaseChecker::observe_hop(const Datagram& datagram, RunTime now) {
+  const DatagramOrigin& origin = datagram.origin;
+  if (origin.connection_id) connection_times_.try_emplace(*origin.connection_id, now);
+  if (origin.server == kNoIndex) return;
+  if (origin.has_media) return check_proof(datagram, now);
+  const std::optional<BindResponse> response = find_relay_message<BindResponse>(datagram);
+  if (!response) return;
+  if (now >= sweep_time_) {
+    absl::erase_if(cookies_,
+                   [now](const auto& entry) { return now - entry.second.time > kCookieLifetime; });
+    sweep_time_ = now + kCookieLifetime;
+  }
+  cookies_[to_underlying(response->cookie)] = {get_flow_key(datagram), now};
+}
+
+void LeaseChecker::check_proof(const Datagram& datagram, RunTime now) {
+  const ConnectionId connection = *datagram.origin.connection_id;
+  const RunTime connection_time = connection_times_.try_emplace(connection, now).first->second;
+  const auto is_by_receiver = [&](const Proof& proof) {
+    const auto precedes_proof = [&](const PhoneOutage& outage) {
+      return outage.kind == PhoneFaultKind::kPowerOff && outage.interval.start > connection_time &&
+             outage.interval.start <= proof.time;
+    };
+    return PhoneRandom::is_chosen_by(connection, proof.phone) &&
+           std::ranges::none_of(world_.phones[proof.phone].outages, precedes_proof);
+  };
+  if (std::ranges::none_of(proofs_[get_flow_key(datagram)], is_by_receiver)) {
+    add_violation(Check::kMediaWithoutLease, datagram, now,
+                  "the peer has not proven that address to the relay");
+  }
+}
+
 void LeaseChecker::observe_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
   if (!origin.connection_id) return;
@@ -42,12 +108,14 @@ void LeaseChecker::observe_arrival(const Datagram& datagram, RunTime now) {
 }
 
 void LeaseChecker::observe_drop(const Datagram& datagram, RunTime now) {
-  if (datagram.origin.has_media) check_lease(datagram, now);
+  if (!datagram.origin.has_media) return;
+  if (datagram.origin.server != kNoIndex) return check_proof(datagram, now);
+  check_lease(datagram, now);
 }
 
 void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  const auto [entry, is_new] = evidence_.try_emplace(origin.lease_key);
+  const auto [entry, is_new] = evidence_.try_emplace(get_evidence_key(datagram));
   LeaseEvidence& evidence = entry->second;
   const bool is_first_media = origin.has_media && !std::exchange(evidence.has_carried_media, true);
   const bool is_renewal = origin.path_kind == PathKind::kRelayed ||
@@ -69,14 +137,15 @@ void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
 
 LeaseChecker::LeaseEvidence* LeaseChecker::check_lease(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  const auto entry = evidence_.find(origin.lease_key);
+  // `check_proof` has checked the hop from the relay.
+  if (origin.path_kind == PathKind::kRelayed) return &evidence_[get_evidence_key(datagram)];
+  const auto entry = evidence_.find(get_evidence_key(datagram));
   LeaseEvidence* evidence = entry == evidence_.end() ? nullptr : &entry->second;
   if (evidence == nullptr || evidence->first_arrival_time > origin.send_time) {
     add_violation(Check::kMediaWithoutLease, datagram, now,
                   "no earlier packet reached the peer there");
-  } else if (origin.path_kind != PathKind::kRelayed &&
-             origin.send_time - evidence->last_arrival_time >
-                 kDirectLeaseDuration + kClockTolerance) {
+  } else if (origin.send_time - evidence->last_arrival_time >
+             kDirectLeaseDuration + kClockTolerance) {
     add_violation(Check::kMediaWithoutLease, datagram, now,
                   fmt::format("the last packet reached the peer there at {:.3f} s",
                               to_seconds(evidence->last_arrival_time)));
@@ -109,10 +178,11 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
 void LeaseChecker::add_violation(Check check, const Datagram& datagram, RunTime now,
                                  std::string_view problem) {
   const DatagramOrigin& origin = datagram.origin;
-  const auto entry = evidence_.find(origin.lease_key);
+  const auto entry = evidence_.find(get_evidence_key(datagram));
   observer_record_.violations.add(
       {check, now, origin.phone,
-       entry == evidence_.end() ? datagram.target_phone : entry->second.receiver,
+       entry == evidence_.end() || entry->second.receiver == kNoIndex ? datagram.target_phone
+                                                                      : entry->second.receiver,
        fmt::format("{} sent at {:.3f} s to {}{}: {}",
                    kTrafficClassNames[to_underlying(origin.traffic_class)],
                    to_seconds(origin.send_time), datagram.destination.to_string(),

@@ -8,13 +8,19 @@ namespace roamlink::sim {
 
 /// Checks P1 from the cleartext headers of the datagrams that are addressed to one region.
 ///
-/// A lease needs an answered challenge, so media may only follow an earlier packet of the same
-/// connection that reached the peer over the same address or binding.
+/// A direct lease needs an answered challenge, so media may only follow an earlier packet of the
+/// same connection that reached the peer at the same address. A relay may forward media only to an
+/// address whose cookie the process with that connection has returned, with a route proof.
 class LeaseChecker {
  public:
   LeaseChecker(const World& world, RunRecord& record, ObserverRecord& observer_record)
       : world_(world), record_(record), observer_record_(observer_record) {}
 
+  /// Takes a datagram that a phone of the region sends.
+  void observe_send(const Datagram& datagram, RunTime now);
+  /// Takes a datagram that reaches a phone or a crew gateway, with the origin of its last hop.
+  void observe_hop(const Datagram& datagram, RunTime now);
+  /// Takes a datagram that reaches its last phone, with the origin of its first hop.
   void observe_arrival(const Datagram& datagram, RunTime now);
   /// Takes a datagram that was dropped at DropSide::kDestination.
   void observe_drop(const Datagram& datagram, RunTime now);
@@ -31,6 +37,17 @@ class LeaseChecker {
     bool has_carried_media = false;
   };
 
+  struct IssuedCookie {
+    std::uint64_t flow_key = 0;
+    RunTime time{};
+  };
+  /// The first proof of an address by one phone.
+  struct Proof {
+    Index phone = kNoIndex;
+    RunTime time{};
+  };
+
+  void check_proof(const Datagram& datagram, RunTime now);
   void add_evidence(const Datagram& datagram, RunTime now);
   /// Returns the evidence for the destination of `datagram`, or null.
   LeaseEvidence* check_lease(const Datagram& datagram, RunTime now);
@@ -41,6 +58,11 @@ class LeaseChecker {
   RunRecord& record_;
   ObserverRecord& observer_record_;
   absl::flat_hash_map<std::uint64_t, LeaseEvidence> evidence_;
+  absl::flat_hash_map<std::uint64_t, IssuedCookie> cookies_;
+  RunTime sweep_time_{};
+  absl::flat_hash_map<std::uint64_t, std::vector<Proof>> proofs_;  ///< By relay and address.
+  /// When each connection id was first seen, which dates the process that chose it.
+  absl::flat_hash_map<ConnectionId, RunTime> connection_times_;
 };
 
 }  // namespace roamlink::sim

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <type_traits>
 
@@ -10,19 +9,12 @@ namespace roamlink {
 enum class DeviceId : std::uint64_t {};
 /// Identifies a server in every epoch of the pool map. Never reused.
 enum class ServerId : std::uint16_t {};
-/// 48 random bits that name one address of one device on one relay.
+/// Names one link of one device on every relay. See `make_binding_id`.
 enum class BindingId : std::uint64_t {};
 /// Chosen at random by the receiver of a connection's packets.
 enum class ConnectionId : std::uint32_t {};
 /// Identifies a path within one connection. Never reused.
 enum class PathId : std::uint32_t {};
-
-struct RelayBinding {
-  ServerId server{};
-  BindingId id{};
-
-  friend auto operator<=>(const RelayBinding&, const RelayBinding&) = default;
-};
 
 template <typename Enum>
 [[nodiscard]] constexpr auto to_underlying(Enum value) {

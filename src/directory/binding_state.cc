@@ -1,58 +1,50 @@
 #include "directory/binding_state.h"
 
-#include <cassert>
-
-#include "base/random.h"
+#include <algorithm>
 
 namespace roamlink {
 
-BindingState::BindingState(ServerId server, DeviceId device, RandomSource& random)
-    : server_(server), device_(device) {
-  generate_id(random);
+void BindingState::record_request(const Request& request) {
+  if (requests_.size() == kMaxRequestCount) requests_.erase(requests_.begin());
+  requests_.push_back(request);
+  last_request_ = request;
 }
 
-void BindingState::generate_id(RandomSource& random) {
-  id_ = make_binding_id(device_, generate_random<std::uint64_t>(random));
-  is_proven_ = false;
-}
-
-BindRequest BindingState::create_request(TimePoint now) {
-  send_times_[static_cast<std::size_t>(next_sequence_) % kSendTimeCount] = now;
-  return {
-      .binding = id_, .sequence = static_cast<std::uint16_t>(next_sequence_++), .cookie = cookie_};
-}
-
-std::optional<BindingState::Answer> BindingState::handle_response(const BindResponse& response,
-                                                                  RandomSource& random,
-                                                                  TimePoint now) {
-  assert(response.binding == get_binding().id);
-  const std::int64_t sequence = expand_truncated(response.sequence, 16, next_sequence_);
-  if (sequence < first_awaited_sequence_ || sequence >= next_sequence_ ||
-      next_sequence_ - sequence > static_cast<std::int64_t>(kSendTimeCount)) {
-    return std::nullopt;
-  }
-  Answer answer{Outcome::kProven, now - get_send_time(sequence)};
-  min_rtt_ = std::min(min_rtt_, answer.rtt);
-  answer.queueing_delay = answer.rtt - min_rtt_;
-  if (response.status == BindStatus::kChallenge) {
-    // Repeated challenges mean that the relay holds this id for a route that the device has left.
-    const bool is_lost =
-        is_proven_ || incomplete_count_ > 1 || (address_ && *address_ != response.observed_address);
-    if (is_lost) generate_id(random);
-    answer.outcome = is_lost ? Outcome::kReplaced : Outcome::kChallenged;
-    first_awaited_sequence_ = next_sequence_;
-  } else {
-    is_proven_ = true;
-    needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
-    first_awaited_sequence_ = needs_certificate_ ? next_sequence_ : sequence + 1;
-  }
-  incomplete_count_ = response.status == BindStatus::kProven ? 0 : incomplete_count_ + 1;
+std::optional<BindingState::Request> BindingState::handle_response(const BindResponse& response,
+                                                                   TimePoint now) {
+  const auto* found = std::ranges::find(requests_, response.sequence, &Request::sequence);
+  if (found == requests_.end()) return std::nullopt;
+  const Request request = *found;
+  record_rtt(now - request.send_time);
+  is_proven_ = response.status != BindStatus::kChallenge;
+  if (is_proven_) needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
+  const bool is_complete = response.status == BindStatus::kProven;
+  // Otherwise the later requests get the same answer.
+  requests_.erase(requests_.begin(), is_complete ? found + 1 : requests_.end());
+  incomplete_count_ = is_complete ? 0 : incomplete_count_ + 1;
   address_ = response.observed_address;
-  is_observation_current_ = true;
   cookie_ = response.cookie;
   failure_count_ = 0;
-  set_timers(kNever, kNever);
-  return answer;
+  // A later request with a newer route proof still needs its own answer.
+  if (!is_complete || request.route_revision == last_request_.route_revision) {
+    set_timers(kNever, kNever);
+  }
+  return request;
+}
+
+void BindingState::adopt_challenge(const BindResponse& challenge) {
+  requests_.clear();
+  address_ = challenge.observed_address;
+  cookie_ = challenge.cookie;
+  failure_count_ = 0;
+}
+
+void BindingState::record_rtt(Duration rtt) {
+  // RFC 6298, section 2.
+  rtt_variation_ =
+      smoothed_rtt_ ? (3 * rtt_variation_ + std::chrono::abs(*smoothed_rtt_ - rtt)) / 4 : rtt / 4;
+  smoothed_rtt_ = smoothed_rtt_ ? (7 * *smoothed_rtt_ + rtt) / 8 : rtt;
+  min_rtt_ = std::min(min_rtt_, rtt);
 }
 
 void BindingState::set_timers(TimePoint timeout_time, TimePoint hedge_time) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <array>
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 
@@ -9,86 +10,70 @@
 
 namespace roamlink {
 
-/// The device's side of one binding: its id, its address and its outstanding request.
-///
-/// Invariant: the id is proven for at most one address. When the relay observes another address or
-/// has lost a proven binding, the id is replaced.
+/// The device's side of one binding: its address, its cookie and its outstanding requests.
 class BindingState {
  public:
-  enum class Outcome : std::uint8_t {
-    kChallenged,  ///< The next request will prove the address.
-    kReplaced,    ///< As above, under a new id.
-    kProven,
-  };
-  struct Answer {
-    Outcome outcome{};
-    Duration rtt{};
-    Duration queueing_delay{};  ///< How far `rtt` exceeds the lowest.
+  struct Request {
+    TimePoint send_time;
+    std::uint32_t route_revision = 0;
+    std::uint16_t sequence = 0;
   };
 
-  BindingState(ServerId server, DeviceId device, RandomSource& random);
-
-  /// Returns the next request, without the fields that describe the device and the link.
-  [[nodiscard]] BindRequest create_request(TimePoint now);
-  /// Returns `std::nullopt` and changes nothing if `response` is a duplicate or is outdated.
-  /// Precondition: `response` is authentic and has this binding's id.
-  std::optional<Answer> handle_response(const BindResponse& response, RandomSource& random,
-                                        TimePoint now);
+  [[nodiscard]] AddressCookie get_cookie() const { return cookie_; }
+  void record_request(const Request& request);
+  /// Returns the request that `response` answers. Returns `std::nullopt` and changes nothing if it
+  /// is a duplicate, is outdated or is for another binding.
+  std::optional<Request> handle_response(const BindResponse& response, TimePoint now);
+  /// Continues from `challenge`, which answered a request in the other address family.
+  void adopt_challenge(const BindResponse& challenge);
 
   /// The outstanding request fails at `timeout_time`, and is duplicated at `hedge_time`.
   void set_timers(TimePoint timeout_time, TimePoint hedge_time);
-  void set_hedge_time(TimePoint hedge_time) { hedge_time_ = hedge_time; }
   /// Returns true once when the outstanding request has timed out.
   bool poll_timeout(TimePoint now);
   /// Returns true once when the duplicate is due.
   bool poll_hedge(TimePoint now);
   void reset_failure_count() { failure_count_ = 0; }
   /// Makes `get_observed_address` empty until the next answer.
-  void invalidate_observation() { is_observation_current_ = false; }
+  void invalidate_observation() { address_.reset(); }
 
-  [[nodiscard]] RelayBinding get_binding() const { return {server_, id_}; }
-  [[nodiscard]] std::optional<SocketAddress> get_observed_address() const {
-    return is_observation_current_ ? address_ : std::nullopt;
+  [[nodiscard]] const std::optional<SocketAddress>& get_observed_address() const {
+    return address_;
   }
-  /// Returns whether the relay has ever confirmed the current id.
+  /// Returns whether the relay's last answer confirmed the address.
   [[nodiscard]] bool is_proven() const { return is_proven_; }
+  [[nodiscard]] bool was_answered() const { return smoothed_rtt_.has_value(); }
   /// Returns whether the relay has answered, and no request has timed out since.
-  [[nodiscard]] bool is_answering() const { return address_ && failure_count_ == 0; }
+  [[nodiscard]] bool is_answering() const { return was_answered() && failure_count_ == 0; }
   [[nodiscard]] bool needs_certificate() const { return needs_certificate_; }
-  [[nodiscard]] std::int64_t get_unanswered_count() const {
-    return next_sequence_ - first_awaited_sequence_;
-  }
+  [[nodiscard]] std::size_t get_unanswered_count() const { return requests_.size(); }
   /// Returns the number of consecutive timeouts.
   [[nodiscard]] unsigned get_failure_count() const { return failure_count_; }
   /// Returns the number of consecutive answers that asked for another request.
   [[nodiscard]] unsigned get_incomplete_count() const { return incomplete_count_; }
-  [[nodiscard]] TimePoint get_send_time() const { return get_send_time(next_sequence_ - 1); }
+  [[nodiscard]] const Request& get_last_request() const { return last_request_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return std::min(timeout_time_, hedge_time_); }
+
+  [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
+  [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
+  [[nodiscard]] Duration get_min_rtt() const { return min_rtt_; }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
-  static constexpr std::size_t kSendTimeCount = 8;
+  static constexpr std::size_t kMaxRequestCount = 8;
 
-  [[nodiscard]] TimePoint get_send_time(std::int64_t sequence) const {
-    return sequence < 0 ? kDistantPast
-                        : send_times_[static_cast<std::size_t>(sequence) % kSendTimeCount];
-  }
-  void generate_id(RandomSource& random);
+  void record_rtt(Duration rtt);
 
-  ServerId server_;
-  DeviceId device_;
-  BindingId id_{};
   AddressCookie cookie_ = AddressCookie::kNone;
   std::optional<SocketAddress> address_;
-  bool is_observation_current_ = false;
   bool is_proven_ = false;
   bool needs_certificate_ = false;
   unsigned failure_count_ = 0;
   unsigned incomplete_count_ = 0;
-  std::int64_t next_sequence_ = 0;
-  /// Responses to earlier requests are outdated.
-  std::int64_t first_awaited_sequence_ = 0;
-  std::array<TimePoint, kSendTimeCount> send_times_{};
+  absl::InlinedVector<Request, 2> requests_;  ///< Unanswered, oldest first.
+  Request last_request_{kDistantPast};
+  std::optional<Duration> smoothed_rtt_;
+  Duration rtt_variation_{};
   Duration min_rtt_ = Duration::max();
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;

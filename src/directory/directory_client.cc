@@ -153,7 +153,6 @@ void DirectoryClient::remove_link(LinkId link, TimePoint now) {
 
 void DirectoryClient::set_has_sessions(bool has_sessions, TimePoint now) {
   implementation_->burst_timer_.set_has_sessions(has_sessions);
-  implementation_->relays_.set_has_sessions(has_sessions, now);
   implementation_->finish_input(now);
 }
 
@@ -168,6 +167,15 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
 
 const LinkReachability& DirectoryClient::get_reachability(LinkId link) const {
   return implementation_->relays_.get_reachability(link);
+}
+
+void DirectoryClient::add_route(ConnectionId connection, RouteSecret secret, TimePoint now) {
+  implementation_->relays_.add_route(connection, secret, now);
+  implementation_->finish_input(now);
+}
+
+void DirectoryClient::remove_route(ConnectionId connection) {
+  implementation_->relays_.remove_route(connection);
 }
 
 void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
@@ -206,10 +214,8 @@ std::optional<Certificate> DirectoryClient::verify_device_certificate(ByteView e
   return implementation_->context_.verify_device_certificate(encoded);
 }
 
-bool DirectoryClient::send_to_binding(LinkId link, const RelayBinding& binding,
-                                      TrafficClass traffic_class, ByteView packet,
-                                      TimePoint /*now*/) {
-  return implementation_->relays_.send_to_binding(link, binding, traffic_class, packet);
+bool DirectoryClient::forward_packet(LinkId link, ServerId server, const ForwardRequest& request) {
+  return implementation_->relays_.forward_packet(link, server, request);
 }
 
 bool DirectoryClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,

@@ -8,17 +8,20 @@
 #include <variant>
 
 #include "base/ids.h"
+#include "base/time_util.h"
 #include "crypto/identity.h"
 #include "roamlink/environment.h"
 #include "roamlink/error.h"
 #include "roamlink/status.h"
 #include "roamlink/tuning.h"
 #include "wire/beacon.h"
+#include "wire/candidate_set.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink {
 
 inline constexpr std::size_t kMaxRecordSize = 640;
-/// The bytes that `send_to_binding` adds to a packet.
+/// The bytes that `forward_packet` adds to a packet.
 inline constexpr std::size_t kRelayHeaderSize = 16;
 
 /// What the pool knows about one local link.
@@ -27,14 +30,17 @@ struct LinkReachability {
   absl::InlinedVector<SocketAddress, 2> reflexive_addresses;
   /// Two servers observed different addresses, so peers cannot use the reflexive IPv4 address.
   bool has_symmetric_nat = false;
-  /// Includes new bindings whose proof is in flight, so that they are announced without delay.
-  absl::InlinedVector<RelayBinding, 2> bindings;
-  /// The smoothed RTT to the home servers; absent until one has answered on this link.
+  /// Includes new bindings whose proof is in flight, so that peers use them without delay.
+  absl::InlinedVector<RelayBinding, 3> bindings;
+  /// The smoothed RTT to the nearest home server; absent until one has answered on this link.
   std::optional<Duration> server_rtt;
+  Duration min_server_rtt{};  ///< Its lowest sample, or zero.
   /// False if servers answered on this link before and the last proofs all went unanswered.
   bool is_responsive = true;
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
+  /// When a relay was last found to have lost the binding, as in a restart.
+  TimePoint rebind_time = kDistantPast;
 };
 
 struct DirectoryRecord {
@@ -66,10 +72,6 @@ struct CertificateFound {
   UplinkOffers uplinks;                   ///< For a beacon: what the peer offers as a gateway.
   std::optional<DeviceId> sought_member;  ///< For a beacon: whom the peer asks forwarding to.
 };
-/// A relay reported that a peer's binding does not exist.
-struct BindingEnded {
-  RelayBinding binding;
-};
 struct PoolMapChanged {};
 /// `is_revoked()` has become true.
 struct DeviceRevoked {};
@@ -79,8 +81,7 @@ struct DeviceRevoked {};
 using DirectoryEvent =
     std::variant<directory_event::ReachabilityChanged, directory_event::RecordAcknowledged,
                  directory_event::LookupCompleted, directory_event::CertificateFound,
-                 directory_event::BindingEnded, directory_event::PoolMapChanged,
-                 directory_event::DeviceRevoked>;
+                 directory_event::PoolMapChanged, directory_event::DeviceRevoked>;
 
 /// A device's client of the pool and of local discovery. Composes the registry client, the relay
 /// bindings and the beacons. Performs no I/O and reads no clock.
@@ -91,16 +92,19 @@ class DirectoryClient {
                   DropCounters& drop_counters, TimePoint now);
   ~DirectoryClient();
 
-  /// Adds the link or replaces its configuration. Changed addresses get new bindings.
+  /// Adds the link or replaces its configuration. Changed addresses are proven at once.
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link, TimePoint now);
-  /// Selects the proof interval: 5 s with a session, one burst per 20 to 25 s without.
+  /// Selects the proof interval: 4 s with a session, one burst per 20 to 25 s without.
   void set_has_sessions(bool has_sessions, TimePoint now);
   /// Proves the bindings of `link` at once, because a path on it is suspect. Rate-limited.
   void refresh_bindings(LinkId link, TimePoint now);
   /// Sends one proof on `link`, without repetitions, because nothing has been heard on it.
   void poll_relay(LinkId link, TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
+  /// Lets the home relays forward the media that is addressed to `connection`, on every link.
+  void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
+  void remove_route(ConnectionId connection);
 
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
   /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.
@@ -125,12 +129,11 @@ class DirectoryClient {
   /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
   [[nodiscard]] std::optional<Certificate> verify_device_certificate(ByteView encoded);
 
-  /// Sends a packet to a peer through its binding. Returns false if `link` cannot reach that
-  /// server or there is no pool key yet.
-  bool send_to_binding(LinkId link, const RelayBinding& binding, TrafficClass traffic_class,
-                       ByteView packet, TimePoint now);
+  /// Sends `request`, whose `sender_serial` it sets, to the relay `server`. Returns false if `link`
+  /// cannot reach that server or there is no pool key yet.
+  bool forward_packet(LinkId link, ServerId server, const ForwardRequest& request);
   /// Sends a packet that carries no media to every binding that `peer` has on its home server
-  /// number `home_index`, modulo their count. Devices prefer to bind to numbers 0 and 1.
+  /// number `home_index`, modulo their count.
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet, TimePoint now);
   /// Returns the server if `address` is that of a relay. Relays forward packets with no header.

@@ -9,22 +9,26 @@
 namespace roamlink {
 namespace {
 
-constexpr std::size_t kBindingsPerLink = 2;
-
-// Longer than a burst of loss (40 ms), so that a request and its duplicate are lost independently.
-constexpr Duration kHedgeDelay = 45ms;
-constexpr Duration kInitialTimeout = 200ms;
+// Longer than a burst of loss (40 ms), so that two requests are lost independently.
+constexpr Duration kMinRequestSpacing = 45ms;
+// One loss then delays a move by this much. Only one relay gets the duplicate, since the answers
+// may only be waiting in a queue that every phone's requests lengthen.
+constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kInitialTimeout = 300ms;
 constexpr Duration kMinTimeout = 120ms;
 constexpr Duration kMaxTimeout = 3s;
 
 // Thresholds for consecutive timeouts. The requests leave at 0, 1, 2, 4, 8 and 16 timeouts.
+constexpr unsigned kFamilyFailureCount = 2;
 constexpr unsigned kUnresponsiveFailureCount = 3;
 constexpr unsigned kWithdrawalFailureCount = 4;
 constexpr unsigned kMaxRetryCount = 5;
 constexpr unsigned kIsolatedRetryCount = 2;
 // A NAT that changes its mapping for every datagram must not cause a request per round trip.
 constexpr unsigned kMaxIncompleteCount = 4;
-constexpr unsigned kMaxInitialProbeCount = 4;
+// The first probes go with consecutive bursts. A family that stays broken is probed this rarely.
+constexpr unsigned kInitialProbeCount = 3;
+constexpr Duration kProbeInterval = 24s;
 
 constexpr Duration kIsolatedBurstInterval = 60s;
 // An endpoint probes a suspect link, and a gateway measures its uplink, every 400 ms each.
@@ -32,7 +36,7 @@ constexpr double kRefreshesPerSecond = 5;
 constexpr double kRefreshBurstCount = 3;
 
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
-constexpr std::size_t kIpv6PaddingSize = 8;
+constexpr std::size_t kIpv6PaddingSize = 4;
 
 AddressFamily get_other_family(AddressFamily family) {
   return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
@@ -58,13 +62,21 @@ void add_observation(LinkReachability& reachability, const std::optional<SocketA
   const auto* known =
       std::ranges::find(addresses, address->get_family(), &SocketAddress::get_family);
   if (known != addresses.end()) {
-    reachability.has_symmetric_nat = *known != *address;
+    if (address->get_family() == AddressFamily::kIpv4) {
+      reachability.has_symmetric_nat = *known != *address;
+    }
   } else {
     addresses.push_back(*address);
   }
 }
 
 }  // namespace
+
+HomeRelay* PoolAccess::find_relay(ServerId server) {
+  const auto relay =
+      std::ranges::find(relays, server, [](const HomeRelay& each) { return each.binding.server; });
+  return relay == relays.end() ? nullptr : &*relay;
+}
 
 LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& context,
                            PoolAccess& pool, TimePoint now)
@@ -74,7 +86,7 @@ LinkBindings::LinkBindings(LinkId link, LinkConfig config, DirectoryContext& con
       pool_(pool),
       burst_time_(now),
       refresh_budget_(kRefreshesPerSecond, kRefreshBurstCount) {
-  restart_bindings(select_initial_family(config_), now);
+  restart_bindings(now);
 }
 
 void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
@@ -84,10 +96,11 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
   config_ = config;
   if (find_local_address(family_) != bound_address ||
       (find_local_address(other_family) != other_address && !has_answering_relay())) {
-    restart_bindings(select_initial_family(config_), now);
+    restart_bindings(now);
   } else if (find_local_address(other_family) != other_address) {
     std::erase_if(slots_, [&](const Slot& slot) { return slot.family == other_family; });
-    restart_probes();
+    probed_address_.reset();
+    probe_count_ = 0;
     handle_pool_change(now);
   } else if (!has_answering_relay()) {
     handle_pool_change(now);  // The driver repeats a configuration when a route appears.
@@ -95,16 +108,14 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
 }
 
 void LinkBindings::handle_pool_change(TimePoint now) {
-  std::erase_if(slots_, [&](const Slot& slot) {
-    return std::ranges::count(pool_.home_servers, slot.state.get_binding().server) == 0;
-  });
+  std::erase_if(slots_,
+                [&](const Slot& slot) { return pool_.find_relay(slot.binding.server) == nullptr; });
   for (Slot& slot : slots_) {
     if (slot.state.is_answering()) continue;
     slot.state.reset_failure_count();
     start_request(slot, now);
   }
   fill_slots(now);
-  if (!probed_address_) send_probe(now);
   update_reachability();
 }
 
@@ -120,18 +131,14 @@ std::optional<SocketAddress> LinkBindings::find_relay_address(
   return select_server_address(config_.addresses, *info, ServerPort::kRelay, preferred_family);
 }
 
-LinkBindings::Slot* LinkBindings::find_slot(BindingId id) {
+LinkBindings::Slot* LinkBindings::find_slot(ServerId server) {
   const auto slot =
-      std::ranges::find(slots_, id, [](const Slot& each) { return each.state.get_binding().id; });
+      std::ranges::find(slots_, server, [](const Slot& each) { return each.binding.server; });
   return slot == slots_.end() ? nullptr : &*slot;
 }
 
 bool LinkBindings::has_answering_relay() const {
   return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.state.is_answering(); });
-}
-
-bool LinkBindings::has_slot(AddressFamily family) const {
-  return std::ranges::count(slots_, family, &Slot::family) > 0;
 }
 
 AddressFamily LinkBindings::select_working_family() const {
@@ -149,26 +156,26 @@ bool LinkBindings::is_isolated() const {
   return config_.kind == LinkKind::kMesh && !reachability_.server_rtt;
 }
 
-Duration LinkBindings::get_request_timeout(unsigned failure_count) const {
-  const Duration base = reachability_.server_rtt
-                            ? std::max(*reachability_.server_rtt + 4 * rtt_variation_, kMinTimeout)
-                            : kInitialTimeout;
+Duration LinkBindings::get_request_timeout(const BindingState& state) const {
+  const std::optional<Duration>& rtt = state.get_smoothed_rtt();
+  const Duration base =
+      state.is_proven()
+          ? std::max(*rtt + 4 * state.get_rtt_variation(), kMinTimeout)
+          : std::max(kInitialTimeout, 3 * rtt.value_or(reachability_.server_rtt.value_or(0ms)));
+  const unsigned failure_count = state.get_failure_count();
   const unsigned doubling_count =
       failure_count > kMaxRetryCount ? 0 : std::max(failure_count, 1U) - 1;
   return std::min(base * (1 << doubling_count), kMaxTimeout);
 }
 
-BindingState LinkBindings::create_binding(ServerId server) {
-  return {server, context_.get_identity().device_id, context_.get_random()};
-}
-
-void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
+void LinkBindings::restart_bindings(TimePoint now) {
+  const AddressFamily family = select_initial_family(config_);
   family_ = preferred_family_ = find_local_address(family) ? family : get_other_family(family);
   slots_.clear();
-  spare_.reset();
-  restart_probes();
-  lone_probe_answer_count_ = 0;
+  probed_address_.reset();
+  probe_count_ = 0;
   reachability_.server_rtt.reset();
+  reachability_.min_server_rtt = {};
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
   fill_slots(now);
@@ -176,135 +183,115 @@ void LinkBindings::restart_bindings(AddressFamily family, TimePoint now) {
 }
 
 void LinkBindings::fill_slots(TimePoint now) {
-  while (slots_.size() < kBindingsPerLink) {
-    const bool needs_other_family = has_slot(family_) && !config_.is_relay_only;
-    if (!add_slot(needs_other_family ? get_other_family(family_) : family_, !is_isolated(), now))
-      break;
+  std::size_t live_relay_count = 0;
+  for (const HomeRelay& relay : pool_.relays) {
+    const bool uses_other_family =
+        !relay.has_failed && ++live_relay_count == 2 && !config_.is_relay_only;
+    const std::optional<SocketAddress> address = find_relay_address(
+        relay.binding.server,
+        uses_other_family ? get_other_family(preferred_family_) : preferred_family_);
+    if (!address) continue;
+    const AddressFamily family = address->get_family();
+    if (Slot* slot = find_slot(relay.binding.server)) {
+      slot->assigned_family = family;
+      continue;
+    }
+    slots_.push_back({relay.binding, family, family, !is_isolated() && !relay.has_failed});
+    start_request(slots_.back(), now);
   }
-  renew_spare(now);
-}
-
-void LinkBindings::renew_spare(TimePoint now) {
-  const std::optional<ServerId> server = find_unbound_server();
-  if (!server || pool_.has_sessions || is_isolated()) return spare_.reset();
-  if (!spare_ || spare_->get_binding().server != *server) {
-    spare_.emplace(create_binding(*server));
-  }
-  send_request(*spare_, *find_relay_address(*server), now);
-}
-
-std::optional<ServerId> LinkBindings::find_unbound_server() const {
-  std::optional<ServerId> chosen;
-  for (const ServerId server : pool_.home_servers) {
-    const bool is_bound = std::ranges::any_of(
-        slots_, [&](const Slot& slot) { return slot.state.get_binding().server == server; });
-    if (is_bound || !find_relay_address(server)) continue;
-    if (!chosen || chosen == pool_.failed_server) chosen = server;
-  }
-  return chosen;
-}
-
-bool LinkBindings::add_slot(AddressFamily family, bool is_speculative, TimePoint now) {
-  const std::optional<ServerId> chosen = find_unbound_server();
-  if (!chosen) return false;
-  spare_.reset();  // A relay keeps one binding per link.
-  slots_.push_back(
-      {create_binding(*chosen), find_relay_address(*chosen, family)->get_family(), is_speculative});
-  start_request(slots_.back(), now);
-  return true;
-}
-
-void LinkBindings::remove_surplus_slot() {
-  const auto is_working = [](const Slot& slot) {
-    return slot.state.is_proven() && slot.state.is_answering();
-  };
-  if (slots_.size() <= kBindingsPerLink ||
-      std::ranges::count_if(slots_, is_working) < std::ssize(slots_) - 1) {
-    return;
-  }
-  const auto surplus = std::min(std::ranges::find_if_not(slots_, is_working), slots_.end() - 1);
-  if (surplus->state.get_failure_count() > 0) {
-    pool_.failed_server = surplus->state.get_binding().server;
-  }
-  slots_.erase(surplus);
-  restart_probes();
 }
 
 void LinkBindings::start_request(Slot& slot, TimePoint now) {
   BindingState& state = slot.state;
   // One binding is enough for peers to reach a new address, so only the first is hedged.
-  const bool is_hedged = &slot == &slots_.front() && slot.is_speculative && !state.is_proven() &&
-                         state.get_failure_count() == 0;
-  state.set_timers(now + get_request_timeout(state.get_failure_count()),
-                   is_hedged ? now + kHedgeDelay : kNever);
+  const bool is_hedged = slot.is_speculative &&
+                         &slot == &*std::ranges::find(slots_, true, &Slot::is_speculative) &&
+                         !state.is_proven() && state.get_failure_count() == 0;
+  const Duration hedge_delay =
+      std::max(kHedgeDelay, state.get_smoothed_rtt().value_or(0ms) * 3 / 2);
+  state.set_timers(now + get_request_timeout(state), is_hedged ? now + hedge_delay : kNever);
   send_request(slot, now);
 }
 
-void LinkBindings::send_request(Slot& slot, TimePoint now) {
-  if (const auto relay = find_relay_address(slot.state.get_binding().server, slot.family)) {
-    send_request(slot.state, *relay, now);
-  }
+BindRequest LinkBindings::create_request(const SocketAddress& relay) {
+  const bool may_use_ipv6 = relay.get_family() == AddressFamily::kIpv6 || config_.is_relay_only;
+  return {.device = context_.get_identity().device_id,
+          .link = link_,
+          .serial = context_.get_identity().certificate.serial,
+          .sequence = pool_.next_sequence++,
+          .padding_size = may_use_ipv6 ? kIpv6PaddingSize : 0};
 }
 
-void LinkBindings::send_request(BindingState& state, const SocketAddress& relay, TimePoint now) {
-  if (!pool_.keys) return;
-  BindRequest request = state.create_request(now);
-  request.link = link_;
-  request.serial = context_.get_identity().certificate.serial;
-  request.device = context_.get_identity().device_id;
-  if (state.needs_certificate()) {
-    request.certificate = context_.get_encoded_certificate();
-  } else if (relay.get_family() == AddressFamily::kIpv6 || config_.is_relay_only) {
-    request.padding_size = kIpv6PaddingSize;
-  }
+void LinkBindings::send_message(const SocketAddress& relay, const BindRequest& request) {
   DatagramBuffer buffer;
   context_.get_sink().send_datagram({link_, relay}, TrafficClass::kCheck,
                                     seal_relay_message(request, pool_.keys->binding_key, buffer));
 }
 
-void LinkBindings::send_probe(TimePoint now) {
-  if (!pool_.keys || pool_.home_servers.empty() || is_isolated() || config_.is_relay_only) return;
-  const AddressFamily other_family = get_other_family(family_);
-  probe_family_ = has_slot(other_family) ? AddressFamily::kIpv4 : other_family;
-  // Only another server's observation shows a symmetric NAT.
-  const auto is_bound = [this](ServerId server) {
-    return std::ranges::any_of(slots_, [&](const Slot& slot) {
-      return slot.family == probe_family_ && slot.state.get_binding().server == server;
-    });
-  };
-  const HomeServers& servers = pool_.home_servers;
-  ServerId server = servers[probe_count_++ % servers.size()];
-  if (is_bound(server)) server = servers[probe_count_++ % servers.size()];
-  const std::optional<SocketAddress> relay = find_relay_address(server, probe_family_);
-  if (!relay || relay->get_family() != probe_family_) return;
-  probe_.emplace(create_binding(server));
-  send_request(*probe_, *relay, now);
+void LinkBindings::send_request(Slot& slot, TimePoint now) {
+  const std::optional<SocketAddress> relay = find_relay_address(slot.binding.server, slot.family);
+  if (!relay || !pool_.keys) return;
+  const RouteRegistration& routes = pool_.find_relay(slot.binding.server)->routes;
+  BindRequest request = create_request(*relay);
+  request.cookie = slot.state.get_cookie();
+  routes.sign_request(request);
+  if (slot.state.needs_certificate()) {
+    request.certificate = context_.get_encoded_certificate();
+    request.padding_size = 0;
+  }
+  slot.state.record_request({now, routes.get_revision(), request.sequence});
+  send_message(*relay, request);
 }
 
-void LinkBindings::restart_probes() {
-  probe_.reset();
-  probed_address_.reset();
-  probe_count_ = 0;
+void LinkBindings::send_probe(Slot& slot) {
+  const auto relay = find_relay_address(slot.binding.server, get_other_family(slot.family));
+  if (!pool_.keys || config_.is_relay_only || !relay || relay->get_family() == slot.family) return;
+  const BindRequest request = create_request(*relay);
+  slot.probe_sequence = request.sequence;
+  send_message(*relay, request);
+}
+
+void LinkBindings::send_periodic_probes(TimePoint now) {
+  if (probe_count_ >= kInitialProbeCount && now - probe_time_ < kProbeInterval) return;
+  const auto count_observations = [this](AddressFamily family) {
+    return std::ranges::count_if(slots_, [family](const Slot& slot) {
+      return slot.family == family && slot.state.is_answering();
+    });
+  };
+  for (Slot& slot : slots_) {
+    // Only a second server's observation shows a symmetric NAT.
+    const AddressFamily family = get_other_family(slot.family);
+    const bool lacks_observation =
+        !probed_address_ && count_observations(family) < (family == AddressFamily::kIpv4 ? 2 : 1);
+    if (!slot.state.is_answering() || (slot.family == slot.assigned_family && !lacks_observation)) {
+      continue;
+    }
+    send_probe(slot);
+    probe_time_ = now;
+  }
+  if (probe_time_ == now) ++probe_count_;
 }
 
 void LinkBindings::send_burst(TimePoint now) {
   if (is_isolated() && now - burst_time_ < kIsolatedBurstInterval) return;
   burst_time_ = now;
   for (Slot& slot : slots_) {
-    if (slot.state.get_next_timeout() == kNever) start_request(slot, now);
+    // A new timer would postpone the timeout of a failing binding.
+    slot.state.get_next_timeout() == kNever ? start_request(slot, now) : send_request(slot, now);
   }
-  renew_spare(now);
-  // Only a translated address can change without a link event.
-  const bool needs_probe =
-      probed_address_
-          ? !has_slot(probe_family_) && probed_address_ != find_local_address(probe_family_)
-          : probe_count_ < kMaxInitialProbeCount;
-  if (needs_probe || !has_answering_relay()) send_probe(now);
+  fill_slots(now);
+  send_periodic_probes(now);
+}
+
+void LinkBindings::prove_routes(ServerId server, TimePoint now) {
+  Slot* slot = find_slot(server);
+  // The others send the update with their next attempt.
+  if (slot != nullptr && slot->state.is_answering()) start_request(*slot, now);
 }
 
 void LinkBindings::refresh_bindings(TimePoint now) {
   const auto needs_request = [&](const Slot& slot) {
-    return now - slot.state.get_send_time() > kHedgeDelay &&
+    return now - slot.state.get_last_request().send_time > kMinRequestSpacing &&
            (slot.state.get_next_timeout() == kNever || slot.state.get_failure_count() > 1);
   };
   if (is_isolated() || std::ranges::none_of(slots_, needs_request) ||
@@ -313,66 +300,71 @@ void LinkBindings::refresh_bindings(TimePoint now) {
   }
   for (Slot& slot : slots_) {
     if (!needs_request(slot)) continue;
-    // A new timer would postpone the timeout after which another server is tried.
     slot.state.get_next_timeout() == kNever ? start_request(slot, now) : send_request(slot, now);
   }
 }
 
 void LinkBindings::poll_relay(TimePoint now) {
   if (slots_.empty() || is_isolated()) return;
-  send_request(*std::ranges::min_element(
-                   slots_, {}, [](const Slot& slot) { return slot.state.get_send_time(); }),
-               now);
+  const auto get_rank = [this](const Slot& slot) {
+    return std::pair(!is_advertised(slot), slot.state.get_last_request().send_time);
+  };
+  send_request(*std::ranges::min_element(slots_, {}, get_rank), now);
 }
 
-void LinkBindings::handle_proof_request(BindingId id, TimePoint now) {
-  Slot* slot = find_slot(id);
-  if (slot == nullptr) {
-    // A peer tries the third home server only after the other two, which may be dead.
-    refresh_bindings(now);
-    if (spare_ && now - spare_->get_send_time() > kMinTimeout) renew_spare(now);
-  } else if (now - slot->state.get_send_time() > kMinTimeout) {
-    start_request(*slot, now);
-  }
+void LinkBindings::handle_proof_request(ServerId server, TimePoint now) {
+  Slot* slot = find_slot(server);
+  if (slot == nullptr) return;
+  // The relay sent its request before it could have received a proof that is still unanswered.
+  const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
+                                  now - slot->state.get_last_request().send_time <= kMinTimeout;
+  if (!is_proof_in_flight) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
-  if (probe_ && probe_->get_binding().id == response.binding) {
-    handle_probe_response(response, now);
-    return true;
+  if (response.link != link_) return false;
+  for (Slot& slot : slots_) {
+    if (slot.probe_sequence == response.sequence) {
+      handle_probe_response(slot, response, now);
+      return true;
+    }
+    if (handle_slot_response(slot, response, now)) return true;
   }
-  if (spare_ && spare_->get_binding().id == response.binding) {
-    if (!spare_->handle_response(response, context_.get_random(), now)) return false;
-    if (needs_next_request(*spare_)) renew_spare(now);
-    return true;
-  }
-  Slot* slot = find_slot(response.binding);
-  return slot != nullptr && handle_slot_response(*slot, response, now);
+  return false;
 }
 
 bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response, TimePoint now) {
-  const std::optional<SocketAddress> old_address = slot.state.get_observed_address();
+  BindingState& state = slot.state;
+  const std::optional<SocketAddress> old_address = state.get_observed_address();
+  const bool was_proven = state.is_proven();
   const bool was_unreachable = !has_answering_relay();
-  const auto answer = slot.state.handle_response(response, context_.get_random(), now);
-  if (!answer) return false;
-  record_rtt(answer->rtt);
-  reachability_.queueing_delay = answer->queueing_delay;
-  lone_probe_answer_count_ = 0;
-  if (answer->outcome == BindingState::Outcome::kReplaced) {
-    slot.is_speculative = true;
-    if (slot.family == probe_family_) restart_probes();
+  const std::optional<BindingState::Request> request = state.handle_response(response, now);
+  if (!request) return false;
+  const Duration rtt = now - request->send_time;
+  reachability_.queueing_delay = rtt - state.get_min_rtt();
+  if (was_proven && !state.is_proven() && old_address == response.observed_address) {
+    reachability_.rebind_time = now;
+    context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
-  if (needs_next_request(slot.state)) start_request(slot, now);
+  HomeRelay& relay = *pool_.find_relay(slot.binding.server);
+  relay.has_failed = false;
+  const bool has_old_routes =
+      state.get_last_request().route_revision != relay.routes.get_revision();
+  if (state.is_proven())
+    relay.routes.handle_answer(request->route_revision, response.covers_routes);
+  if (needs_next_request(state) || has_old_routes) start_request(slot, now);
 
   const bool has_new_mapping =
       old_address && old_address->get_family() == response.observed_address.get_family() &&
       old_address != response.observed_address;
-  refresh_other_slots(slot, has_new_mapping, was_unreachable, answer->rtt, now);
-  const std::size_t slot_count = slots_.size();
-  remove_surplus_slot();
+  if (has_new_mapping) probed_address_.reset();
+  refresh_other_slots(slot, has_new_mapping, was_unreachable, rtt, now);
+  update_delays();
   update_reachability();
-  // A link that appears during a call is often a crowded one, so its probe waits for a burst.
-  if (probe_count_ == 0 && (!pool_.has_sessions || slots_.size() < slot_count)) send_probe(now);
+  // With fewer relays, the first burst would be too late to show the other family and the NAT.
+  const bool is_complete =
+      std::ranges::all_of(slots_, [](const Slot& each) { return each.state.is_proven(); });
+  if (probe_count_ == 0 && is_complete) send_periodic_probes(now);
   // On a relay-only link, the first answer changes no other field.
   if (was_unreachable && config_.is_relay_only) {
     context_.raise_event(directory_event::ReachabilityChanged{link_});
@@ -387,41 +379,52 @@ void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, b
     // A NAT that changed one mapping, or a link that has just returned, affects every binding.
     const bool is_affected =
         has_new_mapping && other.family == slot.family && other.state.is_proven();
+    const bool has_returned = was_unreachable && other.state.get_failure_count() > 0;
     if (is_affected) other.state.invalidate_observation();
-    if ((is_affected || (was_unreachable && other.state.get_failure_count() > 0)) &&
-        now - other.state.get_send_time() > rtt + kHedgeDelay) {
+    // The timeouts were the link's, and say nothing about the relay.
+    if (has_returned && !pool_.find_relay(other.binding.server)->has_failed) {
+      other.state.reset_failure_count();
+    }
+    if ((is_affected || has_returned) &&
+        now - other.state.get_last_request().send_time > rtt + kMinRequestSpacing) {
       start_request(other, now);
     }
   }
 }
 
-void LinkBindings::handle_probe_response(const BindResponse& response, TimePoint now) {
-  probe_.reset();
-  probed_address_ = response.observed_address;
-  if (has_slot(probe_family_)) {
-    update_reachability();
-    return;
-  }
-  if (has_answering_relay() && slots_.size() == kBindingsPerLink) {
-    // The relay observes the new address, and the slot then takes a new id.
-    const bool is_first_worse =
-        slots_.front().state.get_failure_count() > slots_.back().state.get_failure_count();
-    Slot& slot = is_first_worse ? slots_.front() : slots_.back();
-    slot.family = probe_family_;
+void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now) {
+  slot.probe_sequence.reset();
+  if (slot.family != slot.assigned_family ||
+      slot.state.get_failure_count() >= kFamilyFailureCount) {
+    slot.family = get_other_family(slot.family);
+    slot.state.adopt_challenge(response);
+    probe_count_ = std::min(probe_count_, 1U);
+    probed_address_.reset();
     start_request(slot, now);
-  } else if (!has_answering_relay() && ++lone_probe_answer_count_ > 1) {
-    // One answer may only have overtaken those of the bindings.
-    restart_bindings(probe_family_, now);
+  } else {
+    probed_address_ = response.observed_address;
   }
   update_reachability();
 }
 
-void LinkBindings::record_rtt(Duration rtt) {
-  // RFC 6298, section 2.
-  std::optional<Duration>& smoothed = reachability_.server_rtt;
-  rtt_variation_ =
-      smoothed ? (3 * rtt_variation_ + std::chrono::abs(*smoothed - rtt)) / 4 : rtt / 4;
-  smoothed = smoothed ? (7 * *smoothed + rtt) / 8 : rtt;
+void LinkBindings::update_delays() {
+  const Slot& nearest = *std::ranges::min_element(slots_, {}, [](const Slot& slot) {
+    return std::pair(!slot.state.is_answering(), slot.state.get_min_rtt());
+  });
+  // The first samples of a new link may all have met a queue.
+  if (nearest.state.get_min_rtt() < reachability_.min_server_rtt) {
+    context_.raise_event(directory_event::ReachabilityChanged{link_});
+  }
+  reachability_.server_rtt = nearest.state.get_smoothed_rtt();
+  reachability_.min_server_rtt = nearest.state.get_min_rtt();
+  using ExtraDelay = decltype(RelayBinding::extra_delay);
+  for (Slot& slot : slots_) {
+    if (!slot.state.is_answering()) continue;
+    const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
+    slot.binding.extra_delay =
+        std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
+    pool_.find_relay(slot.binding.server)->binding = slot.binding;
+  }
 }
 
 void LinkBindings::advance(TimePoint now) {
@@ -429,53 +432,39 @@ void LinkBindings::advance(TimePoint now) {
   for (Slot& slot : slots_) {
     if (slot.state.poll_timeout(now)) {
       has_failure = true;
-      if (slot.state.get_failure_count() <=
-          (is_isolated() ? kIsolatedRetryCount : kMaxRetryCount)) {
+      const unsigned failure_count = slot.state.get_failure_count();
+      bool& has_relay_failed = pool_.find_relay(slot.binding.server)->has_failed;
+      has_relay_failed |= failure_count >= kWithdrawalFailureCount && has_answering_relay();
+      // Either the server or the family may have failed.
+      if (failure_count >= kFamilyFailureCount) send_probe(slot);
+      const bool is_hopeless = is_isolated() || has_relay_failed;
+      if (failure_count <= (is_hopeless ? kIsolatedRetryCount : kMaxRetryCount)) {
         start_request(slot, now);
       }
     } else if (slot.state.poll_hedge(now)) {
-      // One burst of loss can take both the response to a request and the first duplicate.
-      if (slot.state.get_unanswered_count() == 1) slot.state.set_hedge_time(now + kHedgeDelay);
       send_request(slot, now);
     }
   }
-  if (has_failure) handle_failures(now);
-}
-
-void LinkBindings::handle_failures(TimePoint now) {
-  unsigned failure_count = 0;
-  for (const Slot& slot : slots_) {
-    failure_count = std::max(failure_count, slot.state.get_failure_count());
-  }
-  const bool is_link_working = has_answering_relay();
-  if (pool_.keys && failure_count >= kUnresponsiveFailureCount) {
-    // Either the server or the family may have failed, so the replacement avoids both.
-    family_ = select_working_family();
-    if (!add_slot(family_, /*is_speculative=*/false, now) && is_link_working) {
-      for (Slot& slot : slots_) {
-        if (!is_advertised(slot)) slot.family = family_;
-      }
-    }
-  }
-  if (!is_link_working && failure_count <= kUnresponsiveFailureCount) send_probe(now);
-  update_reachability();
+  if (has_failure) update_reachability();
 }
 
 bool LinkBindings::is_advertised(const Slot& slot) const {
   const bool is_failing = slot.state.get_failure_count() >= kWithdrawalFailureCount;
-  // The bindings of a link that is down stay, since it may return with the same addresses. One
-  // whose NAT has changed another mapping is withdrawn, so that peers are told at once.
-  if (slot.state.is_proven())
-    return slot.state.get_observed_address() && (!is_failing || !has_answering_relay());
-  return slot.is_speculative && !is_failing;
+  if (!slot.state.was_answered()) return slot.is_speculative && !is_failing;
+  // The bindings of a link that is down stay, since it may return.
+  return !is_failing ||
+         (!has_answering_relay() && !pool_.find_relay(slot.binding.server)->has_failed);
 }
 
 LinkReachability LinkBindings::compute_reachability() const {
   LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
                            .server_rtt = reachability_.server_rtt,
-                           .queueing_delay = reachability_.queueing_delay};
+                           .min_server_rtt = reachability_.min_server_rtt,
+                           .queueing_delay = reachability_.queueing_delay,
+                           .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
-    if (is_advertised(slot)) updated.bindings.push_back(slot.state.get_binding());
+    if (!is_advertised(slot)) continue;
+    updated.bindings.push_back(slot.binding);
     add_observation(updated, slot.state.get_observed_address());
   }
   add_observation(updated, probed_address_);
@@ -485,7 +474,6 @@ LinkReachability LinkBindings::compute_reachability() const {
     updated.reflexive_addresses.clear();
     updated.has_symmetric_nat = false;
   }
-  // A slot that was added during the outage has fewer failures than the others.
   updated.is_responsive = !updated.server_rtt || has_answering_relay() ||
                           std::ranges::none_of(slots_, [](const Slot& slot) {
                             return slot.state.get_failure_count() >= kUnresponsiveFailureCount;

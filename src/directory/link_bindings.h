@@ -7,27 +7,35 @@
 #include "crypto/pool_key.h"
 #include "directory/binding_state.h"
 #include "directory/directory_context.h"
+#include "directory/route_registration.h"
 
 namespace roamlink {
+
+/// What the links of a device share about one of its home servers.
+struct HomeRelay {
+  /// As some link last measured it. A new link starts from it.
+  RelayBinding binding;
+  RouteRegistration routes;
+  /// It stopped answering while another relay answered, so a new link does not advertise it.
+  bool has_failed = false;
+};
 
 /// What the links of a device share about its pool.
 struct PoolAccess {
   std::optional<PoolKeys> keys;
-  HomeServers home_servers;
-  /// The home server that last stopped answering. New links try it last.
-  std::optional<ServerId> failed_server;
-  bool has_sessions = false;
+  std::vector<HomeRelay> relays;
+  /// Shared, so that a relay can order the requests of a link across a change of network.
+  std::uint16_t next_sequence = 0;
+
+  /// Returns null if `server` is not a home server.
+  [[nodiscard]] HomeRelay* find_relay(ServerId server);
 };
 
-/// Keeps one link bound to two home servers, and learns its reflexive addresses.
+/// Keeps one link bound at every home relay, and learns its reflexive addresses and its delays.
 ///
-/// A dual-stack link has one binding in each address family, so that it stays reachable when a NAT
-/// silently changes its IPv4 mappings. A probe, which is a binding that is never proven, finds out
-/// whether a family without a binding works, or else whether the NAT is symmetric.
-///
-/// An idle device notices a dead relay only at its next burst, so it keeps a spare binding on the
-/// third home server. The spare is never advertised: it receives only what is addressed to the
-/// device.
+/// A dual-stack link binds at its second live relay in its other address family, so that it stays
+/// reachable when a NAT silently changes its IPv4 mappings. A probe is a request in the family that
+/// a binding does not use. It changes nothing at the relay, and its answer shows that family works.
 class LinkBindings {
  public:
   /// Sends the first requests. References must outlive this object.
@@ -39,8 +47,8 @@ class LinkBindings {
   void handle_pool_change(TimePoint now);
   /// Sends the periodic proofs.
   void send_burst(TimePoint now);
-  /// Creates or proves the spare binding if the device is idle, and else drops it.
-  void renew_spare(TimePoint now);
+  /// Sends the newest route update of `server`.
+  void prove_routes(ServerId server, TimePoint now);
   /// Proves the bindings at once, within a rate limit.
   void refresh_bindings(TimePoint now);
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
@@ -49,7 +57,7 @@ class LinkBindings {
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);
-  void handle_proof_request(BindingId id, TimePoint now);
+  void handle_proof_request(ServerId server, TimePoint now);
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -63,48 +71,47 @@ class LinkBindings {
 
  private:
   struct Slot {
-    BindingState state;
+    RelayBinding binding;
+    /// Differs from `family` while the assigned one does not work.
+    AddressFamily assigned_family{};
     AddressFamily family{};
-    /// Announced before its proof, since it will probably succeed and peers are waiting.
+    /// Advertised before its proof, since that will probably succeed.
     bool is_speculative = false;
+    std::optional<std::uint16_t> probe_sequence;
+    BindingState state;
   };
 
   /// Returns the relay's address in `preferred_family` if possible, else in the other family.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(
       ServerId server, AddressFamily preferred_family) const;
   [[nodiscard]] std::optional<SocketAddress> find_local_address(AddressFamily family) const;
-  [[nodiscard]] Slot* find_slot(BindingId id);
-  [[nodiscard]] Duration get_request_timeout(unsigned failure_count) const;
+  [[nodiscard]] Slot* find_slot(ServerId server);
+  [[nodiscard]] Duration get_request_timeout(const BindingState& state) const;
   /// Returns whether the link probably has no route to the pool.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool is_advertised(const Slot& slot) const;
-  [[nodiscard]] bool has_slot(AddressFamily family) const;
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;
   [[nodiscard]] LinkReachability compute_reachability() const;
 
-  /// Returns an unproven binding on `server` with a new random id.
-  [[nodiscard]] BindingState create_binding(ServerId server);
-  void restart_bindings(AddressFamily family, TimePoint now);
+  void restart_bindings(TimePoint now);
+  /// Adds the missing slots, and assigns each its family.
   void fill_slots(TimePoint now);
-  /// Returns the best home server that the link can reach and has no slot on.
-  [[nodiscard]] std::optional<ServerId> find_unbound_server() const;
-  /// Binds to one more home server. Returns false if the link can reach no other.
-  bool add_slot(AddressFamily family, bool is_speculative, TimePoint now);
-  void remove_surplus_slot();
   void start_request(Slot& slot, TimePoint now);
   void send_request(Slot& slot, TimePoint now);
-  void send_request(BindingState& state, const SocketAddress& relay, TimePoint now);
-  void send_probe(TimePoint now);
-  void restart_probes();
+  /// Returns a request with the fields that describe the device and the link.
+  [[nodiscard]] BindRequest create_request(const SocketAddress& relay);
+  void send_message(const SocketAddress& relay, const BindRequest& request);
+  void send_probe(Slot& slot);
+  /// Probes where a binding is not in its assigned family, or a family lacks observations.
+  void send_periodic_probes(TimePoint now);
   bool handle_slot_response(Slot& slot, const BindResponse& response, TimePoint now);
   /// Proves the other slots again if the response to `slot` shows a new NAT mapping, or that the
   /// link has returned. A request that may still be answered within `rtt` is not repeated.
   void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
                            Duration rtt, TimePoint now);
-  void handle_probe_response(const BindResponse& response, TimePoint now);
-  void handle_failures(TimePoint now);
-  void record_rtt(Duration rtt);
+  void handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now);
+  void update_delays();
   void update_reachability();
 
   LinkId link_;
@@ -113,17 +120,13 @@ class LinkBindings {
   PoolAccess& pool_;
   AddressFamily preferred_family_ = AddressFamily::kIpv4;
   AddressFamily family_ = AddressFamily::kIpv4;  ///< For all but the requests of slots.
-  std::vector<Slot> slots_;                      ///< Two, and a third while one of them fails.
-  std::optional<BindingState> spare_;
+  std::vector<Slot> slots_;                      ///< One per home relay that the link can address.
 
-  std::optional<BindingState> probe_;
-  AddressFamily probe_family_{};
+  /// From the last probe that did not move its slot.
   std::optional<SocketAddress> probed_address_;
+  TimePoint probe_time_ = kDistantPast;
   unsigned probe_count_ = 0;
-  /// The probe's answers since the last answer to a binding.
-  unsigned lone_probe_answer_count_ = 0;
 
-  Duration rtt_variation_{};
   TimePoint burst_time_;
   TokenBucket refresh_budget_;
   LinkReachability reachability_;

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "base/random.h"
 #include "crypto/relay_authentication.h"
 
 namespace roamlink {
 namespace {
 
-// A device is bound to two of its three home servers, so any two include one that knows it.
+// Two of the three home servers, so that one dead server or one lost datagram costs no retry.
 constexpr std::size_t kCertificateServerCount = 2;
 constexpr std::size_t kCertificatePaddingSize =
     kMaxCertificateSize - sizeof(DeviceId) - sizeof(std::uint32_t);
@@ -18,7 +19,8 @@ static_assert(kRelayHeaderSize == 1 + kBindingIdSize + sizeof(std::uint32_t) + k
 }  // namespace
 
 RelayClient::RelayClient(DirectoryContext& context) : context_(context) {
-  pool_.home_servers = context.get_pool_map().get_home_servers(context.get_identity().device_id);
+  pool_.next_sequence = generate_random<std::uint16_t>(context.get_random());
+  handle_pool_map_change(kDistantPast);
 }
 
 void RelayClient::set_pool_keys(const PoolKeys& keys, TimePoint now) {
@@ -27,9 +29,41 @@ void RelayClient::set_pool_keys(const PoolKeys& keys, TimePoint now) {
 }
 
 void RelayClient::handle_pool_map_change(TimePoint now) {
-  pool_.home_servers = context_.get_pool_map().get_home_servers(context_.get_identity().device_id);
+  const HomeServers servers =
+      context_.get_pool_map().get_home_servers(context_.get_identity().device_id);
+  std::vector<HomeRelay> relays;
+  for (const ServerId server : servers) {
+    HomeRelay* known = pool_.find_relay(server);
+    relays.push_back(known != nullptr ? std::move(*known)
+                                      : HomeRelay{{server}, RouteRegistration(routes_)});
+  }
+  pool_.relays = std::move(relays);
   for (const auto& link : links_) {
     if (link) link->handle_pool_change(now);
+  }
+  register_routes(now);
+}
+
+void RelayClient::add_route(ConnectionId connection, RouteSecret secret, TimePoint now) {
+  routes_[connection] = secret;
+  for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
+  register_routes(now);
+}
+
+void RelayClient::remove_route(ConnectionId connection) {
+  if (routes_.erase(connection) == 0) return;
+  for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
+}
+
+void RelayClient::register_routes(TimePoint now) {
+  for (HomeRelay& relay : pool_.relays) {
+    if (!pool_.keys || !relay.routes.has_pending_addition() ||
+        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random())) {
+      continue;
+    }
+    for (const auto& link : links_) {
+      if (link) link->prove_routes(relay.binding.server, now);
+    }
   }
 }
 
@@ -44,14 +78,10 @@ void RelayClient::add_link(LinkId link, const LinkConfig& config, TimePoint now)
 
 void RelayClient::remove_link(LinkId link) { links_.at(to_underlying(link)).reset(); }
 
-void RelayClient::set_has_sessions(bool has_sessions, TimePoint now) {
-  pool_.has_sessions = has_sessions;
-  for (const auto& link : links_) {
-    if (link) link->renew_spare(now);
-  }
-}
-
 void RelayClient::send_burst(TimePoint now) {
+  for (HomeRelay& relay : pool_.relays) {
+    if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random());
+  }
   for (const auto& link : links_) {
     if (link) link->send_burst(now);
   }
@@ -95,20 +125,17 @@ void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
   }
 }
 
-bool RelayClient::send_to_binding(LinkId link, const RelayBinding& binding,
-                                  TrafficClass traffic_class, ByteView packet) {
-  return send_message(link, binding.server, traffic_class,
-                      ForwardRequest{traffic_class, binding.id,
-                                     context_.get_identity().certificate.serial, packet});
+bool RelayClient::forward_packet(LinkId link, ServerId server, ForwardRequest request) {
+  request.sender_serial = context_.get_identity().certificate.serial;
+  return send_message(link, server, request.traffic_class, request);
 }
 
 bool RelayClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                                  TrafficClass traffic_class, ByteView packet) {
   const HomeServers servers = context_.get_pool_map().get_home_servers(peer);
   return !servers.empty() &&
-         send_message(link, servers[home_index % servers.size()], traffic_class,
-                      ForwardRequest{traffic_class, peer,
-                                     context_.get_identity().certificate.serial, packet});
+         forward_packet(link, servers[home_index % servers.size()],
+                        {.traffic_class = traffic_class, .destination = peer, .packet = packet});
 }
 
 bool RelayClient::send_message(LinkId link, ServerId server, TrafficClass traffic_class,
@@ -152,13 +179,12 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
           [&](const BindResponse& response) {
             if (link.handle_response(response, now)) {
               reported_epoch_ = std::max(reported_epoch_, response.pool_map_epoch);
+              register_routes(now);
             }
           },
-          [&](const ProofRequest& request) { link.handle_proof_request(request.binding, now); },
-          [&](const UnknownBinding& notice) {
-            if (const std::optional<ServerId> server =
-                    context_.get_pool_map().find_relay(route.remote)) {
-              context_.raise_event(directory_event::BindingEnded{{*server, notice.binding}});
+          [&](const ProofRequest& /*request*/) {
+            if (const auto server = context_.get_pool_map().find_relay(route.remote)) {
+              link.handle_proof_request(*server, now);
             }
           },
           [&](const CertificateResponse& response) {

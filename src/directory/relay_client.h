@@ -7,8 +7,8 @@
 
 namespace roamlink {
 
-/// A device's client of the relays: bindings on every link, forwarding and certificate requests.
-/// Methods without a comment are those of DirectoryClient.
+/// A device's client of the relays: bindings on every link, routes, forwarding and certificate
+/// requests. Methods without a comment are those of DirectoryClient.
 class RelayClient {
  public:
   /// `context` must outlive the client.
@@ -23,8 +23,6 @@ class RelayClient {
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
   /// Sends the periodic proofs of all links.
-  /// An idle device binds to all three home servers.
-  void set_has_sessions(bool has_sessions, TimePoint now);
   void send_burst(TimePoint now);
   void refresh_bindings(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
@@ -32,9 +30,11 @@ class RelayClient {
   /// Returns whether some relay answered the last request that it was sent on `link`.
   [[nodiscard]] bool has_answering_relay(LinkId link) const;
 
+  void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
+  void remove_route(ConnectionId connection);
+
   void request_certificate(DeviceId peer, bool uses_gateways);
-  bool send_to_binding(LinkId link, const RelayBinding& binding, TrafficClass traffic_class,
-                       ByteView packet);
+  bool forward_packet(LinkId link, ServerId server, ForwardRequest request);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
@@ -54,8 +54,11 @@ class RelayClient {
   bool send_message(LinkId link, ServerId server, TrafficClass traffic_class,
                     const RelayMessage& message);
   void handle_message(const RelayMessage& message, const Route& route, TimePoint now);
+  /// Sends the routes that wait for an update, on every link.
+  void register_routes(TimePoint now);
 
   DirectoryContext& context_;
+  RouteMap routes_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
   std::size_t certificate_request_count_ = 0;

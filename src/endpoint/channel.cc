@@ -93,7 +93,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
 
   const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, now);
   RealtimePayload reply;
-  if (candidates) paths_.set_peer_candidates(std::move(*candidates));
+  if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
     for (CallEntry& entry : call_list->calls)
       entry.options.priority = std::min(entry.options.priority, max_peer_priority_);

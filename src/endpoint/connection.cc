@@ -91,6 +91,7 @@ void Connection::drop_keys() {
   if (initiator_) context_.table.remove_id(initiator_->get_local_id());
   if (channel_) {
     context_.table.remove_id(channel_->get_local_id());
+    context_.paths.directory.remove_route(channel_->get_local_id());
     context_.table.remove_reset_token(channel_->get_peer_reset_token());
   }
   initiator_.reset();
@@ -160,7 +161,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
   if (!set) return;
   if (channel_ && context_.paths.tuning.waits_for_registry) {
-    channel_->get_paths().set_peer_candidates(std::move(*set));
+    channel_->get_paths().set_peer_candidates(std::move(*set), now);
     return;
   }
   // The record may be from another start of the peer, so its addresses are only hints.
@@ -187,6 +188,7 @@ bool Connection::handle_response(ByteView noise_message, std::optional<Route> di
       initiator_ ? initiator_->handle_response(noise_message) : std::nullopt;
   if (!handshake) return false;
   handshake->direct_route = direct_route;
+  context_.paths.directory.add_route(handshake->local_id, handshake->route_secret, now);
   establish_channel(std::move(*handshake), now);
   return true;
 }

@@ -129,7 +129,7 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
     return;
   }
   if (connection == nullptr) connection = confirm_handshake(header->connection_id, now);
-  if (connection == nullptr) return;
+  if (connection == nullptr) return context_.paths.directory.remove_route(header->connection_id);
   context_.paths.links.record_reception(source.link, now);
   // Transfers ask for an advance themselves, when a packet changes a path.
   if (header->space == PacketSpace::kRealtime) context_.table.request_advance(*connection);
@@ -157,9 +157,8 @@ void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimeP
       encode_peer_datagram(StatelessReset{id, context_.keys.compute_reset_token(id)});
   if (source.is_relayed) {
     const auto home_index = generate_random<std::uint8_t>(context_.paths.random);
-    context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender,
-                                            select_home_index(home_index), TrafficClass::kCheck,
-                                            reset, now);
+    context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender, home_index,
+                                            TrafficClass::kCheck, reset, now);
   } else {
     context_.paths.sink.send_datagram(source.route, TrafficClass::kCheck, reset);
   }

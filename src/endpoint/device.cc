@@ -6,7 +6,6 @@
 #include <cassert>
 
 #include "base/overloaded.h"
-#include "wire/relay_messages.h"
 
 namespace roamlink {
 namespace {
@@ -146,16 +145,6 @@ bool Device::process_directory_events(TimePoint now) {
                            [&](const CertificateFound& event) {
                              gateway_.handle_beacon(event, now);
                              handle_certificate(event.certificate, event.local_route, now);
-                           },
-                           [&](const BindingEnded& event) {
-                             for (Connection* connection : connections_.list_connections()) {
-                               Channel* channel = connection->get_channel();
-                               if (channel != nullptr &&
-                                   may_own_binding(connection->get_peer(), event.binding.id) &&
-                                   channel->get_paths().end_binding(event.binding, now)) {
-                                 connections_.request_advance(*connection);
-                               }
-                             }
                            },
                            [&](const DeviceRevoked&) { update_connections([](Connection&) {}); },
                            [&](const PoolMapChanged&) {

@@ -66,7 +66,7 @@ void HandshakeInitiator::send_initiation(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
     if (is_gateway_link(link->get_id()) && !should_use_gateways()) continue;
     for (std::size_t index = 0; link->reaches_pool() && index < kHomeServerCount; ++index) {
-      if (!uses_all_homes_ && index != select_home_index(attempt_count_)) continue;
+      if (!uses_all_homes_ && index != attempt_count_ % kHomeServerCount) continue;
       context_.directory.send_to_device(link->get_id(), peer_, index, TrafficClass::kHandshake,
                                         initiation_, now);
     }
@@ -103,6 +103,7 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(
       .peer_certificate = *certificate_,
       .local_id = local_id_,
       .protector = PacketProtector(completion->keys, payload->connection_id),
+      .route_secret = derive_route_secret(completion->keys.receive_key),
       .peer_reset_token = payload->reset_token,
       .paths = {std::move(payload->candidates), announced_version_, first_send_time_}};
 }

@@ -7,6 +7,7 @@
 
 #include "crypto/identity.h"
 #include "crypto/packet_protector.h"
+#include "crypto/route_key.h"
 #include "path/path_manager.h"
 #include "wire/datagram_type.h"
 #include "wire/peer_datagram.h"
@@ -49,6 +50,7 @@ struct CompletedHandshake {
   Certificate peer_certificate;
   ConnectionId local_id{};
   PacketProtector protector;
+  RouteSecret route_secret{};  ///< Of the route that `local_id` names.
   ResetToken peer_reset_token{};
   PathManager::Handshake paths;
   /// The route of the peer's handshake message, unless it came through a relay.

@@ -72,6 +72,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
           CompletedHandshake{.peer_certificate = std::move(*certificate),
                              .local_id = local_id,
                              .protector = PacketProtector(completion.keys, payload->connection_id),
+                             .route_secret = derive_route_secret(completion.keys.receive_key),
                              .peer_reset_token = payload->reset_token,
                              .paths = {std::move(payload->candidates), candidates.version, now}}),
       .response =
@@ -79,6 +80,8 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   entry.response_times.fill(kDistantPast);
   entries_by_key_[entry.ephemeral_key] = &entry;
   half_open_entries_[local_id] = &entry;
+  // The initiator's first frames follow the response at once.
+  context_.directory.add_route(local_id, entry.handshake->route_secret, now);
   return &entry;
 }
 
@@ -86,7 +89,7 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
   const bool is_relayed = context_.directory.find_relay(route.remote).has_value();
   TimePoint& response_time = entry.response_times.at(to_underlying(route.link));
   if (is_relayed && now - response_time < kMinResponseInterval) return;
-  const std::size_t home_index = select_home_index(entry.response_count++);
+  const std::size_t home_index = entry.response_count++;
   if (is_relayed) {
     response_time = now;
     context_.directory.send_to_device(route.link, entry.peer, home_index, TrafficClass::kHandshake,
@@ -102,15 +105,17 @@ CompletedHandshake* HandshakeResponder::find_handshake(ConnectionId id) const {
 }
 
 CompletedHandshake HandshakeResponder::confirm_handshake(ConnectionId id) {
-  Entry& entry = *half_open_entries_.at(id);
-  CompletedHandshake handshake = std::move(*entry.handshake);
+  Entry& entry = *half_open_entries_.extract(id).mapped();
+  CompletedHandshake handshake = std::move(*std::exchange(entry.handshake, nullptr));
+  entry.response = {};
   discard_handshakes(entry.peer);
   return handshake;
 }
 
 void HandshakeResponder::discard_handshakes(DeviceId peer) {
-  absl::erase_if(half_open_entries_, [peer](const auto& item) {
+  absl::erase_if(half_open_entries_, [&](const auto& item) {
     if (item.second->peer != peer) return false;
+    context_.directory.remove_route(item.first);
     item.second->handshake.reset();
     item.second->response = {};
     return true;
@@ -119,7 +124,10 @@ void HandshakeResponder::discard_handshakes(DeviceId peer) {
 
 void HandshakeResponder::remove_oldest_entry() {
   const Entry& entry = *entries_.front();
-  if (entry.handshake != nullptr) half_open_entries_.erase(entry.handshake->local_id);
+  if (entry.handshake != nullptr) {
+    half_open_entries_.erase(entry.handshake->local_id);
+    context_.directory.remove_route(entry.handshake->local_id);
+  }
   entries_by_key_.erase(entry.ephemeral_key);
   entries_.pop_front();
 }

@@ -31,7 +31,7 @@ class HandshakeResponder {
   /// Returns the half-open handshake whose local connection id is `id`, or null.
   [[nodiscard]] CompletedHandshake* find_handshake(ConnectionId id) const;
   /// Removes and returns the handshake that `find_handshake(id)` returned, and discards the other
-  /// half-open handshakes of the same peer.
+  /// half-open handshakes of the same peer. The caller takes over its route.
   [[nodiscard]] CompletedHandshake confirm_handshake(ConnectionId id);
   void discard_handshakes(DeviceId peer);
 

@@ -8,7 +8,7 @@
 
 namespace roamlink {
 
-Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimePoint now) {
+Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimePoint /*now*/) {
   if (packet_size < kMinMtuProbeSize || packet_size > kMaxMtuProbeSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("packet_size {} is not from {} to {}", packet_size,
@@ -28,8 +28,10 @@ Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimeP
       }
       sent.has_returned = false;
       const MtuProbe probe{sent.nonce, packet_size - overhead};
-      context_.directory.send_to_binding(link, binding, TrafficClass::kCheck,
-                                         encode_peer_datagram(probe), now);
+      context_.directory.forward_packet(link, binding.server,
+                                        {.traffic_class = TrafficClass::kCheck,
+                                         .destination = make_binding_id(context_.own_id, link),
+                                         .packet = encode_peer_datagram(probe)});
       return {};
     }
   }

@@ -10,10 +10,9 @@ namespace {
 constexpr Duration kFollowerDelay = 150ms;
 // While this device talks, a standby that carries no copies is checked this often.
 constexpr Duration kTalkingStandbyInterval = 1500ms;
-// New addresses come in storms. A silent connection stays on its relay until that has passed.
-constexpr Duration kSilentExplorationDelay = 8s;
+// Exploration waits for spare capacity, but a link that never has any must find direct paths too.
+constexpr Duration kMaxExplorationDelay = 20s;
 constexpr Duration kRelayRecoveryTime = 400ms;
-constexpr Duration kBusyExplorationDelay = 2500ms;
 constexpr Duration kIdleExplorationInterval = 120s;
 // A direct path that once worked is tried this often while a relay stands in for it.
 constexpr Duration kRelayReplacementInterval = 10s;
@@ -62,16 +61,25 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
           ? escalate_purpose(CheckPurpose::kExploration)
           : CheckPurpose::kExploration;
   const bool is_local = path.priority == PairPriority::kHigh || !path.local->reaches_pool();
-  return {is_local ? plan_exploration(path) : defer_after_move(plan_exploration(path)), purpose};
+  return {is_local ? plan_exploration(path) : defer_exploration(path, plan_exploration(path)),
+          purpose};
 }
 
-TimePoint CheckPolicy::defer_after_move(TimePoint time) const {
+TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const {
+  const Path* active = selector_.get_active();
+  if (!selector_.has_confirmed_path_before() && path.unanswered_challenge_count == 0 &&
+      path.get_spare_time() <= now_)
+    return time;
   // A relay normally ends a recovery within a few round trips, and sooner than a new direct path.
-  if (demand_.needs_path && selector_.is_recovering())
-    return std::max(time, selector_.get_move_time() + kRelayRecoveryTime);
-  return std::max(time,
-                  selector_.get_move_time() +
-                      (demand_.has_media() ? kBusyExplorationDelay : kSilentExplorationDelay));
+  if (demand_.has_media() && selector_.is_recovering())
+    return std::max(time, selector_.get_recovery_time() + kRelayRecoveryTime);
+  TimePoint spare_time = path.get_spare_time();
+  if (active != nullptr) {
+    if (demand_.has_voice && active->estimate.get_base_rtt() > 2 * demand_.delay_limit) return time;
+    spare_time = std::max(spare_time, active->get_spare_time());
+  }
+  const TimePoint latest_time = std::max(time, path.creation_time) + kMaxExplorationDelay;
+  return std::max(time, std::min(spare_time, latest_time));
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
@@ -95,7 +103,8 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   if (!path.is_relayed()) {
     check.time = path.answered_challenge_time + interval;
   } else if (is_active) {
-    check.time = path.answered_send_time + interval;
+    check.time =
+        std::max(path.answered_send_time, selector_.get_inherited_answer_time()) + interval;
   }
   if (demand_.is_talking && selector_.has_independent_standby() &&
       &path == selector_.get_standbys().front()) {
@@ -109,12 +118,9 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
 PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_))
-    return {path.is_overdue() ? defer_after_move(plan_retry(path, demand_)) : kNever};
-  // Any local link may be the one that has failed, so each of them tries.
-  if (demand_.needs_path && selector_.is_recovering() && path.get_lease().has_unanswered_media()) {
-    return {path.challenge_time + get_backoff(kValidationBackoff, path.unanswered_challenge_count),
-            CheckPurpose::kUrgent};
-  }
+    return {path.is_overdue() ? defer_exploration(path, plan_retry(path, demand_)) : kNever};
+  // The search challenges suspended leases, one per link and round.
+  if (selector_.is_recovering()) return {};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.remote->link == binding.link &&
@@ -123,7 +129,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
   const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
   if (is_spare)
-    return {demand_.is_talking ? time : defer_after_move(time),
+    return {demand_.is_talking ? time : defer_exploration(path, time),
             escalate_purpose(CheckPurpose::kExploration)};
   return {time, escalate_purpose(CheckPurpose::kValidation)};
 }

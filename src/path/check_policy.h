@@ -15,7 +15,7 @@ inline constexpr Duration kFileUseDuration = 2s;
 enum class CheckPurpose : std::uint8_t {
   kRenewal,      ///< Keeps a selected path leased. Exempt from the budget.
   kUrgent,       ///< Voice depends on it. Exempt from the budget.
-  kValidation,   ///< Leases a relay binding.
+  kValidation,   ///< Confirms a path, or lifts the suspension of a relay lease.
   kExploration,  ///< Looks for a direct path.
 };
 
@@ -43,8 +43,8 @@ class CheckPolicy {
   [[nodiscard]] PlannedCheck plan_selected_check(const Path& path) const;
   [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
-  /// Postpones an optional check until the traffic that moved with this connection has settled.
-  [[nodiscard]] TimePoint defer_after_move(TimePoint time) const;
+  /// Postpones an optional check of `path` until its bottlenecks have room for it.
+  [[nodiscard]] TimePoint defer_exploration(const Path& path, TimePoint time) const;
   /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
   [[nodiscard]] CheckPurpose escalate_purpose(CheckPurpose purpose) const;
 

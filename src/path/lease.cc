@@ -27,6 +27,13 @@ void Lease::grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt)
   clear_media_until(challenge_time);
 }
 
+void Lease::grant_route(bool needs_recent_proof, TimePoint now) {
+  expiry_time_ = loss_end_time_ = kNever;
+  unanswered_slots_ = 0;
+  needs_recent_proof_ = needs_recent_proof;
+  if (needs_recent_proof) answered_time_ = now;
+}
+
 void Lease::update_limit(TimePoint challenge_time, Duration rtt) {
   if (rtt <= kMaxVoiceRtt) {
     slow_grant_count_ = 0;
@@ -61,6 +68,7 @@ void Lease::record_loss(TimePoint send_time) {
 }
 
 void Lease::clear_media_until(TimePoint send_time) {
+  needs_recent_proof_ &= send_time < answered_time_;
   answered_time_ = std::max(answered_time_, send_time);
   if (send_time - kMaxOvertakingTime + get_limit() >= loss_end_time_) loss_end_time_ = kNever;
   if (send_time >= last_media_time_) unanswered_slots_ = 0;

@@ -22,8 +22,8 @@ enum class MediaKind : std::uint8_t {
   kLongDeadlineVoice,  ///< At once, since the application expects a slow path.
 };
 
-/// Permission to send media to one destination. It is granted by an answered challenge, and
-/// suspended when media goes unanswered.
+/// Permission to send media to one destination. It is granted by an answered challenge or, for a
+/// relay route, by the relay's own proofs. It is suspended when media goes unanswered.
 class Lease {
  public:
   [[nodiscard]] bool is_valid(TimePoint now) const { return now < get_end_time(); }
@@ -42,6 +42,10 @@ class Lease {
   /// Records the answer to a challenge that was sent at `challenge_time`. `rtt` may extend the
   /// limit for unanswered media; see MediaKind.
   void grant(TimePoint challenge_time, TimePoint expiry_time, Duration rtt);
+  /// Grants the lease of a relay route. With `needs_recent_proof`, this lifts a suspension: until
+  /// some media is answered, the relay must have proven the address within `kRecentProofAge`.
+  void grant_route(bool needs_recent_proof, TimePoint now);
+  [[nodiscard]] bool needs_recent_proof() const { return needs_recent_proof_; }
   void revoke() { expiry_time_ = kDistantPast; }
 
   void record_media(TimePoint now, MediaKind kind);
@@ -68,6 +72,7 @@ class Lease {
   /// voice.
   TimePoint first_slow_time_;
   std::uint8_t slow_grant_count_ = 0;
+  bool needs_recent_proof_ = false;
   MediaKind min_extended_kind_ = MediaKind::kLongDeadlineVoice;
   MediaKind unanswered_kind_{};             ///< The least tolerant kind among the unanswered media.
   TimePoint answered_time_ = kDistantPast;  ///< The send time of the newest answered packet.

@@ -27,7 +27,6 @@ constexpr Duration kSpareLinkSilence = 130ms;
 constexpr Duration kPollInterval = 600ms;
 // A smaller change of the delay to the pool is not worth a new version of the candidate set.
 constexpr Duration kPoolDelayTolerance = 8ms;
-constexpr Duration kMaxPoolQueueDelay = 200ms;
 // A link on which a peer was heard this recently works, even if no server answers on it.
 constexpr Duration kPeerEvidenceDuration = 5s;
 
@@ -42,19 +41,18 @@ bool is_unrouted_bridge(const LocalLink& link, const LinkReachability& reachabil
   return link.config.kind == LinkKind::kWired && !reachability.server_rtt;
 }
 
-bool has_only_new_bindings(const LinkCandidates& before, const LinkCandidates& after) {
-  return !after.bindings.empty() &&
-         std::ranges::find_first_of(after.bindings, before.bindings) == after.bindings.end();
+/// Returns whether the link has a new address, or has reached the pool.
+bool is_newly_reachable(const LinkCandidates& before, const LinkCandidates& after) {
+  return has_addition(before.host_addresses, after.host_addresses) ||
+         has_new_mapping(before, after) || (before.bindings.empty() && !after.bindings.empty());
 }
 
 CandidateChange classify_change(const LinkCandidates& before, const LinkCandidates& after) {
   if (before == after) return CandidateChange::kNone;
   if (after.is_silent) return CandidateChange::kRemoval;
-  if (has_addition(before.host_addresses, after.host_addresses) ||
-      has_only_new_bindings(before, after)) {
-    return CandidateChange::kReachability;
-  }
-  const bool is_addition = before.is_silent || before.is_metered != after.is_metered ||
+  if (is_newly_reachable(before, after)) return CandidateChange::kReachability;
+  if (before.is_silent) return CandidateChange::kReturn;
+  const bool is_addition = before.is_metered != after.is_metered ||
                            has_addition(before.bindings, after.bindings) ||
                            has_addition(before.reflexive_addresses, after.reflexive_addresses);
   return is_addition ? CandidateChange::kAddition : CandidateChange::kRemoval;
@@ -76,8 +74,11 @@ void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
     if (!is_gateway_link(link->get_id())) probe_link(*link, now);
   }
   std::unique_ptr<LocalLink>& slot = slots_.at(to_underlying(id));
-  slot = std::make_unique<LocalLink>(
-      LocalLink{.candidates = {.id = id, .kind = config.kind}, .generation = ++last_generation_});
+  slot = std::make_unique<LocalLink>(LocalLink{.candidates = {.id = id, .kind = config.kind},
+                                               .generation = ++last_generation_,
+                                               .probe_time = now,
+                                               .poll_time = now,
+                                               .spare_probe_time = now});
   links_.insert(links_.begin(), slot.get());
   set_connection_count(connection_count_, kDistantPast);
   update_link(id, config, now);
@@ -153,7 +154,7 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
                             .is_dependent = link.config.is_tunnel || link.config.is_relay_only,
                             .is_silent = stays_silent || is_unheard || now >= link.probe_timeout,
                             .has_symmetric_nat = reachability.has_symmetric_nat,
-                            .pool_delay = reachability.server_rtt.value_or(Duration{}) / 2,
+                            .pool_delay = reachability.min_server_rtt / 2,
                             .bindings = reachability.bindings};
   // Peers would check all the bindings of a bridge.
   if (is_unrouted_bridge(link, reachability)) candidates.bindings.clear();
@@ -171,9 +172,8 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
     candidates.has_symmetric_nat = false;
   }
   const Duration known_delay = link.candidates.pool_delay;
-  // A higher value is a queue, unless it is far higher.
-  if (known_delay != Duration{} && candidates.pool_delay > known_delay - kPoolDelayTolerance &&
-      candidates.pool_delay < known_delay + kMaxPoolQueueDelay) {
+  if (known_delay != Duration{} &&
+      std::chrono::abs(candidates.pool_delay - known_delay) < kPoolDelayTolerance) {
     candidates.pool_delay = known_delay;
   }
   return candidates;
@@ -182,11 +182,10 @@ LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) c
 CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
   LinkCandidates candidates = describe_link(link, now);
   const CandidateChange change = classify_change(link.candidates, candidates);
-  if (has_only_new_bindings(link.candidates, candidates)) {
-    link.binding_version = candidate_set_.version + 1;
+  if (is_newly_reachable(link.candidates, candidates)) {
+    link.move_version = candidate_set_.version + 1;
   }
-  const bool was_bound = link.candidates.pool_delay != Duration{};
-  if (was_bound && has_addition(link.candidates.bindings, candidates.bindings)) rebind_time_ = now;
+  rebind_time_ = std::max(rebind_time_, directory_.get_reachability(link.get_id()).rebind_time);
   if (has_new_mapping(link.candidates, candidates)) loss_time_ = now;
   LinkCandidates previous = link.candidates;
   previous.is_silent = candidates.is_silent;

@@ -23,8 +23,8 @@ struct LocalLink {
   LinkCandidates candidates;
   /// Changes whenever the link's addresses do, and is never reused. Higher is newer.
   std::uint32_t generation = 0;
-  /// The first candidate set version from which peers know a current binding of the link.
-  std::uint32_t binding_version = 0;
+  /// The first candidate set version after the link last got a new address or reached the pool.
+  std::uint32_t move_version = 0;
   /// The first version with the link's current addresses, bindings and delay.
   std::uint32_t address_version = 0;
   TimePoint receive_time = kDistantPast;
@@ -51,8 +51,9 @@ struct LocalLink {
 enum class CandidateChange : std::uint8_t {
   kNone,
   kRemoval,       ///< Candidates were only removed or marked silent.
-  kAddition,      ///< A direct address or a spare binding was added.
-  kReachability,  ///< A link can be reached only through what this version adds.
+  kAddition,      ///< A reflexive address or a relay was added.
+  kReturn,        ///< A silent link is heard again.
+  kReachability,  ///< A link has a new address, or has reached the pool.
 };
 
 /// The device's links, their health and check budgets, and the candidate set that describes them.
@@ -72,7 +73,7 @@ class LocalLinks {
   /// last silent link.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
-  /// Returns when a binding was last replaced on a link whose addresses had not changed.
+  /// Returns when a relay was last found to have lost a binding.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
 
   /// Returns whether a server has answered on any link.

@@ -126,8 +126,12 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);
   if (path.is_relayed()) {
-    context_.directory.send_to_binding(path.local->get_id(), path.remote->binding,
-                                       packet.get_traffic_class(), sealed, now);
+    context_.directory.forward_packet(
+        path.local->get_id(), path.remote->binding.server,
+        {.traffic_class = packet.get_traffic_class(),
+         .destination = make_binding_id(peer_, path.remote->link),
+         .packet = sealed,
+         .needs_recent_proof = packet.has_media() && path.get_lease().needs_recent_proof()});
   } else {
     context_.sink.send_datagram({path.local->get_id(), path.remote->address},
                                 packet.get_traffic_class(), sealed);
@@ -139,7 +143,7 @@ void PacketSender::send_addressed(const LocalLink& link, Packet& packet, TimePoi
   if (packet.has_media() || packet.get_writer().get_size() > kMaxRealtimePayloadSize) return;
   const Bytes datagram =
       encode_peer_datagram(AddressedPacket{context_.own_id, packet.seal(protector_, now)});
-  context_.directory.send_to_device(link.get_id(), peer_, select_home_index(addressed_count_++),
+  context_.directory.send_to_device(link.get_id(), peer_, addressed_count_++,
                                     packet.get_traffic_class(), datagram, now);
 }
 

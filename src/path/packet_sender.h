@@ -64,8 +64,6 @@ class PacketSender {
   /// one each time. Precondition: `payload` has no frames.
   void send_addressed_realtime(const LocalLink& link, RealtimePayload& payload, TimePoint now);
   void send_addressed_transfer_control(const LocalLink& link, ByteView payload, TimePoint now);
-  /// Makes them start again with the two servers on which the peer is most likely to be bound.
-  void restart_home_rotation() { addressed_count_ = 0; }
 
  private:
   class Packet;
@@ -85,11 +83,5 @@ class PacketSender {
   std::uint8_t addressed_count_ = 0;
   bool has_long_deadline_ = false;
 };
-
-/// Returns which of a device's home servers the attempt with this index should use. Devices bind to
-/// the third only when another has failed, so it is tried less often.
-[[nodiscard]] constexpr std::size_t select_home_index(std::size_t attempt_index) {
-  return attempt_index % 5 == 4 ? 2 : attempt_index % 5 % 2;
-}
 
 }  // namespace roamlink

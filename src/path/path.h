@@ -12,7 +12,7 @@
 
 namespace roamlink {
 
-/// An address or a relay binding of the peer.
+/// An address of the peer, or one of its links at one relay.
 struct RemoteCandidate {
   CandidateKind kind{};
   LinkId link{};

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kRenewalAlignment = 1500ms;
 // What each unanswered challenge adds to the cost by which due checks are ordered.
 constexpr Duration kRankStep = 100ms;
+// A silent connection tries its relay paths one at a time: its peer is probably between networks,
+// and answers on any route once it is back. This still finds another relay before a hold is
+// reported.
+constexpr Duration kSilentRecoverySpacing = 900ms;
 constexpr Duration kAllPairsInterval = 2500ms;
 
 // A new connection may send this many challenges outside the budget.
@@ -26,7 +30,8 @@ constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
 constexpr Duration kBackgroundSearchDelay = 2500ms;
-constexpr Duration kAnnouncementWait = 2500ms;
+// A new link carries only its proofs and voice for this long, while other phones move onto it.
+constexpr Duration kSettlingTime = 2500ms;
 constexpr Duration kFinalSearchAge = 22s;
 constexpr std::uint32_t kRoundsPerProbe = 3;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
@@ -49,7 +54,7 @@ bool may_have_lost_answer(const Path& path) {
 
 void PathChecker::handle_new_link(TimePoint now) {
   restart_search();
-  announcement_end_time_ = background_search_time_ = now + kAnnouncementWait;
+  exploration_time_ = background_search_time_ = now + kSettlingTime;
 }
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
@@ -113,8 +118,12 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
     if (is_congested && check.purpose == CheckPurpose::kExploration)
       check.time = std::max(check.time, now + kCongestedSearchDelay);
-    if (is_budgeted && due.path->local->reaches_pool())
-      check.time = std::max(check.time, announcement_end_time_);
+    if (is_budgeted && check.purpose == CheckPurpose::kExploration &&
+        due.path->local->reaches_pool())
+      check.time = std::max(check.time, exploration_time_);
+    if (check.purpose != CheckPurpose::kExploration && due.path->is_relayed() &&
+        !demand.has_media() && selector_.is_recovering())
+      check.time = std::max(check.time, relay_challenge_time_ + kSilentRecoverySpacing);
     if (is_budgeted && check.time <= now) {
       check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
     }
@@ -247,6 +256,7 @@ Path* PathChecker::select_search_path(const LocalLink& link, bool is_relayed, Ti
 void PathChecker::send_challenge(Path& path, bool is_urgent, TimePoint now) {
   RealtimePayload payload{.is_urgent = is_urgent};
   ++challenge_count_;
+  if (path.is_relayed()) relay_challenge_time_ = now;
   challenges_.attach_challenge(path, payload, now);
   // An unproven direct path would probably lose the state.
   if (path.is_relayed() || path.was_answered() || !path.local->reaches_pool()) {

@@ -28,8 +28,7 @@ class PathChecker {
   void invalidate_plan() { plan_time_ = kDistantPast; }
   /// Starts the search again at its fastest rate, because a link has changed.
   void restart_search() { search_round_count_ = 0; }
-  /// Restarts the search. A silent connection first waits for the reply to its announcement, which
-  /// validates the new link in both directions with the fewest packets.
+  /// Restarts the search. A silent connection sends nothing at first, since its routes still work.
   void handle_new_link(TimePoint now);
 
   void advance(const PathDemand& demand, TimePoint now);
@@ -64,7 +63,8 @@ class PathChecker {
   std::uint32_t search_round_count_ = 0;
   TimePoint probed_recovery_time_ = kNever;
   TimePoint background_search_time_ = kDistantPast;
-  TimePoint announcement_end_time_ = kDistantPast;
+  TimePoint exploration_time_ = kDistantPast;
+  TimePoint relay_challenge_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
 };

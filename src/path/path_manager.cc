@@ -7,8 +7,6 @@
 namespace roamlink {
 namespace {
 
-// After this long without an answer, as after a suspend, every path needs a new challenge.
-constexpr Duration kMaxLeaseSilence = 8s;
 // A peer that is heard while its answers are lost, as through a dead relay, still has a path. The
 // limit lets a call that works in only one direction close within 40 s.
 constexpr Duration kMaxOneWayEvidence = 3s;
@@ -29,7 +27,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
       checker_(context, table_, selector_, challenges_, announcer_, sender_, context.own_id > peer),
       replies_(table_, selector_, challenges_, announcer_, sender_),
       evidence_time_(now) {
-  table_.set_remote_candidates(std::move(handshake.peer_candidates));
+  table_.set_remote_candidates(std::move(handshake.peer_candidates), now);
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
 }
 
@@ -40,7 +38,10 @@ TimePoint PathManager::get_hold_start_time() const {
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
   announcer_.handle_candidate_change(change, now);
-  if (change == CandidateChange::kReachability) checker_.handle_new_link(now);
+  if (change != CandidateChange::kReachability) return;
+  checker_.handle_new_link(now);
+  if (selector_.is_recovering() || selector_.get_active() == nullptr)
+    table_.resume_route(peer_link_, now);
 }
 
 void PathManager::handle_link_event(const LocalLink& link) {
@@ -48,9 +49,9 @@ void PathManager::handle_link_event(const LocalLink& link) {
   checker_.restart_search();
 }
 
-void PathManager::set_peer_candidates(CandidateSet set) {
+void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
   if (set.version <= table_.get_remote_set().version) return;
-  table_.set_remote_candidates(std::move(set));
+  table_.set_remote_candidates(std::move(set), now);
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
@@ -67,6 +68,7 @@ Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketA
                                     LinkId sender_link) {
   Arrival arrival{link.get_id(), sender_link};
   table_.set_arrival_links(link.get_id(), sender_link);
+  peer_link_ = sender_link;
   if (source) arrival.direct_path = table_.ensure_direct_path(link, *source, sender_link).id;
   return arrival;
 }
@@ -90,7 +92,7 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
     // Checks are too sparse to show a short queue.
     if (!path->estimate.has_queue()) update_budgets(*path, now);
     evidence_time_ = now;
-    are_leases_revoked_ = false;
+    selector_.record_answer(now);
     selector_.invalidate_selection();
   }
 }
@@ -99,6 +101,7 @@ void PathManager::record_answer(Path& path, TimePoint send_time, TimePoint now) 
   const bool was_overdue = path.is_overdue();
   path.record_answer(send_time, now);
   evidence_time_ = now;
+  selector_.record_answer(now);
   if (was_overdue || selector_.is_recovering()) selector_.invalidate_selection();
 }
 
@@ -122,15 +125,7 @@ void PathManager::request_check(Path& path, TimePoint now) {
   checker_.invalidate_plan();
 }
 
-void PathManager::revoke_stale_leases(TimePoint now) {
-  if (are_leases_revoked_ || now - evidence_time_ < kMaxLeaseSilence) return;
-  are_leases_revoked_ = true;
-  for (Path& path : table_.get_paths()) path.get_lease().revoke();
-  selector_.invalidate_selection();
-}
-
 bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
-  revoke_stale_leases(now);
   if (demand.has_sessions && !demand_.has_sessions) {
     if (selector_.has_confirmed_path_before() && now - evidence_time_ > kRenewalInterval) {
       selector_.restart_recovery(now);

@@ -42,13 +42,10 @@ class PathManager {
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
-  bool end_binding(const RelayBinding& binding, TimePoint now) {
-    return table_.end_binding(binding, now);
-  }
   /// Checks the failed paths of `link` again, because the system reported a change of it.
   void handle_link_event(const LocalLink& link);
   /// Applies `set` unless a newer one is known.
-  void set_peer_candidates(CandidateSet set);
+  void set_peer_candidates(CandidateSet set, TimePoint now);
   /// Adds `address` as a candidate, on `link` or, if that is null, on every link that can reach it.
   void add_hint(const SocketAddress& address, LocalLink* link);
 
@@ -62,7 +59,7 @@ class PathManager {
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
   void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
                   TimePoint now) {
-    replies_.send_reply(arrival, payload, reply, demand_.has_voice, now);
+    replies_.send_reply(arrival, payload, reply, demand_, now);
   }
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
   void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now) {
@@ -99,7 +96,6 @@ class PathManager {
   [[nodiscard]] std::vector<PathStatus> get_path_statuses(TimePoint now) const;
 
  private:
-  void revoke_stale_leases(TimePoint now);
   /// Restarts the budgets of the active path, to which a failure has moved the traffic.
   void restart_budgets(TimePoint now);
 
@@ -115,7 +111,7 @@ class PathManager {
   PathDemand demand_;
   TimePoint evidence_time_;
   TimePoint receive_time_ = kDistantPast;
-  bool are_leases_revoked_ = false;
+  LinkId peer_link_{};  ///< From which the peer was last heard.
 };
 
 }  // namespace roamlink

@@ -233,6 +233,12 @@ void PathSelector::recover_active(TimePoint now) {
     return;
   }
   Path* confirmed = find_cheapest_eligible_path(now, is_confirmed);
+  // A route survives a move, so a silent connection leaves its check to the next renewal.
+  if (confirmed == nullptr && !demand_.has_media() && now - answer_time_ < kMaxAnswerAge) {
+    confirmed = find_cheapest_eligible_path(
+        now, [now](const Path& path) { return path.is_relayed() && path.is_healthy(now); });
+    inherited_answer_time_ = answer_time_;
+  }
   if (active_ != nullptr && active_->has_lease(now) && !active_->has_silent_link()) {
     if (!active_->is_overdue() && confirmed == nullptr) return;
     const TimePoint failover_time =

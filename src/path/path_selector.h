@@ -52,6 +52,10 @@ class PathSelector {
   bool update_selection(const PathDemand& demand, TimePoint now);
   /// Makes the next `update_selection` select, because a path gained or lost its lease or health.
   void invalidate_selection() { review_time_ = kDistantPast; }
+  /// Records that the peer answered on some path.
+  void record_answer(TimePoint now) { answer_time_ = now; }
+  /// Returns the time of the last answer before the active relay path was taken without a check.
+  [[nodiscard]] TimePoint get_inherited_answer_time() const { return inherited_answer_time_; }
   /// Starts a recovery, because no path has been checked for a long time.
   void restart_recovery(TimePoint now);
 
@@ -150,6 +154,8 @@ class PathSelector {
   std::uint32_t table_revision_ = 0;
   TimePoint review_time_ = kDistantPast;
   TimePoint failover_time_ = kNever;
+  TimePoint answer_time_ = kDistantPast;
+  TimePoint inherited_answer_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

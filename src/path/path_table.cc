@@ -7,7 +7,7 @@
 namespace roamlink {
 namespace {
 
-// Three links at each end need at most 54 paths. Relay paths are never subject to the limit.
+// Three links at each end need at most 63 paths. Relay paths are never subject to the limit.
 constexpr std::size_t kMaxPathCount = 96;
 // A peer behind symmetric NATs has one learned address per pair of links.
 constexpr std::ptrdiff_t kMaxLearnedCandidateCount = 12;
@@ -26,9 +26,15 @@ bool contains_item(const List& list, const Item& item) {
 
 bool is_listed(const RemoteCandidate& candidate, const LinkCandidates& link) {
   if (candidate.kind == CandidateKind::kRelay)
-    return contains_item(link.bindings, candidate.binding);
+    return std::ranges::count(link.bindings, candidate.binding.server, &RelayBinding::server) > 0;
   return contains_item(link.host_addresses, candidate.address) ||
          contains_item(link.reflexive_addresses, candidate.address);
+}
+
+/// Returns whether a link has another address than before, or has returned.
+bool has_moved(const LinkCandidates& before, const LinkCandidates& after) {
+  return !after.is_silent && (before.is_silent || before.host_addresses != after.host_addresses ||
+                              has_new_mapping(before, after));
 }
 
 /// Forgets the failed checks of `path`, because one of its links has returned.
@@ -55,12 +61,17 @@ Path* PathTable::find_direct_path(const LocalLink& link, const SocketAddress& ad
 
 template <typename Predicate>
 void PathTable::remove_candidates(const Predicate& should_remove) {
+  for (const auto& candidate : candidates_) {
+    const Lease& lease = candidate->relay_lease;
+    if (should_remove(*candidate) && (lease.has_unanswered_media() || lease.needs_recent_proof()))
+      unanswered_links_.set(to_underlying(candidate->link));
+  }
   std::erase_if(paths_, [&](const auto& path) { return should_remove(*path->remote); });
   std::erase_if(candidates_, [&](const auto& candidate) { return should_remove(*candidate); });
   ++revision_;
 }
 
-void PathTable::set_remote_candidates(CandidateSet set) {
+void PathTable::set_remote_candidates(CandidateSet set, TimePoint now) {
   for (LinkCandidates& link : set.links) {
     const LinkCandidates* known = link.is_unchanged ? remote_set_.find_link(link.id) : nullptr;
     if (known == nullptr) continue;
@@ -76,33 +87,45 @@ void PathTable::set_remote_candidates(CandidateSet set) {
     const LinkCandidates* previous = remote_set_.find_link(candidate.link);
     return previous != nullptr && previous->host_addresses != link->host_addresses;
   });
+  for (const auto& candidate : candidates_) {
+    if (candidate->kind == CandidateKind::kRelay &&
+        has_moved(*remote_set_.find_link(candidate->link), *set.find_link(candidate->link))) {
+      restart_route(*candidate, now);
+    }
+  }
   remote_set_ = std::move(set);
   for (const LinkCandidates& link : remote_set_.links) {
     for (const RelayBinding& binding : link.bindings) {
-      announce_candidate(link, {.kind = CandidateKind::kRelay, .binding = binding});
+      announce_candidate(link, {.kind = CandidateKind::kRelay, .binding = binding}, now);
     }
     for (const SocketAddress& address : link.host_addresses) {
-      announce_candidate(link, {.kind = CandidateKind::kHost, .address = address});
+      announce_candidate(link, {.kind = CandidateKind::kHost, .address = address}, now);
     }
     for (const SocketAddress& address : link.reflexive_addresses) {
-      announce_candidate(link, {.kind = CandidateKind::kReflexive, .address = address});
+      announce_candidate(link, {.kind = CandidateKind::kReflexive, .address = address}, now);
     }
   }
   for (const auto& candidate : candidates_) describe_remote_link(*candidate);
   update_pairs();
 }
 
-void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate) {
+void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate,
+                                   TimePoint now) {
   auto existing = std::ranges::find_if(candidates_, [&](const auto& other) {
-    return other->address == candidate.address && other->binding == candidate.binding &&
+    return other->address == candidate.address &&
+           other->binding.server == candidate.binding.server &&
            (other->link == link.id || !other->has_known_link);
   });
   if (existing == candidates_.end()) {
     existing = candidates_.insert(existing, std::make_unique<RemoteCandidate>(candidate));
+    if (candidate.kind == CandidateKind::kRelay) {
+      (*existing)->relay_lease.grant_route(unanswered_links_.test(to_underlying(link.id)), now);
+    }
   }
   RemoteCandidate& stored = **existing;
   if (!stored.is_announced) stored.kind = candidate.kind;
   stored.link = link.id;
+  stored.binding = candidate.binding;
   stored.is_announced = stored.has_known_link = true;
 }
 
@@ -138,9 +161,10 @@ void PathTable::set_initial_delay(Path& path) const {
   const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
   const std::optional<Duration> remote_delay =
       get_pool_delay(remote_set_.find_link(path.remote->link));
-  path.estimate.set_initial_delay(
-      local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay),
-      local_delay && remote_delay);
+  path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) +
+                                      remote_delay.value_or(kDefaultPoolDelay) +
+                                      2 * path.remote->binding.extra_delay,
+                                  local_delay && remote_delay);
 }
 
 void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {
@@ -174,16 +198,27 @@ void PathTable::remove_local_link(const LocalLink& link) {
   ++revision_;
 }
 
-bool PathTable::end_binding(const RelayBinding& binding, TimePoint now) {
-  bool is_known = false;
-  for (Path& path : get_paths()) {
-    if (!path.is_relayed() || path.remote->binding != binding) continue;
-    path.get_lease().revoke();
-    path.record_timeout(now, now);
-    is_known = true;
+void PathTable::restart_route(RemoteCandidate& candidate, TimePoint now) {
+  const auto has_failed = [&](const auto& path) {
+    return path->remote == &candidate && (path->is_overdue() || !path->has_lease(now));
+  };
+  if (std::erase_if(paths_, has_failed) == 0) return;
+  candidate.unanswered_challenge_count = 0;
+  if (candidate.relay_lease.has_unanswered_media() || !candidate.relay_lease.is_valid(now)) {
+    candidate.relay_lease.grant_route(/*needs_recent_proof=*/true, now);
   }
-  if (is_known) ++revision_;
-  return is_known;
+}
+
+void PathTable::resume_route(LinkId remote_link, TimePoint now) {
+  RemoteCandidate* nearest = nullptr;
+  for (const auto& candidate : candidates_) {
+    if (candidate->kind != CandidateKind::kRelay || candidate->link != remote_link) continue;
+    if (nearest == nullptr || candidate->binding.extra_delay < nearest->binding.extra_delay)
+      nearest = candidate.get();
+  }
+  if (nearest == nullptr || !nearest->relay_lease.has_unanswered_media()) return;
+  nearest->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+  ++revision_;
 }
 
 void PathTable::restart_link_checks(const LocalLink& link) {

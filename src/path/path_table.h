@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <ranges>
@@ -35,13 +36,13 @@ class PathTable {
   }
 
   /// Replaces the announced candidates with those of `set`.
-  void set_remote_candidates(CandidateSet set);
+  void set_remote_candidates(CandidateSet set, TimePoint now);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);
-  /// Ends the lease of `binding`, which its relay no longer knows. Returns false if the peer has no
-  /// such binding.
-  bool end_binding(const RelayBinding& binding, TimePoint now);
+  /// Lifts the suspension of one relay lease of `remote_link`, because this device's own link may
+  /// have been the cause. Only one, since the peer may have lost its network too.
+  void resume_route(LinkId remote_link, TimePoint now);
   /// Forgets the unanswered challenges on `link`.
   void restart_link_checks(const LocalLink& link);
 
@@ -52,7 +53,10 @@ class PathTable {
   [[nodiscard]] Path* find_direct_path(const LocalLink& link, const SocketAddress& address) const;
 
  private:
-  void announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate);
+  void announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate,
+                          TimePoint now);
+  /// Replaces the failed paths of the relay candidate `candidate`, whose link has moved.
+  void restart_route(RemoteCandidate& candidate, TimePoint now);
   void describe_remote_link(RemoteCandidate& candidate);
   void set_initial_delay(Path& path) const;
   void pair_candidate(LocalLink& link, RemoteCandidate& candidate);
@@ -68,6 +72,9 @@ class PathTable {
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
   std::pair<LinkId, LinkId> arrival_links_;
+  /// The peer's links that lost a relay candidate with unanswered media. A new candidate of such a
+  /// link must not lift the suspension by itself.
+  std::bitset<kMaxLinkCount> unanswered_links_;
 };
 
 }  // namespace roamlink

@@ -1,6 +1,7 @@
 #include "path/reply_sender.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace roamlink {
@@ -9,29 +10,32 @@ namespace {
 // A challenge is returned with a response if the last one on that path is older than this.
 constexpr Duration kReturnChallengeAge = 2s;
 constexpr Duration kUrgentReturnChallengeAge = 500ms;
+// A relay releases the packets that it held together, and one challenge or copy serves them all.
+constexpr Duration kMinRepeatSpacing = 90ms;
 
 }  // namespace
+
+Path* ReplySender::select_relay_path(const Arrival& arrival, const Path* excluded) {
+  const auto get_rank = [](const Path* path) {
+    return std::tuple(path->is_overdue(), path->unanswered_challenge_count > 0,
+                      path->remote->binding.extra_delay);
+  };
+  absl::InlinedVector<Path*, kHomeServerCount> paths;
+  for (Path& path : table_.get_paths()) {
+    if (!path.is_relayed() || !arrival.has_links_of(path) || &path == excluded) continue;
+    if (!paths.empty() && get_rank(&path) < get_rank(paths.front())) paths.clear();
+    if (paths.empty() || get_rank(&path) == get_rank(paths.front())) paths.push_back(&path);
+  }
+  // Replies rotate over equal relays, so that a failed one loses only a part of them.
+  return paths.empty() ? nullptr : paths[return_count_++ % paths.size()];
+}
 
 Path* ReplySender::select_return_path(const Arrival& arrival, bool must_be_reverse) {
   Path* reverse = nullptr;
   if (arrival.direct_path) {
     reverse = table_.find_path(*arrival.direct_path);
   } else {
-    // Replies alternate between the bindings, so that a failed relay loses only half of them.
-    absl::InlinedVector<Path*, 2> paths;
-    for (Path& path : table_.get_paths()) {
-      if (path.is_relayed() && arrival.has_links_of(path)) {
-        paths.push_back(&path);
-      }
-    }
-    const auto get_failure_rank = [](const Path* path) {
-      return std::pair(path->is_overdue(), path->unanswered_challenge_count > 0);
-    };
-    if (paths.size() == 2 && get_failure_rank(paths[0]) != get_failure_rank(paths[1])) {
-      reverse = *std::ranges::min_element(paths, {}, get_failure_rank);
-    } else if (!paths.empty()) {
-      reverse = paths[return_count_++ % paths.size()];
-    }
+    reverse = select_relay_path(arrival, nullptr);
   }
   Path* active = selector_.get_active();
   const bool is_active_better = active != nullptr && !selector_.is_recovering() &&
@@ -48,19 +52,30 @@ void ReplySender::send_on_route(Path* path, LinkId link, RealtimePayload& payloa
 }
 
 bool ReplySender::should_challenge_back(const Path& path, const RealtimePayload& payload,
-                                        TimePoint now) const {
-  const Duration idle_time = now - path.challenge_time;
-  if (!path.has_lease(now) || path.is_overdue() || selector_.is_recovering() ||
+                                        const PathDemand& demand, TimePoint now) const {
+  TimePoint challenge_time = path.challenge_time;
+  bool awaits_response = path.challenge_timeout != kNever;
+  for (const Path& other : table_.get_paths()) {
+    if (!path.is_relayed() || !other.is_relayed() || !other.has_same_links(path)) continue;
+    challenge_time = std::max(challenge_time, other.challenge_time);
+    awaits_response |= other.challenge_timeout != kNever;
+  }
+  // Feedback on this end's own frames confirms a leased path.
+  const bool is_unconfirmed = path.is_overdue() || selector_.is_recovering();
+  if (!path.has_lease(now) || (is_unconfirmed && !demand.is_talking) ||
       payload.requests_challenge) {
     // The peer's own check may just have opened its NAT, or may have come from where it has just
     // moved to, so an earlier challenge does not count. A reply must not start an endless exchange.
     const bool is_new_route =
         payload.responses.empty() &&
         (payload.requests_challenge || (payload.challenge && !path.has_lease(now)));
-    return is_new_route || path.challenge_timeout == kNever;
+    return is_new_route ? !path.is_relayed() || now - return_challenge_time_ >= kMinRepeatSpacing
+                        : !awaits_response;
   }
+  const Duration idle_time = now - challenge_time;
   if (payload.is_urgent && path.is_relayed()) {
-    return now - std::max(path.challenge_time, path.answered_send_time) > kUrgentReturnChallengeAge;
+    return now - std::max(challenge_time, path.answered_send_time) > kUrgentReturnChallengeAge &&
+           !demand.is_talking;
   }
   return payload.challenge && idle_time > kReturnChallengeAge &&
          (!path.is_relayed() || path.role == PathRole::kActive);
@@ -76,7 +91,7 @@ void ReplySender::attach_deferred_responses(RealtimePayload& payload, TimePoint 
 }
 
 void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payload,
-                             RealtimePayload& reply, bool has_voice, TimePoint now) {
+                             RealtimePayload& reply, const PathDemand& demand, TimePoint now) {
   if (payload.challenge) {
     if (arrival.direct_path) table_.find_path(*arrival.direct_path)->peer_challenge_time = now;
     const bool can_defer = payload.allows_deferral && !reply.acknowledgement && !reply.feedback &&
@@ -95,24 +110,28 @@ void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payl
 
   Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);
   attach_deferred_responses(reply, now);
-  if (path != nullptr && should_challenge_back(*path, payload, now)) {
+  if (path != nullptr && should_challenge_back(*path, payload, demand, now)) {
+    if (path->is_relayed()) return_challenge_time_ = now;
     reply.allows_deferral = path->has_lease(now) && !selector_.is_recovering();
     challenges_.attach_challenge(*path, reply, now);
   } else if (path != nullptr) {
     challenges_.attach_renewal(*path, reply, now, /*is_in_doubt=*/false);
   }
+  if (path != nullptr && !reply.challenge && reply.responses.empty() && !reply.feedback &&
+      !reply.acknowledgement)
+    return;
   // A reply to a reply would only repeat what the announcement just carried.
-  if (has_voice || !payload.acknowledgement) announcer_.attach_state(reply, now);
+  if (demand.has_voice || !payload.acknowledgement) announcer_.attach_state(reply, now);
   send_on_route(path, arrival.link, reply, now);
   if (path != nullptr && payload.is_urgent && payload.challenge) repeat_reply(*path, reply, now);
 }
 
 void ReplySender::repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now) {
-  for (Path& other : table_.get_paths()) {
-    if (!path.is_relayed() || !other.is_relayed() || &other == &path || !other.has_same_links(path))
-      continue;
+  if (!path.is_relayed() || now - repeat_time_ < kMinRepeatSpacing) return;
+  repeat_time_ = now;
+  if (Path* other = select_relay_path({path.local->get_id(), path.remote->link}, &path)) {
     RealtimePayload copy{.responses = reply.responses, .feedback = reply.feedback};
-    sender_.send_realtime(other, copy, now);
+    sender_.send_realtime(*other, copy, now);
   }
 }
 

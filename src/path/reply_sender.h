@@ -25,9 +25,8 @@ class ReplySender {
         sender_(sender) {}
 
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
-  /// `has_voice` is that of the connection's `PathDemand`.
   void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
-                  bool has_voice, TimePoint now);
+                  const PathDemand& demand, TimePoint now);
   /// Sends `payload` back along `arrival`, or over any other route if that has failed.
   void send_return(const Arrival& arrival, RealtimePayload& payload, TimePoint now);
 
@@ -41,11 +40,14 @@ class ReplySender {
     TimePoint arrival_time;
   };
 
+  /// Returns the best relay path between the links of `arrival` other than `excluded`, or null.
+  [[nodiscard]] Path* select_relay_path(const Arrival& arrival, const Path* excluded);
   [[nodiscard]] Path* select_return_path(const Arrival& arrival, bool must_be_reverse);
   [[nodiscard]] bool should_challenge_back(const Path& path, const RealtimePayload& payload,
-                                           TimePoint now) const;
+                                           const PathDemand& demand, TimePoint now) const;
   void attach_deferred_responses(RealtimePayload& payload, TimePoint now);
-  /// Sends the answers in `reply` through the other relays of `path`, in case its relay is dead.
+  /// Sends the answers in `reply` through another relay of the links of `path`, in case its relay
+  /// is dead.
   void repeat_reply(const Path& path, const RealtimePayload& reply, TimePoint now);
   void send_on_route(Path* path, LinkId link, RealtimePayload& payload, TimePoint now);
 
@@ -55,6 +57,8 @@ class ReplySender {
   StateAnnouncer& announcer_;
   PacketSender& sender_;
   std::uint8_t return_count_ = 0;
+  TimePoint return_challenge_time_ = kDistantPast;  ///< Of the last one through a relay.
+  TimePoint repeat_time_ = kDistantPast;
   std::vector<DeferredResponse> deferred_responses_;
   Arrival deferred_arrival_;
 };

@@ -7,8 +7,10 @@ namespace {
 
 // A new link's reflexive addresses follow within one RTT, and share an announcement.
 constexpr Duration kAdditionDelay = 150ms;
-// Longer than a loss burst, so that two copies are lost independently.
-constexpr Duration kHedgeDelay = 45ms;
+// After a move they serve only the direct paths, whose exploration waits longer than this.
+constexpr Duration kAdditionDelayAfterMove = 2s;
+// A lost announcement delays a peer that waits to talk by this much. The next takes another relay.
+constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kRetryInterval = 220ms;
 constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
@@ -41,9 +43,11 @@ void StateAnnouncer::schedule_announcement(TimePoint time) {
 void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint now) {
   // Other changes travel with the next check, or when voice makes them worth a packet.
   if (change == CandidateChange::kAddition) has_deferred_addition_ = true;
-  if (change != CandidateChange::kReachability) return;
+  if (change < CandidateChange::kReturn) {
+    if (announce_time_ == kNever && is_unreachable()) schedule_announcement(now);
+    return;
+  }
   schedule_announcement(now);
-  sender_.restart_home_rotation();
   candidate_send_time_ = kDistantPast;
   reachable_version_ = context_.links.get_candidate_set().version;
 }
@@ -55,10 +59,20 @@ void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoi
 }
 
 void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowledgement) {
+  if (acknowledgement.candidate_version > acknowledged_.candidate_version) {
+    const CandidateSet& set = context_.links.get_candidate_set();
+    std::bitset<kMaxLinkCount> links;
+    for (const LinkCandidates& link : set.links)
+      links[to_underlying(link.id)] = !link.bindings.empty();
+    routed_links_ =
+        acknowledgement.candidate_version == set.version ? links : links & routed_links_;
+  }
   acknowledged_.candidate_version =
       std::max(acknowledged_.candidate_version, acknowledgement.candidate_version);
   acknowledged_.call_version = std::max(acknowledged_.call_version, acknowledgement.call_version);
-  if (!has_new_candidates() && !has_new_calls()) announce_time_ = kNever;
+  if (has_new_calls() || acknowledged_.candidate_version < reachable_version_) return;
+  announce_time_ = kNever;
+  has_deferred_addition_ = has_new_candidates();
 }
 
 void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
@@ -70,7 +84,7 @@ void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
 
 void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
   attach_call_list(payload);
-  if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval / 2) return;
+  if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval) return;
   const ByteView candidate_set = encode_candidate_update();
   if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
     payload.candidate_set = candidate_set;
@@ -83,8 +97,16 @@ void StateAnnouncer::attach_all_state(RealtimePayload& payload, TimePoint now) {
   attach_state(payload, now);
 }
 
+bool StateAnnouncer::is_unreachable() const {
+  return acknowledged_.candidate_version < reachable_version_ &&
+         std::ranges::none_of(context_.links.get_links(), [this](const LocalLink* link) {
+           return routed_links_.test(to_underlying(link->get_id())) && link->reaches_pool() &&
+                  !link->is_silent();
+         });
+}
+
 bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
-  return link.binding_version > acknowledged_.candidate_version && link.reaches_pool() &&
+  return link.move_version > acknowledged_.candidate_version && link.reaches_pool() &&
          !link.is_silent();
 }
 
@@ -92,13 +114,12 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
                              TimePoint now) {
   if (has_deferred_addition_ && demand.has_media()) {
     has_deferred_addition_ = false;
-    const bool is_recovering = demand.has_voice && selector.is_recovering();
-    announce_time_ = std::min(announce_time_, is_recovering ? now : now + kAdditionDelay);
+    const TimePoint move_time = selector.is_recovering() ? now : selector.get_move_time();
+    announce_time_ = std::min(announce_time_,
+                              std::max(now + kAdditionDelay, move_time + kAdditionDelayAfterMove));
   }
   if (now < announce_time_) return;
-  const bool needs_candidates =
-      has_new_candidates() &&
-      (demand.has_media() || acknowledged_.candidate_version < reachable_version_);
+  const bool needs_candidates = has_new_candidates() && (demand.has_media() || is_unreachable());
   const bool is_needed = demand.has_sessions
                              ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
@@ -113,7 +134,7 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
     send_announcement(selector, now);
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
-  const bool is_hedged = attempt_count_++ == 0 && demand.has_voice;
+  const bool is_hedged = attempt_count_++ == 0 && demand.has_voice && !demand.is_talking;
   announce_time_ = now + (is_hedged ? kHedgeDelay : std::min(interval, kMaxRetryInterval));
 }
 

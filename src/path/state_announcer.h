@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 
 #include "path/packet_sender.h"
@@ -12,7 +13,9 @@ class StateAnnouncer {
  public:
   /// `candidate_version` is the version that the handshake carried.
   StateAnnouncer(const PathContext& context, PacketSender& sender, std::uint32_t candidate_version)
-      : context_(context), sender_(sender), acknowledged_{candidate_version, 0} {}
+      : context_(context), sender_(sender) {
+    handle_acknowledgement({candidate_version, 0});
+  }
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void set_call_list(std::uint32_t version, Bytes encoded, TimePoint now);
@@ -33,6 +36,8 @@ class StateAnnouncer {
  private:
   [[nodiscard]] bool has_new_candidates() const;
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
+  /// Returns whether a link has moved, and the peer's routes lead to no link that works.
+  [[nodiscard]] bool is_unreachable() const;
   [[nodiscard]] bool is_unannounced(const LocalLink& link) const;
   /// Encodes the candidate set, without the addresses that the peer has acknowledged.
   [[nodiscard]] ByteView encode_candidate_update();
@@ -42,7 +47,9 @@ class StateAnnouncer {
   const PathContext& context_;
   PacketSender& sender_;
   StateAcknowledgement acknowledged_;
-  std::uint32_t reachable_version_ = 0;  ///< The newest version that the peer needs at once.
+  /// The links to which the peer has routes. A new network that takes such an id takes them over.
+  std::bitset<kMaxLinkCount> routed_links_;
+  std::uint32_t reachable_version_ = 0;  ///< The newest version with a new address.
   std::uint32_t call_version_ = 0;
   Bytes call_list_;
   TimePoint candidate_send_time_ = kDistantPast;

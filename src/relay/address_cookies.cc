@@ -19,25 +19,24 @@ std::int64_t to_clock_milliseconds(TimePoint time) {
 AddressCookies::AddressCookies(RandomSource& random)
     : key_(generate_random<SymmetricKey>(random)) {}
 
-AddressCookie AddressCookies::issue_cookie(std::uint32_t serial, const RelayRoute& route,
+AddressCookie AddressCookies::issue_cookie(std::uint32_t serial, const UdpFlow& flow,
                                            TimePoint now) const {
   const auto issue_time = static_cast<std::uint64_t>(to_clock_milliseconds(now));
   std::array<std::uint8_t, 40> input{};
   ByteWriter writer(input);
   writer.write(issue_time);
   writer.write(serial);
-  writer.write_address(route.remote);
-  writer.write(route.channel);
+  writer.write_address(flow.remote);
+  writer.write(flow.channel);
   const std::uint64_t mac = compute_short_mac(key_, writer.get_written()) >> (64 - kMacBitCount);
   return AddressCookie{(issue_time % (1U << kTimeBitCount)) << kMacBitCount | mac};
 }
 
 std::optional<TimePoint> AddressCookies::verify_cookie(AddressCookie cookie, std::uint32_t serial,
-                                                       const RelayRoute& route,
-                                                       TimePoint now) const {
+                                                       const UdpFlow& flow, TimePoint now) const {
   const TimePoint issue_time{std::chrono::milliseconds(expand_truncated(
       to_underlying(cookie) >> kMacBitCount, kTimeBitCount, to_clock_milliseconds(now)))};
-  if (now - issue_time > kLifetime || cookie != issue_cookie(serial, route, issue_time)) {
+  if (now - issue_time > kLifetime || cookie != issue_cookie(serial, flow, issue_time)) {
     return std::nullopt;
   }
   return issue_time;

@@ -18,12 +18,11 @@ class AddressCookies {
 
   explicit AddressCookies(RandomSource& random);
 
-  [[nodiscard]] AddressCookie issue_cookie(std::uint32_t serial, const RelayRoute& route,
+  [[nodiscard]] AddressCookie issue_cookie(std::uint32_t serial, const UdpFlow& flow,
                                            TimePoint now) const;
   /// Returns the time of issue, or `std::nullopt` if the cookie is expired or not for these values.
   [[nodiscard]] std::optional<TimePoint> verify_cookie(AddressCookie cookie, std::uint32_t serial,
-                                                       const RelayRoute& route,
-                                                       TimePoint now) const;
+                                                       const UdpFlow& flow, TimePoint now) const;
 
  private:
   SymmetricKey key_;

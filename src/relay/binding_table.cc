@@ -2,37 +2,109 @@
 
 #include <algorithm>
 #include <cassert>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 namespace roamlink {
+namespace {
+
+bool has_address(const Binding& binding, const UdpFlow& flow) {
+  return binding.flow.remote == flow.remote && binding.flow.channel == flow.channel;
+}
+
+/// Returns whether `request` was sent after the last one that changed `binding`, given that one
+/// process sent both.
+bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
+  return static_cast<std::int16_t>(request.sequence - binding.sequence) > 0;
+}
+
+}  // namespace
 
 Binding* BindingTable::find_binding(BindingId id) {
   const auto entry = bindings_.find(id);
   return entry == bindings_.end() ? nullptr : &entry->second;
 }
 
-BindingTable::InsertResult BindingTable::insert_binding(BindingId id, const Binding& binding) {
-  assert(!bindings_.contains(id));
-  absl::InlinedVector<BindingId, 2> replaced_ids;
-  bool has_new_serial = false;
-  for (const BindingId other_id : get_device_bindings(binding.device)) {
-    const Binding& other = bindings_.at(other_id);
-    if (other.serial == binding.serial && other.link != binding.link) continue;
-    if (std::tie(other.serial, other.cookie_time) > std::tie(binding.serial, binding.cookie_time)) {
-      return InsertResult::kSuperseded;
-    }
-    has_new_serial = other.serial != binding.serial;
-    replaced_ids.push_back(other_id);
+BindingTable::RouteMatch BindingTable::match_routes(const Proof& proof) {
+  const BindRequest& request = proof.request;
+  if (request.route_proof == 0) return {};
+  const std::span<const BindingId> ids = get_device_bindings(request.device);
+  // An update that some table has already applied must not start another.
+  for (const BindingId id : ids) {
+    const std::shared_ptr<RouteTable>& table = bindings_.at(id).routes;
+    const auto revision = table ? table->find_proven_revision(request) : std::nullopt;
+    if (revision) return {table, *revision};
   }
-  if (bindings_.size() - replaced_ids.size() >= kMaxBindingCount) return InsertResult::kFull;
+  for (const BindingId id : ids) {
+    const std::shared_ptr<RouteTable>& table = bindings_.at(id).routes;
+    if (auto update = table ? table->open_update(request) : std::nullopt) {
+      return {.table = table, .update = std::move(update)};
+    }
+  }
+  const std::optional<RouteTableId> table_id = read_route_table_id(request.route_update);
+  if (!table_id) return {};
+  auto table = std::make_shared<RouteTable>(derive_route_table_key(proof.binding_key, *table_id),
+                                            route_count_);
+  std::optional<OpenedRouteUpdate> update = table->open_update(request);
+  if (!update) return {};
+  return {.table = std::move(table), .update = std::move(update)};
+}
 
-  bindings_.emplace(id, binding);
-  Device& device = devices_[binding.device];
-  device.bindings.push_back(id);
-  if (has_new_serial) device.certificate.clear();
-  for (const BindingId replaced_id : replaced_ids) remove_binding(replaced_id);
-  return InsertResult::kInserted;
+BindingTable::Outcome BindingTable::apply_request(const Proof& proof) {
+  const BindRequest& request = proof.request;
+  RouteMatch match = match_routes(proof);
+  Binding* binding = find_binding(make_binding_id(request.device, request.link));
+  // Two names in 2^44 have the same binding ids. The first to bind keeps them.
+  if (binding != nullptr && binding->device != request.device) return Outcome::kFull;
+  if (binding != nullptr && binding->serial == request.serial) {
+    const bool is_same_process = binding->route_revision > 0 && match.table == binding->routes;
+    if ((is_same_process || proof.cookie_time == binding->cookie_time) &&
+        !has_newer_sequence(request, *binding)) {
+      return Outcome::kReplayed;
+    }
+    if (is_same_process && !has_address(*binding, proof.flow)) {
+      binding->has_moved = true;
+      binding->sequence = request.sequence;
+    }
+    if (proof.cookie_time < binding->cookie_time) return Outcome::kChallenged;
+  }
+  if (!proof.cookie_time || !replace_older_serial(request)) return Outcome::kChallenged;
+  return bind_address(proof, std::move(match));
+}
+
+bool BindingTable::replace_older_serial(const BindRequest& request) {
+  const std::span<const BindingId> ids = get_device_bindings(request.device);
+  const std::uint32_t serial = ids.empty() ? request.serial : bindings_.at(ids.front()).serial;
+  while (serial < request.serial && devices_.contains(request.device)) {
+    remove_binding(get_device_bindings(request.device).front());
+  }
+  return serial <= request.serial;
+}
+
+BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch match) {
+  const BindRequest& request = proof.request;
+  const BindingId id = make_binding_id(request.device, request.link);
+  if (bindings_.size() >= kMaxBindingCount && !bindings_.contains(id)) return Outcome::kFull;
+  const std::optional<std::uint32_t> revision =
+      match.update ? match.table->apply_update(*match.update) : match.revision;
+  if (!revision) return Outcome::kFull;
+
+  const auto [entry, is_new] = bindings_.try_emplace(id);
+  Binding& binding = entry->second;
+  if (is_new) devices_[request.device].bindings.push_back(id);
+  const bool is_renewal = !is_new && has_address(binding, proof.flow);
+  // A proof that newer updates have overtaken covers no route, but must not release the table.
+  if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
+  binding = {.flow = proof.flow,
+             .routes = std::move(match.table),
+             .proof_time = proof.arrival_time,
+             .cookie_time = *proof.cookie_time,
+             .device = request.device,
+             .serial = request.serial,
+             .route_revision = *revision,
+             .sequence = request.sequence,
+             .link = request.link};
+  return is_renewal ? Outcome::kRenewed : Outcome::kBound;
 }
 
 std::span<const BindingId> BindingTable::get_device_bindings(DeviceId device) const {
@@ -44,8 +116,10 @@ std::span<const BindingId> BindingTable::get_device_bindings(DeviceId device) co
 std::vector<BoundAddress> BindingTable::list_addresses() const {
   std::vector<BoundAddress> addresses;
   addresses.reserve(bindings_.size());
-  for (const auto& [id, binding] : bindings_) addresses.push_back(binding.get_address(id));
-  std::ranges::sort(addresses, {}, &BoundAddress::binding);
+  for (const auto& [id, binding] : bindings_) addresses.push_back(binding.get_address());
+  std::ranges::sort(addresses, {}, [](const BoundAddress& address) {
+    return std::pair(address.device, address.link);
+  });
   return addresses;
 }
 

@@ -3,52 +3,79 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/time_util.h"
 #include "crypto/pool_map.h"
 #include "relay/relay_types.h"
+#include "relay/route_table.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
 
-/// A proven address of one link of a device.
+/// The address that one link of a device has proven, and the routes for which it has.
 struct Binding {
-  RelayRoute route;
-  /// Media may be forwarded before this time.
-  TimePoint media_expiry_time = kDistantPast;
+  UdpFlow flow;
+  /// The table of the process that made the last proof, or null. Its links share it.
+  std::shared_ptr<RouteTable> routes;
+  /// The earliest time at which the last proof can have reached this machine.
   TimePoint proof_time = kDistantPast;
-  /// When the relay issued the cookie of the last proof. Orders the bindings of one link.
+  /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
   TimePoint cookie_time = kDistantPast;
   TimePoint proof_request_time = kDistantPast;
   DeviceId device{};
   std::uint32_t serial = 0;
-  std::uint16_t sequence = 0;  ///< That of the last proof.
+  std::uint32_t route_revision = 0;  ///< The revision of `routes` that the last proof covered.
+  std::uint16_t sequence = 0;        ///< That of the last request that changed the binding.
   LinkId link{};
+  /// The device has sent from another address since, so `flow` may belong to somebody else.
+  bool has_moved = false;
 
-  [[nodiscard]] BoundAddress get_address(BindingId id) const {
-    return {id, device, serial, link, route};
+  [[nodiscard]] BoundAddress get_address() const { return {device, serial, link, flow}; }
+  [[nodiscard]] bool covers_route(ConnectionId connection) const {
+    return routes != nullptr && routes->has_route(connection, route_revision);
   }
 };
 
-/// The bindings of one relay, at most one per link of a device, and their devices' certificates.
-/// Any non-const method other than `find_binding` invalidates pointers and views.
+/// The bindings of one relay, at most one per link of a device, with their devices' routes and
+/// certificates. `apply_request` and the removals invalidate pointers and views.
 class BindingTable {
  public:
   /// Outlasts one lost burst of an idle device, and the hold of a session.
   static constexpr Duration kLifetime = 60s;
-  /// About 1 GB. A pool of three servers for 40,000 devices has 80,000 bindings on its busiest.
+  /// About 1 GB. A pool of three servers for 40,000 devices has 80,000 bindings on each.
   static constexpr std::size_t kMaxBindingCount = 2'000'000;
 
-  enum class InsertResult : std::uint8_t { kInserted, kSuperseded, kFull };
+  /// An authentic bind request, and what the relay knows about its arrival.
+  struct Proof {
+    const BindRequest& request;
+    const SymmetricKey& binding_key;
+    const UdpFlow& flow;
+    /// Absent unless the request has a valid cookie for `flow`.
+    std::optional<TimePoint> cookie_time;
+    TimePoint arrival_time;
+  };
+
+  enum class Outcome : std::uint8_t {
+    kChallenged,  ///< The address is not proven.
+    kRenewed,
+    kBound,  ///< The link had no address, or another one.
+    kReplayed,
+    kFull,
+  };
+
+  BindingTable() = default;
+  BindingTable(const BindingTable&) = delete;
+  BindingTable& operator=(const BindingTable&) = delete;
 
   [[nodiscard]] Binding* find_binding(BindingId id);
-  /// Adds `binding`, and removes those of the same link or of an older certificate of the device.
-  /// Refuses it if such a binding is newer. Precondition: `id` is not in the table.
-  InsertResult insert_binding(BindingId id, const Binding& binding);
+  /// Applies the rules of docs/formats/relay.md. A proof with a newer certificate removes the
+  /// device's other bindings.
+  Outcome apply_request(const Proof& proof);
   [[nodiscard]] std::span<const BindingId> get_device_bindings(DeviceId device) const;
-  /// Returns every binding, in ascending order of id.
+  /// Returns every binding, in ascending order of device and link.
   [[nodiscard]] std::vector<BoundAddress> list_addresses() const;
 
   /// Returns an empty view if the certificate is unknown.
@@ -61,17 +88,30 @@ class BindingTable {
 
   [[nodiscard]] std::size_t get_binding_count() const { return bindings_.size(); }
   [[nodiscard]] std::size_t get_device_count() const { return devices_.size(); }
+  [[nodiscard]] std::size_t get_route_count() const { return route_count_; }
 
  private:
   struct Device {
-    absl::InlinedVector<BindingId, 2> bindings;  ///< Never empty.
+    absl::InlinedVector<BindingId, 2> bindings;  ///< Never empty. All have the same serial.
     Bytes certificate;
   };
 
+  /// The table for which a route proof is valid: at `revision`, or else after `update`.
+  struct RouteMatch {
+    std::shared_ptr<RouteTable> table;  ///< Null if there is none.
+    std::uint32_t revision = 0;
+    std::optional<OpenedRouteUpdate> update;
+  };
+
+  [[nodiscard]] RouteMatch match_routes(const Proof& proof);
+  /// Removes the device's bindings of an older serial. Returns false if it has a newer one.
+  bool replace_older_serial(const BindRequest& request);
+  Outcome bind_address(const Proof& proof, RouteMatch match);
   void remove_binding(BindingId id);
   template <typename Predicate>
   void remove_bindings_if(Predicate predicate);
 
+  std::size_t route_count_ = 0;  ///< Outlives the tables in `bindings_`.
   absl::flat_hash_map<BindingId, Binding> bindings_;
   absl::flat_hash_map<DeviceId, Device> devices_;
 };

@@ -4,7 +4,7 @@
 
 namespace roamlink {
 
-bool HoldQueue::hold_packet(const ForwardRequest& request, TimePoint now) {
+bool HoldQueue::hold_packet(const ForwardRequest& request, TimePoint arrival_time, TimePoint now) {
   remove_expired(now);
   const auto sender = sender_packet_counts_.find(request.sender_serial);
   const auto destination = by_destination_.find(request.destination);
@@ -14,22 +14,27 @@ bool HoldQueue::hold_packet(const ForwardRequest& request, TimePoint now) {
        destination->second.size() >= kMaxPacketCountPerDestination)) {
     return false;
   }
-  packets_.push_back({request.destination, request.sender_serial, request.traffic_class, now,
-                      Bytes(request.packet.begin(), request.packet.end())});
+  packets_.push_back({request.destination, request.sender_serial, request.traffic_class,
+                      arrival_time, now, Bytes(request.packet.begin(), request.packet.end()),
+                      request.needs_recent_proof});
   by_destination_[request.destination].push_back(&packets_.back());
   ++sender_packet_counts_[request.sender_serial];
   return true;
 }
 
-std::vector<HeldPacket> HoldQueue::take_packets(BindingId binding, TimePoint now) {
+std::vector<HeldPacket> HoldQueue::take_packets(
+    BindingId binding, absl::FunctionRef<bool(const HeldPacket&)> is_deliverable, TimePoint now) {
   remove_expired(now);
   std::vector<HeldPacket> taken;
-  if (const auto entry = by_destination_.extract(binding)) {
-    for (HeldPacket* held : entry.mapped()) {
-      Bytes packet = std::exchange(held->packet, {});
-      taken.emplace_back(*held).packet = std::move(packet);
-    }
-  }
+  const auto entry = by_destination_.find(binding);
+  if (entry == by_destination_.end()) return taken;
+  std::erase_if(entry->second, [&](HeldPacket* held) {
+    if (!is_deliverable(*held)) return false;
+    Bytes packet = std::exchange(held->packet, {});
+    taken.emplace_back(*held).packet = std::move(packet);
+    return true;
+  });
+  if (entry->second.empty()) by_destination_.erase(entry);
   return taken;
 }
 
@@ -43,8 +48,7 @@ std::vector<HeldPacket> HoldQueue::copy_packets(DeviceId device, TimePoint now) 
 }
 
 void HoldQueue::remove_expired(TimePoint now) {
-  for (; !packets_.empty() && now - packets_.front().arrival_time > kHoldTime;
-       packets_.pop_front()) {
+  for (; !packets_.empty() && now - packets_.front().hold_time > kHoldTime; packets_.pop_front()) {
     const HeldPacket& held = packets_.front();
     if (--sender_packet_counts_[held.sender_serial] == 0) {
       sender_packet_counts_.erase(held.sender_serial);

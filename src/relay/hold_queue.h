@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <variant>
@@ -15,11 +16,13 @@ struct HeldPacket {
   std::variant<BindingId, DeviceId> destination;
   std::uint32_t sender_serial = 0;
   TrafficClass traffic_class{};
-  TimePoint arrival_time;
+  TimePoint arrival_time;  ///< At this machine.
+  TimePoint hold_time;
   Bytes packet;
+  bool needs_recent_proof = false;
 };
 
-/// Keeps packets for a short time, for destinations whose address proof may be in flight.
+/// Keeps packets for a short time, for destinations whose proof or route update may be in flight.
 class HoldQueue {
  public:
   /// One round trip of a slow link (80 ms each way) and one repeated request.
@@ -31,9 +34,10 @@ class HoldQueue {
   static constexpr std::size_t kMaxPacketCountPerDestination = 64;
 
   /// Returns false if a limit is reached.
-  bool hold_packet(const ForwardRequest& request, TimePoint now);
-  /// Removes and returns the packets for `binding`, oldest first.
-  [[nodiscard]] std::vector<HeldPacket> take_packets(BindingId binding, TimePoint now);
+  bool hold_packet(const ForwardRequest& request, TimePoint arrival_time, TimePoint now);
+  /// Removes and returns the packets for `binding` that satisfy `is_deliverable`, oldest first.
+  [[nodiscard]] std::vector<HeldPacket> take_packets(
+      BindingId binding, absl::FunctionRef<bool(const HeldPacket&)> is_deliverable, TimePoint now);
   /// Returns the packets for `device`, oldest first. They remain for its other links.
   [[nodiscard]] std::vector<HeldPacket> copy_packets(DeviceId device, TimePoint now);
   void remove_expired(TimePoint now);

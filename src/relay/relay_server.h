@@ -1,31 +1,38 @@
 #pragma once
 
-#include <cstddef>
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/paced_rounds.h"
 #include "crypto/identity.h"
+#include "crypto/relay_authentication.h"
+#include "relay/address_cookies.h"
+#include "relay/binding_table.h"
+#include "relay/hold_queue.h"
 #include "relay/relay_types.h"
+#include "relay/send_queue.h"
+#include "wire/stun_responder.h"
 
 namespace roamlink {
 
-/// Keeps devices' bindings and forwards ciphertext to them. Performs no I/O and reads no clock.
-/// Not thread-safe.
+/// Keeps devices' bindings and routes, and forwards ciphertext to them. Performs no I/O and reads
+/// no clock. Not thread-safe.
 ///
 /// The driver passes every datagram of the relay port to `handle_datagram`, and then drains
 /// `poll_datagram` as fast as it can send. Output that it does not take expires. It also calls
 /// `advance` at `get_next_timeout()`, which need not be punctual and may produce output.
 class RelayServer {
  public:
-  /// Is called for each new binding, and at least once per minute while the binding is renewed.
+  /// Is called for each new address, and at least once per minute while it is proven again.
   using AddressObserver = std::function<void(const BoundAddress&)>;
 
   RelayServer(const ServerIdentity& identity, RandomSource& random,
               AddressObserver observe_address = nullptr);
-  ~RelayServer();
 
   /// Applies the revocations of `pool_map`. If its servers differ, every bound device is asked for
   /// a proof, whose answer tells it the new epoch.
@@ -33,21 +40,59 @@ class RelayServer {
   /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
-  /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. A proof
-  /// counts from then, since its address may have changed owner while the relay was paused.
-  void handle_datagram(const RelayRoute& route, ByteView datagram, TimePoint now,
-                       Duration queue_delay = {});
+  /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. The age of
+  /// a proof and of media counts from then, since the relay may have been paused.
+  void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {});
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> poll_datagram(TimePoint now);
-  [[nodiscard]] bool has_output() const;
+  [[nodiscard]] bool has_output() const { return !send_queue_.is_empty(); }
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] RelayStats get_stats() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct Input {
+    const UdpFlow& flow;
+    ByteView datagram;
+    TimePoint arrival_time;  ///< The earliest possible.
+    TimePoint now;
+  };
+
+  /// Returns the forwarding key of `serial` if that unrevoked member sent `datagram`, else null.
+  const SymmetricKey* authenticate_sender(std::uint32_t serial, ByteView datagram);
+  void handle_request(const ForwardRequest& request, const Input& input);
+  void handle_request(const BindRequest& request, const Input& input);
+  void handle_request(const CertificateRequest& request, const Input& input);
+
+  void forward_to_device(DeviceId device, const ForwardRequest& request, const Input& input);
+  /// Returns false if the packet must wait for a proof.
+  bool forward_to_binding(Binding& binding, const ForwardRequest& request, const Input& input);
+  void send_proof_request(const BoundAddress& address, TimePoint now);
+  /// Stores the certificate in `request`, and returns whether the relay now has one.
+  bool store_certificate(const BindRequest& request);
+  void release_packets(const std::vector<HeldPacket>& packets, const UdpFlow& flow);
+  /// Answers an unproven source address, unless the answer is larger than the request.
+  void send_reply(const RelayMessage& message, std::uint32_t serial, const SymmetricKey& key,
+                  const Input& input);
+  void enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time);
+
+  SymmetricKey pool_secret_;
+  std::shared_ptr<const PoolMap> pool_map_;
+  AddressCookies cookies_;
+  AddressObserver observe_address_;
+  PacedRounds<BoundAddress> proof_rounds_;
+  /// By serial, for unrevoked members that have sent an authentic datagram.
+  absl::flat_hash_map<std::uint32_t, SymmetricKey> forwarding_keys_;
+  StunResponder stun_;
+  BindingTable bindings_;
+  HoldQueue hold_queue_;
+  SendQueue send_queue_;
+  TimePoint sweep_time_ = kNever;
+  RelayStats stats_;
+  DatagramBuffer buffer_{};
+  /// An envelope is smaller than the header that the relay removes from a packet.
+  DatagramBuffer envelope_buffer_{};
 };
 
 }  // namespace roamlink

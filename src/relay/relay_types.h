@@ -10,7 +10,7 @@
 namespace roamlink {
 
 /// The two ends of a datagram on the relay port.
-struct RelayRoute {
+struct UdpFlow {
   SocketAddress remote;
   /// The server's own address, from which datagrams to `remote` must leave. Opaque to the relay.
   SocketAddress local;
@@ -19,22 +19,21 @@ struct RelayRoute {
   /// The router that delivered a datagram to an AF_XDP socket. Opaque to the relay.
   std::optional<MacAddress> next_hop;
 
-  friend bool operator==(const RelayRoute&, const RelayRoute&) = default;
+  friend bool operator==(const UdpFlow&, const UdpFlow&) = default;
 };
 
 /// What a relay needs to ask the device of a binding for a proof.
 struct BoundAddress {
-  BindingId binding{};
   DeviceId device{};
   std::uint32_t serial = 0;
   LinkId link{};
-  RelayRoute route;
+  UdpFlow flow;
 
   friend bool operator==(const BoundAddress&, const BoundAddress&) = default;
 };
 
 struct RelayOutput {
-  RelayRoute route;
+  UdpFlow flow;
   TrafficClass traffic_class{};
   ByteView payload;
 };
@@ -42,6 +41,7 @@ struct RelayOutput {
 struct RelayStats {
   std::uint64_t device_count = 0;
   std::uint64_t binding_count = 0;
+  std::uint64_t route_count = 0;
 
   // Totals since the start.
   std::uint64_t received_count = 0;
@@ -55,8 +55,8 @@ struct RelayStats {
   std::uint64_t unauthenticated_count = 0;  ///< A bad tag or a revoked sender.
   std::uint64_t replayed_count = 0;
   std::uint64_t undeliverable_count = 0;  ///< The destination is unknown or its proof is too old.
-  std::uint64_t expired_count = 0;        ///< Too long in the send queue.
-  std::uint64_t overflow_count = 0;       ///< A queue or the binding table was full.
+  std::uint64_t expired_count = 0;        ///< Too long in the relay.
+  std::uint64_t overflow_count = 0;       ///< A queue or a table was full.
 };
 
 }  // namespace roamlink

@@ -40,7 +40,7 @@ bool FairQueue::push_datagram(std::uint64_t flow_key, const RelayOutput& output,
   }
   const std::uint32_t index = allocate_entry();
   Entry& entry = entries_[index];
-  entry.route = output.route;
+  entry.flow = output.flow;
   entry.traffic_class = output.traffic_class;
   entry.expiry_time = expiry_time;
   entry.payload.assign(output.payload.begin(), output.payload.end());
@@ -72,7 +72,7 @@ std::optional<RelayOutput> FairQueue::pop_datagram(TimePoint now) {
         turn_order_.push_back(flow_entry->first);
       }
     }
-    if (!is_expired) return RelayOutput{entry.route, entry.traffic_class, entry.payload};
+    if (!is_expired) return RelayOutput{entry.flow, entry.traffic_class, entry.payload};
     ++expired_count_;
   }
   return std::nullopt;
@@ -83,7 +83,7 @@ bool SendQueue::push_datagram(std::uint32_t sender_serial, const RelayOutput& ou
   const bool is_file = output.traffic_class == TrafficClass::kFile;
   const bool is_media = is_file || output.traffic_class == TrafficClass::kVoice;
   return (is_file ? files_ : realtime_)
-      .push_datagram(compute_flow_key(sender_serial, output.route.remote), output,
+      .push_datagram(compute_flow_key(sender_serial, output.flow.remote), output,
                      arrival_time + (is_media ? kMaxMediaAge : kMaxControlAge));
 }
 

@@ -30,7 +30,7 @@ class FairQueue {
 
  private:
   struct Entry {
-    RelayRoute route;
+    UdpFlow flow;
     TrafficClass traffic_class{};
     std::uint32_t next_index = 0;
     TimePoint expiry_time;

@@ -8,10 +8,10 @@
 namespace roamlink {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
-constexpr std::size_t kBindingIdSize = 6;
+constexpr std::uint8_t kFormatVersion = 2;
+// Registries store sets of format 1, which has a random id in place of each binding's delay.
+constexpr std::size_t kFormat1BindingIdSize = 6;
 constexpr std::size_t kMaxAddressCount = 2;
-// A link has a third binding while it replaces one.
 constexpr std::size_t kMaxBindingCount = 3;
 
 // First byte of a link: the id, the kind and two flags.
@@ -58,7 +58,7 @@ void encode_link(LinkCandidates link, ByteWriter& writer) {
   }
   for (const RelayBinding& binding : link.bindings) {
     writer.write_varint(to_underlying(binding.server));
-    writer.write(binding.id, kBindingIdSize);
+    writer.write(binding.extra_delay.count());
   }
 }
 
@@ -70,7 +70,7 @@ SocketAddress decode_reflexive_address(const LinkCandidates& link, ByteReader& r
   return link.host_addresses[host_index];
 }
 
-LinkCandidates decode_link(ByteReader& reader) {
+LinkCandidates decode_link(std::uint8_t format, ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
   const unsigned sizes = reader.read<std::uint8_t>();
   const auto id = static_cast<LinkId>(flags % kMaxLinkCount);
@@ -95,8 +95,13 @@ LinkCandidates decode_link(ByteReader& reader) {
     link.reflexive_addresses.push_back(decode_reflexive_address(link, reader));
   }
   while (link.bindings.size() < binding_count) {
-    link.bindings.push_back({.server = static_cast<ServerId>(reader.read_varint()),
-                             .id = reader.read<BindingId>(kBindingIdSize)});
+    RelayBinding& binding = link.bindings.emplace_back();
+    binding.server = static_cast<ServerId>(reader.read_varint());
+    if (format == 1) {
+      reader.read_bytes(kFormat1BindingIdSize);
+    } else {
+      binding.extra_delay = decltype(binding.extra_delay)(reader.read<std::uint8_t>());
+    }
   }
   return link;
 }
@@ -134,10 +139,11 @@ Bytes encode_candidate_set(const CandidateSet& set) {
 
 std::optional<CandidateSet> decode_candidate_set(ByteView encoded) {
   ByteReader reader(encoded);
-  if (reader.read<std::uint8_t>() != kFormatVersion) return std::nullopt;
+  const auto format = reader.read<std::uint8_t>();
+  if (format == 0 || format > kFormatVersion) return std::nullopt;
   CandidateSet set{.version = static_cast<std::uint32_t>(reader.read_varint())};
   while (reader.get_remaining_size() > 0) {
-    LinkCandidates link = decode_link(reader);
+    LinkCandidates link = decode_link(format, reader);
     if (set.find_link(link.id) != nullptr) return std::nullopt;
     set.links.push_back(std::move(link));
   }

@@ -15,6 +15,15 @@ namespace roamlink {
 
 inline constexpr std::size_t kMaxCandidateSetSize = 640;
 
+/// A home relay at which a link is bound. Its binding id follows from the device and the link.
+struct RelayBinding {
+  ServerId server{};
+  /// How much longer the one-way delay to this relay is than to the link's nearest.
+  std::chrono::duration<std::uint8_t, std::ratio<1, 125>> extra_delay{};
+
+  friend bool operator==(const RelayBinding&, const RelayBinding&) = default;
+};
+
 /// The addresses at which one link of a device may be reachable.
 struct LinkCandidates {
   LinkId id{};
@@ -29,12 +38,12 @@ struct LinkCandidates {
   /// Only `id` and `is_silent` are valid; the rest is as in the last set that the peer
   /// acknowledged.
   bool is_unchanged = false;
-  /// Half of the RTT to the pool, in whole milliseconds; zero if unknown.
+  /// Half of the RTT to the nearest relay, in whole milliseconds; zero if unknown.
   Duration pool_delay{};
   absl::InlinedVector<SocketAddress, 2> host_addresses;
   /// Equal to a host address if there is no NAT.
   absl::InlinedVector<SocketAddress, 2> reflexive_addresses;
-  absl::InlinedVector<RelayBinding, 2> bindings;
+  absl::InlinedVector<RelayBinding, 3> bindings;
 
   friend bool operator==(const LinkCandidates&, const LinkCandidates&) = default;
 };

@@ -11,7 +11,6 @@ enum MessageType : std::uint8_t {
   kBindRequest = 0x68,
   kBindResponse = 0x69,
   kProofRequest = 0x6a,
-  kUnknownBinding = 0x6b,
   kCertificateRequest = 0x6c,
   kCertificateResponse = 0x6d,
   kGatewayEnvelope = 0x6e,
@@ -20,6 +19,32 @@ enum MessageType : std::uint8_t {
   kForwardToDevice = 0x78,
 };
 constexpr unsigned kTrafficClassMask = 0x07;
+// These replace the traffic class of media that needs a recent proof.
+constexpr unsigned kConditionalVoiceClass = 6;
+constexpr unsigned kConditionalFileClass = 7;
+// Shares a byte with the link id.
+constexpr unsigned kRouteFlag = 0x10;
+
+struct LinkField {
+  LinkId link{};
+  bool has_route_flag = false;
+};
+
+void write_link(const LinkField& field, ByteWriter& writer) {
+  writer.write(to_underlying(field.link) | (field.has_route_flag ? kRouteFlag : 0), 1);
+}
+
+LinkField read_link(ByteReader& reader) {
+  const unsigned byte = reader.read<std::uint8_t>();
+  if ((byte & ~kRouteFlag) >= kMaxLinkCount) reader.invalidate();
+  return {static_cast<LinkId>(byte % kMaxLinkCount), (byte & kRouteFlag) != 0};
+}
+
+unsigned encode_class(const ForwardRequest& request) {
+  if (!request.needs_recent_proof) return to_underlying(request.traffic_class);
+  return request.traffic_class == TrafficClass::kFile ? kConditionalFileClass
+                                                      : kConditionalVoiceClass;
+}
 
 void write_padding(std::size_t size, ByteWriter& writer) {
   std::ranges::fill(writer.reserve_bytes(size), 0);
@@ -27,7 +52,7 @@ void write_padding(std::size_t size, ByteWriter& writer) {
 
 void encode_forward_request(const ForwardRequest& request, ByteWriter& writer) {
   if (const auto* binding = std::get_if<BindingId>(&request.destination)) {
-    writer.write(kForwardToBinding | to_underlying(request.traffic_class), 1);
+    writer.write(kForwardToBinding | encode_class(request), 1);
     writer.write(*binding, kBindingIdSize);
   } else {
     writer.write(kForwardToDevice | to_underlying(request.traffic_class), 1);
@@ -41,6 +66,11 @@ ForwardRequest decode_forward_request(std::uint8_t type, ByteReader& reader) {
   ForwardRequest request{.traffic_class = static_cast<TrafficClass>(type & kTrafficClassMask)};
   if (type < kForwardToDevice) {
     request.destination = reader.read<BindingId>(kBindingIdSize);
+    if (const unsigned code = type & kTrafficClassMask; code >= kConditionalVoiceClass) {
+      request.needs_recent_proof = true;
+      request.traffic_class =
+          code == kConditionalFileClass ? TrafficClass::kFile : TrafficClass::kVoice;
+    }
   } else {
     request.destination = reader.read<DeviceId>();
   }
@@ -52,23 +82,27 @@ ForwardRequest decode_forward_request(std::uint8_t type, ByteReader& reader) {
 
 void encode_bind_request(const BindRequest& request, ByteWriter& writer) {
   writer.write(kBindRequest);
-  writer.write(request.binding, kBindingIdSize);
-  writer.write(request.sequence);
-  writer.write(request.link);
-  writer.write(request.serial);
   writer.write(request.device);
+  write_link({request.link, !request.route_update.empty()}, writer);
+  writer.write(request.serial);
+  writer.write(request.sequence);
   writer.write(request.cookie, kAddressCookieSize);
+  writer.write(request.route_proof, kRouteProofSize);
+  if (!request.route_update.empty()) writer.write_sized_bytes(request.route_update);
   writer.write_bytes(request.certificate);
   write_padding(request.padding_size, writer);
 }
 
 BindRequest decode_bind_request(ByteReader& reader) {
-  BindRequest request{.binding = reader.read<BindingId>(kBindingIdSize),
-                      .sequence = reader.read<std::uint16_t>(),
-                      .link = reader.read<LinkId>(),
+  const auto device = reader.read<DeviceId>();
+  const auto [link, has_update] = read_link(reader);
+  BindRequest request{.device = device,
+                      .link = link,
                       .serial = reader.read<std::uint32_t>(),
-                      .device = reader.read<DeviceId>(),
-                      .cookie = reader.read<AddressCookie>(kAddressCookieSize)};
+                      .sequence = reader.read<std::uint16_t>(),
+                      .cookie = reader.read<AddressCookie>(kAddressCookieSize),
+                      .route_proof = reader.read<std::uint64_t>(kRouteProofSize)};
+  if (has_update) request.route_update = reader.read_sized_bytes(kMaxDatagramSize);
   // A certificate starts with its version, which is not 0.
   const ByteView trailer = reader.read_remaining();
   if (!trailer.empty() && trailer.front() != 0) {
@@ -76,13 +110,12 @@ BindRequest decode_bind_request(ByteReader& reader) {
   } else {
     request.padding_size = trailer.size();
   }
-  if (to_underlying(request.link) >= kMaxLinkCount) reader.invalidate();
   return request;
 }
 
 void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
   writer.write(kBindResponse);
-  writer.write(response.binding, kBindingIdSize);
+  write_link({response.link, response.covers_routes}, writer);
   writer.write(response.sequence);
   writer.write(response.status);
   writer.write(response.cookie, kAddressCookieSize);
@@ -91,12 +124,14 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
 }
 
 BindResponse decode_bind_response(ByteReader& reader) {
-  const BindResponse response{.binding = reader.read<BindingId>(kBindingIdSize),
+  const auto [link, covers_routes] = read_link(reader);
+  const BindResponse response{.link = link,
                               .sequence = reader.read<std::uint16_t>(),
                               .status = reader.read<BindStatus>(),
                               .cookie = reader.read<AddressCookie>(kAddressCookieSize),
                               .observed_address = reader.read_address(),
-                              .pool_map_epoch = reader.read_varint()};
+                              .pool_map_epoch = reader.read_varint(),
+                              .covers_routes = covers_routes};
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;
 }
@@ -109,9 +144,7 @@ RelayMessage decode_body(ByteReader& reader) {
     case kBindResponse:
       return decode_bind_response(reader);
     case kProofRequest:
-      return ProofRequest{reader.read<BindingId>(kBindingIdSize)};
-    case kUnknownBinding:
-      return UnknownBinding{reader.read<BindingId>(kBindingIdSize)};
+      return ProofRequest{read_link(reader).link};
     case kCertificateRequest:
       return CertificateRequest{.peer = reader.read<DeviceId>(),
                                 .sender_serial = reader.read<std::uint32_t>(),
@@ -135,11 +168,7 @@ void encode_relay_message(const RelayMessage& message, ByteWriter& writer) {
                  [&](const BindResponse& response) { encode_bind_response(response, writer); },
                  [&](const ProofRequest& request) {
                    writer.write(kProofRequest);
-                   writer.write(request.binding, kBindingIdSize);
-                 },
-                 [&](const UnknownBinding& notice) {
-                   writer.write(kUnknownBinding);
-                   writer.write(notice.binding, kBindingIdSize);
+                   write_link({request.link}, writer);
                  },
                  [&](const CertificateRequest& request) {
                    writer.write(kCertificateRequest);
@@ -160,6 +189,34 @@ std::optional<RelayMessage> decode_relay_message(ByteView datagram) {
   const RelayMessage message = decode_body(reader);
   if (!reader.is_complete()) return std::nullopt;
   return message;
+}
+
+Bytes encode_route_update(const RouteUpdate& update) {
+  Bytes encoded(1 + update.added.size() * (sizeof(ConnectionId) + sizeof(RouteSecret)) +
+                update.removed.size() * sizeof(ConnectionId));
+  ByteWriter writer(encoded);
+  writer.write(update.added.size(), 1);
+  for (const AddedRoute& route : update.added) {
+    writer.write(route.connection);
+    writer.write(route.secret);
+  }
+  for (const ConnectionId connection : update.removed) writer.write(connection);
+  return encoded;
+}
+
+std::optional<RouteUpdate> decode_route_update(ByteView encoded) {
+  ByteReader reader(encoded);
+  RouteUpdate update;
+  update.added.resize(reader.read<std::uint8_t>());
+  for (AddedRoute& route : update.added) {
+    route = {reader.read<ConnectionId>(), reader.read<RouteSecret>()};
+  }
+  while (reader.get_remaining_size() > 0) update.removed.push_back(reader.read<ConnectionId>());
+  if (!reader.is_valid() ||
+      update.added.size() + update.removed.size() > RouteUpdate::kMaxRouteCount) {
+    return std::nullopt;
+  }
+  return update;
 }
 
 std::uint8_t get_shard_byte(ByteView datagram) {

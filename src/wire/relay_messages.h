@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "base/ids.h"
 #include "roamlink/environment.h"
@@ -19,6 +20,10 @@ inline constexpr std::size_t kRelayTagSize = 5;
 /// How long after a proof media may be forwarded to an address. It must stop 5 s after the address
 /// changes owner; the rest is for the transit of the last proof and of the last packet.
 inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
+/// The same for media with `ForwardRequest::needs_recent_proof`. With the transit of the proof and
+/// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
+inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
+inline constexpr std::size_t kRouteProofSize = 5;
 
 /// A relay's proof that it sent a datagram to an address recently. Opaque to the device.
 enum class AddressCookie : std::uint64_t { kNone = 0 };
@@ -30,17 +35,21 @@ struct ForwardRequest {
   std::variant<BindingId, DeviceId> destination;
   std::uint32_t sender_serial = 0;
   ByteView packet;  ///< Not empty.
+  /// The sender's media went unanswered, so the relay must have proven the address just now. Only
+  /// for voice and files to a binding.
+  bool needs_recent_proof = false;
 };
 
-/// With a valid cookie, creates the binding or proves its address again. Otherwise asks for one.
+/// With a valid cookie, binds a link to the source address. Otherwise asks for a cookie.
 struct BindRequest {
-  BindingId binding{};
-  std::uint16_t sequence = 0;  ///< Counts the requests for one binding.
+  DeviceId device{};
   LinkId link{};
   std::uint32_t serial = 0;
-  DeviceId device{};
+  std::uint16_t sequence = 0;  ///< Counts the requests of one process.
   AddressCookie cookie{};
-  ByteView certificate;  ///< Empty unless the relay asked for it.
+  std::uint64_t route_proof = 0;  ///< See crypto/route_key.h. 0 if the device has no route table.
+  ByteView route_update;          ///< Sealed. Empty if the relay has acknowledged every update.
+  ByteView certificate;           ///< Empty unless the relay asked for it.
   /// Trailing zeros, so that the response is not larger. Excludes `certificate`.
   std::size_t padding_size = 0;
 };
@@ -52,22 +61,18 @@ enum class BindStatus : std::uint8_t {
 };
 
 struct BindResponse {
-  BindingId binding{};
+  LinkId link{};
   std::uint16_t sequence = 0;  ///< That of the request.
   BindStatus status{};
   AddressCookie cookie{};
   SocketAddress observed_address;
   std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
+  bool covers_routes = false;        ///< The address is proven, and so was `route_proof`.
 };
 
-/// Tells a device that packets wait for a new proof of its binding.
+/// Tells a device that packets wait for a new proof of `link`.
 struct ProofRequest {
-  BindingId binding{};
-};
-
-/// Tells the sender of media that the destination does not exist.
-struct UnknownBinding {
-  BindingId binding{};
+  LinkId link{};
 };
 
 struct CertificateRequest {
@@ -81,12 +86,33 @@ struct CertificateResponse {
 };
 
 using RelayMessage = std::variant<ForwardRequest, BindRequest, BindResponse, ProofRequest,
-                                  UnknownBinding, CertificateRequest, CertificateResponse>;
+                                  CertificateRequest, CertificateResponse>;
 
 /// Writes `message` without its tag.
 void encode_relay_message(const RelayMessage& message, ByteWriter& writer);
 /// Decodes a whole datagram. Does not verify the tag.
 [[nodiscard]] std::optional<RelayMessage> decode_relay_message(ByteView datagram);
+
+/// Derived from the keys of one connection. Reveals none of them.
+enum class RouteSecret : std::uint64_t {};
+
+struct AddedRoute {
+  ConnectionId connection{};
+  RouteSecret secret{};
+};
+
+/// The plaintext of `BindRequest::route_update`.
+struct RouteUpdate {
+  /// With a certificate, a request then fits the smallest MTU of a gateway's tunnel.
+  static constexpr std::size_t kMaxRouteCount = 64;
+
+  std::vector<AddedRoute> added;
+  std::vector<ConnectionId> removed;
+};
+
+/// Precondition: `update` has at most `kMaxRouteCount` routes.
+[[nodiscard]] Bytes encode_route_update(const RouteUpdate& update);
+[[nodiscard]] std::optional<RouteUpdate> decode_route_update(ByteView encoded);
 
 /// A datagram between a relay and a device behind a crew gateway. It has no tag of its own.
 struct GatewayEnvelope {
@@ -102,15 +128,10 @@ inline constexpr std::size_t kShardByteOffset = 1;
 /// Returns that byte, also from within an envelope, or 0 if `datagram` is too short.
 [[nodiscard]] std::uint8_t get_shard_byte(ByteView datagram);
 
-/// Returns the binding id made of the first byte of `device` and 40 of `random_bits`. The second
-/// byte of every request about a device is therefore the same, and selects the relay's thread.
-[[nodiscard]] constexpr BindingId make_binding_id(DeviceId device, std::uint64_t random_bits) {
-  return BindingId{(to_underlying(device) >> 56 << 40) | (random_bits >> 24)};
-}
-
-/// Returns false if `device` cannot have made `id`.
-[[nodiscard]] constexpr bool may_own_binding(DeviceId device, BindingId id) {
-  return make_binding_id(device, to_underlying(id) << 24) == id;
+/// Returns the first 44 bits of `device`, followed by `link`. The second byte of every request
+/// about a device is therefore the same, and selects the relay's thread.
+[[nodiscard]] constexpr BindingId make_binding_id(DeviceId device, LinkId link) {
+  return BindingId{(to_underlying(device) >> 20) * kMaxLinkCount + to_underlying(link)};
 }
 
 }  // namespace roamlink

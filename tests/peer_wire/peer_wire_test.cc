@@ -32,7 +32,7 @@ LinkCandidates make_full_link(std::uint8_t id) {
           .pool_delay = 300ms,
           .host_addresses = {parse_address("10.0.0.1:9"), parse_address("[2001:db8::1]:9")},
           .reflexive_addresses = {parse_address("[2001:db8::1]:9"), parse_address("192.0.2.1:7")},
-          .bindings = {{ServerId{1}, BindingId{0xaabbccddeeff}}, {ServerId{999}, BindingId{1}}}};
+          .bindings = {{ServerId{1}}, {ServerId{999}, decltype(RelayBinding::extra_delay){5}}}};
 }
 
 TEST(RealtimePayloadTest, VoicePacketAddsAtMost32Bytes) {
@@ -97,13 +97,21 @@ TEST(CandidateSetTest, OmitsLinksBeyondSizeLimit) {
   for (std::uint8_t id = 0; id < kMaxLinkCount; ++id) set.links.push_back(make_full_link(id));
   const Bytes encoded = encode_candidate_set(set);
   EXPECT_LE(encoded.size(), kMaxCandidateSetSize);
-  EXPECT_EQ(decode_candidate_set(encoded).value().links.size(), 12);
+  EXPECT_EQ(decode_candidate_set(encoded).value().links.size(), 14);
 }
 
 TEST(CandidateSetTest, RejectsRepeatedLinkAndUnknownFormat) {
   EXPECT_FALSE(
       decode_candidate_set(encode_candidate_set({1, {make_full_link(1), make_full_link(1)}})));
-  EXPECT_FALSE(decode_candidate_set(Bytes{2, 0}));
+  EXPECT_FALSE(decode_candidate_set(Bytes{3, 0}));
+}
+
+TEST(CandidateSetTest, DecodesAStoredSetOfFormat1) {
+  const Bytes encoded{1, 7, 0x12, 0x11, 30, 4, 10, 0, 0, 2, 0x0f, 0xa0, 5, 1, 2, 3, 4, 5, 6};
+  const LinkCandidates link = decode_candidate_set(encoded).value().links.at(0);
+  EXPECT_EQ(link.host_addresses.at(0).to_string(), "10.0.0.2:4000");
+  ASSERT_EQ(link.bindings.size(), 1);
+  EXPECT_EQ(link.bindings[0], RelayBinding{ServerId{5}});
 }
 
 TEST(CallListTest, RoundTripsAndRejectsDeadlineOutOfRange) {

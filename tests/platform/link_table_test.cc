@@ -93,10 +93,13 @@ TEST_F(LinkTableTest, DropsVoiceThatExpiredWithoutBufferSpace) {
   EXPECT_THAT(receive_payloads(receiver_, 1), ElementsAre(Bytes{2}));
 }
 
-TEST_F(LinkTableTest, GivesReturningLinkItsIdAndOthersUnusedIds) {
-  table_.remove_link(wifi_);
+TEST_F(LinkTableTest, GivesReturningLinkItsIdAndANewNetworkThatOfTheLastLostLink) {
   EXPECT_THAT(add_link("mesh0").value(), testing::Not(testing::AnyOf(wifi_, lte_)));
+  table_.remove_link(wifi_);
+  table_.remove_link(lte_);
   EXPECT_EQ(add_link("wlan0"), wifi_);
+  table_.remove_link(wifi_);
+  EXPECT_EQ(add_link("usb0"), wifi_);
   EXPECT_EQ(add_link("lte0"), lte_);
 }
 

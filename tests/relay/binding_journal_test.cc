@@ -15,11 +15,10 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 BoundAddress make_address(std::uint64_t device, std::string_view remote) {
-  return {.binding = BindingId{device + remote.size()},
-          .device = DeviceId{device},
+  return {.device = DeviceId{device},
           .serial = 7,
           .link = LinkId{1},
-          .route = {parse_address(remote), parse_address("[2001:db8::1]:7401"), 3}};
+          .flow = {parse_address(remote), parse_address("[2001:db8::1]:7401"), 3}};
 }
 
 class BindingJournalTest : public ::testing::Test {
@@ -45,6 +44,12 @@ TEST_F(BindingJournalTest, StopsAtADamagedEntry) {
   run_journal({first_, second_});
   std::fstream(path_, std::ios::in | std::ios::out).seekp(-35, std::ios::end).put('x');
   EXPECT_THAT(BindingJournal::load_addresses(path_), ElementsAre(first_));
+}
+
+TEST_F(BindingJournalTest, IgnoresAFileOfALaterVersion) {
+  run_journal({first_});
+  std::fstream(path_, std::ios::in | std::ios::out).seekp(4).put(3);
+  EXPECT_THAT(BindingJournal::load_addresses(path_), IsEmpty());
 }
 
 TEST_F(BindingJournalTest, IgnoresAnOldOrMissingFile) {

@@ -38,12 +38,8 @@ class RelayClientTest : public ::testing::Test {
   RelayClientTest() {
     for (std::size_t index = 0; index < 3; ++index) start_relay(static_cast<ServerId>(index));
     client_.set_pool_keys(keys_, now_);
-    set_has_sessions(true);
-  }
-
-  void set_has_sessions(bool has_sessions) {
-    burst_timer_.set_has_sessions(has_sessions);
-    client_.set_has_sessions(has_sessions, now_);
+    client_.add_route(ConnectionId{0}, RouteSecret{1}, now_);
+    burst_timer_.set_has_sessions(true);
   }
 
   void start_relay(ServerId id) {
@@ -66,6 +62,10 @@ class RelayClientTest : public ::testing::Test {
     return is_link_down_ || (is_ipv4_blocked_ && relay.get_family() == AddressFamily::kIpv4);
   }
 
+  Duration get_delay(const SocketAddress& relay) {
+    return one_way_delay_ + extra_delays_[context_.get_pool_map().find_relay(relay).value()];
+  }
+
   void deliver_to_relay(const SocketAddress& relay_address, const SocketAddress& source,
                         const Bytes& datagram) {
     const auto& relay = relays_[context_.get_pool_map().find_relay(relay_address).value()];
@@ -77,15 +77,15 @@ class RelayClientTest : public ::testing::Test {
   void transmit_output(RelayServer& relay) {
     relay.advance(now_);
     while (const auto output = relay.poll_datagram(now_)) {
-      in_flight_.emplace(now_ + one_way_delay_,
-                         [this, route = output->route,
+      in_flight_.emplace(now_ + get_delay(output->flow.local),
+                         [this, route = output->flow,
                           payload = Bytes(output->payload.begin(), output->payload.end())] {
                            deliver_to_device(route, payload);
                          });
     }
   }
 
-  void deliver_to_device(const RelayRoute& route, const Bytes& datagram) {
+  void deliver_to_device(const UdpFlow& route, const Bytes& datagram) {
     if (is_blocked(route.local) || route.remote != translate_source(route.local)) return;
     if (classify_datagram(datagram.front()) == DatagramProtocol::kRelay) {
       client_.handle_datagram({kLink, route.local}, datagram, now_);
@@ -99,7 +99,7 @@ class RelayClientTest : public ::testing::Test {
       send_times_.push_back(now_);
       sent_byte_count_ += kIpv4HeaderSize + datagram.payload.size();
       if (is_blocked(datagram.route.remote)) continue;
-      in_flight_.emplace(now_ + one_way_delay_,
+      in_flight_.emplace(now_ + get_delay(datagram.route.remote),
                          [this, datagram, source = translate_source(datagram.route.remote)] {
                            deliver_to_relay(datagram.route.remote, source, datagram.payload);
                          });
@@ -140,10 +140,13 @@ class RelayClientTest : public ::testing::Test {
   }
 
   /// Returns through how many of the advertised bindings media arrives.
-  std::size_t count_working_bindings() {
+  std::size_t count_working_bindings(ConnectionId connection = {}) {
     received_packet_count_ = 0;
     for (const RelayBinding& binding : get_reachability().bindings) {
-      client_.send_to_binding(kLink, binding, TrafficClass::kVoice, make_packet(true));
+      client_.forward_packet(kLink, binding.server,
+                             {.traffic_class = TrafficClass::kVoice,
+                              .destination = make_binding_id(identity_->device_id, kLink),
+                              .packet = make_packet(true, 100, connection)});
     }
     run_for(2 * one_way_delay_);
     return received_packet_count_;
@@ -177,6 +180,7 @@ class RelayClientTest : public ::testing::Test {
 
   std::multimap<TimePoint, std::function<void()>> in_flight_;
   Duration one_way_delay_ = 30ms;
+  std::map<ServerId, Duration> extra_delays_;
   std::vector<SocketAddress> local_addresses_{parse_address("10.0.0.2:4000")};
   SocketAddress public_address_ = parse_address("198.51.100.1:5000");
   bool has_symmetric_nat_ = false;
@@ -187,13 +191,13 @@ class RelayClientTest : public ::testing::Test {
   std::size_t received_packet_count_ = 0;
 };
 
-TEST_F(RelayClientTest, AnnouncesIdsAtOnceAndProvesThemInThreeOneWayDelays) {
+TEST_F(RelayClientTest, AdvertisesEveryHomeRelayAtOnceAndProvesThemInThreeOneWayDelays) {
   add_link();
   const auto announced = get_reachability().bindings;
-  EXPECT_EQ(get_bound_servers(), (std::set{homes_[0], homes_[1]}));
+  EXPECT_EQ(get_bound_servers(), (std::set{homes_[0], homes_[1], homes_[2]}));
   run_for(90ms);
-  EXPECT_EQ(count_relay_bindings(), 2);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_relay_bindings(), 3);
+  EXPECT_EQ(count_working_bindings(), 3);
   EXPECT_EQ(get_reachability().bindings, announced);
   EXPECT_THAT(get_reachability().reflexive_addresses, ElementsAre(public_address_));
   EXPECT_FALSE(get_reachability().has_symmetric_nat);
@@ -205,12 +209,12 @@ TEST_F(RelayClientTest, DetectsASymmetricNat) {
   add_link();
   run_for(1s);
   EXPECT_TRUE(get_reachability().has_symmetric_nat);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
 class LossBurstTest : public RelayClientTest, public ::testing::WithParamInterface<int> {};
 
-TEST_P(LossBurstTest, DelaysTheFirstBindingByLessThanATimeout) {
+TEST_P(LossBurstTest, DelaysTheFirstBindingBy100MsAtMost) {
   const std::chrono::milliseconds burst_start(GetParam());
   is_link_down_ = burst_start == 0ms;
   add_link();
@@ -218,9 +222,7 @@ TEST_P(LossBurstTest, DelaysTheFirstBindingByLessThanATimeout) {
   is_link_down_ = true;
   run_for(40ms);
   is_link_down_ = false;
-  // This burst takes both the first duplicate, at 45 ms, and the challenge, at 60 ms.
-  const int hedge_count = burst_start == 30ms ? 2 : 1;
-  run_for(90ms + hedge_count * 45ms - 40ms - burst_start);
+  run_for(90ms + 100ms - 40ms - burst_start);
   EXPECT_GE(count_relay_bindings(), 1);
 }
 
@@ -233,15 +235,15 @@ TEST_F(RelayClientTest, KeepsMediaFlowingWithOneSmallProofPerBindingAndInterval)
   send_times_.clear();
   sent_byte_count_ = 0;
   run_for(400s);
-  EXPECT_THAT(send_times_, SizeIs(200));
+  EXPECT_THAT(send_times_, SizeIs(300));
   EXPECT_THAT(std::set(send_times_.begin(), send_times_.end()), SizeIs(100));
-  EXPECT_EQ(sent_byte_count_, 200 * 62);
-  for (int count = 0; count < 200; ++count) ASSERT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(sent_byte_count_, 300 * 61);
+  for (int count = 0; count < 200; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_THAT(take_events<directory_event::ReachabilityChanged>(), IsEmpty());
 }
 
 TEST_F(RelayClientTest, IdleDeviceSendsOneBurstPerTwentySecondsAndProvesOnRequest) {
-  set_has_sessions(false);
+  burst_timer_.set_has_sessions(false);
   add_link();
   run_for(1s);
   send_times_.clear();
@@ -253,30 +255,65 @@ TEST_F(RelayClientTest, IdleDeviceSendsOneBurstPerTwentySecondsAndProvesOnReques
   run_for(burst_timer_.get_next_timeout() - now_ + 10s);
   EXPECT_EQ(count_working_bindings(), 0);
   run_for(60ms);
-  EXPECT_EQ(received_packet_count_, 2);
+  EXPECT_EQ(received_packet_count_, 3);
 }
 
-TEST_F(RelayClientTest, ReplacesItsIdsOneRoundTripAfterANatRebind) {
+TEST_F(RelayClientTest, RoutesFollowANatRebindInThreeOneWayDelays) {
   add_link();
   run_for(1s);
-  const auto old_bindings = get_reachability().bindings;
+  const auto bindings = get_reachability().bindings;
   public_address_ = parse_address("198.51.100.1:6000");
   client_.refresh_bindings(kLink, now_);
   run_for(60ms);
-  ASSERT_THAT(get_reachability().bindings, SizeIs(2));
-  for (const RelayBinding& binding : get_reachability().bindings) {
-    EXPECT_EQ(std::ranges::count(old_bindings, binding), 0);
-  }
+  EXPECT_EQ(get_reachability().bindings, bindings);
   EXPECT_THAT(get_reachability().reflexive_addresses, ElementsAre(public_address_));
   EXPECT_FALSE(get_reachability().has_symmetric_nat);
-  EXPECT_EQ(count_working_bindings(), 2);
-
-  client_.send_to_binding(kLink, old_bindings[0], TrafficClass::kVoice, make_packet(true));
-  run_for(60ms);
-  EXPECT_EQ(take_events<directory_event::BindingEnded>().at(0).binding, old_bindings[0]);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
-TEST_F(RelayClientTest, ReplacesADeadRelayByTheThirdHomeServer) {
+TEST_F(RelayClientTest, MoveCostsTheSameWithThousandsOfRoutes) {
+  for (std::uint32_t id = 1; id < 2200; ++id) client_.add_route(ConnectionId{id}, {}, now_);
+  add_link();
+  run_for(3s);
+  client_.remove_link(kLink);
+  public_address_ = parse_address("203.0.113.1:6000");
+  sent_byte_count_ = 0;
+  add_link();
+  run_for(100ms);
+  EXPECT_EQ(sent_byte_count_, 6 * 61) << "two requests per relay";
+  EXPECT_EQ(count_working_bindings(ConnectionId{2199}), 3);
+}
+
+TEST_F(RelayClientTest, RegistersARouteInOneOneWayDelayAndRepeatsALostUpdate) {
+  add_link();
+  run_for(1s);
+  client_.add_route(ConnectionId{1}, {}, now_);
+  EXPECT_EQ(count_working_bindings(ConnectionId{1}), 3);
+
+  is_link_down_ = true;
+  client_.add_route(ConnectionId{2}, {}, now_);
+  client_.add_route(ConnectionId{3}, {}, now_);
+  client_.remove_route(ConnectionId{1});
+  run_for(40ms);
+  is_link_down_ = false;
+  run_for(140ms);
+  EXPECT_EQ(count_working_bindings(ConnectionId{3}), 3);
+  EXPECT_EQ(count_working_bindings(ConnectionId{2}), 3);
+  EXPECT_EQ(count_working_bindings(ConnectionId{1}), 0);
+}
+
+TEST_F(RelayClientTest, AdvertisesHowMuchFartherEachRelayIsThanTheNearest) {
+  extra_delays_ = {{homes_[0], 150ms}, {homes_[2], 40ms}};
+  add_link();
+  run_for(5s);
+  EXPECT_EQ(get_reachability().server_rtt, 60ms);
+  std::vector<Duration> delays;
+  for (const RelayBinding& binding : get_reachability().bindings)
+    delays.emplace_back(binding.extra_delay);
+  EXPECT_THAT(delays, ElementsAre(144ms, 0ms, 40ms));
+}
+
+TEST_F(RelayClientTest, WithdrawsADeadRelay) {
   add_link();
   run_for(1s);
   relays_[homes_[0]].reset();
@@ -301,14 +338,11 @@ TEST_F(RelayClientTest, BindsToTheOnlyLiveHomeServer) {
   EXPECT_EQ(count_working_bindings(), 2);
 }
 
-TEST_F(RelayClientTest, RepeatedRefreshesDoNotDelayTheThirdHomeServer) {
+TEST_F(RelayClientTest, ThirdHomeServerForwardsAtOnceWhenTwoDie) {
+  add_link();
+  run_for(1s);
   relays_[homes_[0]].reset();
   relays_[homes_[1]].reset();
-  add_link();
-  for (int count = 0; count < 5; ++count) {
-    run_for(300ms);
-    client_.refresh_bindings(kLink, now_);
-  }
   EXPECT_EQ(count_working_bindings(), 1);
 }
 
@@ -317,7 +351,7 @@ TEST_F(RelayClientTest, RebindsAndResendsItsCertificateAfterARelayRestart) {
   run_for(1s);
   for (const ServerId server : homes_) start_relay(server);
   run_for(4500ms);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
   for (int count = 0; count < 3; ++count) {
     client_.request_certificate(identity_->device_id, /*uses_gateways=*/true);
     run_for(60ms);
@@ -327,10 +361,9 @@ TEST_F(RelayClientTest, RebindsAndResendsItsCertificateAfterARelayRestart) {
 }
 
 TEST_F(RelayClientTest, IdleDeviceIsReachableThroughItsThirdHomeServerAlone) {
-  set_has_sessions(false);
+  burst_timer_.set_has_sessions(false);
   add_link();
   run_for(110s);
-  EXPECT_EQ(get_bound_servers(), (std::set{homes_[0], homes_[1]}));
   run_for(burst_timer_.get_next_timeout() - now_ + 5s);
   relays_[homes_[0]].reset();
   relays_[homes_[1]].reset();
@@ -344,7 +377,7 @@ TEST_F(RelayClientTest, IdleDeviceIsReachableThroughItsThirdHomeServerAlone) {
 }
 
 TEST_F(RelayClientTest, IdleDeviceBindsAgainWhenRestartedRelaysAsk) {
-  set_has_sessions(false);
+  burst_timer_.set_has_sessions(false);
   add_link();
   run_for(1s);
   for (const ServerId server : homes_) {
@@ -354,11 +387,11 @@ TEST_F(RelayClientTest, IdleDeviceBindsAgainWhenRestartedRelaysAsk) {
   }
   run_for(200ms);
   EXPECT_EQ(count_relay_bindings(), 3);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
 TEST_F(RelayClientTest, RelayReportsARenewedBindingInEveryMinute) {
-  set_has_sessions(false);
+  burst_timer_.set_has_sessions(false);
   add_link();
   for (int minute = 0; minute < 20; ++minute) {
     reported_addresses_.clear();
@@ -368,7 +401,7 @@ TEST_F(RelayClientTest, RelayReportsARenewedBindingInEveryMinute) {
 }
 
 TEST_F(RelayClientTest, IdleDeviceLearnsOfAChangeOfServersAtOnce) {
-  set_has_sessions(false);
+  burst_timer_.set_has_sessions(false);
   add_link();
   run_for(1s);
   PoolMapContents contents = fleet_.get_pool_map()->get_contents();
@@ -380,7 +413,7 @@ TEST_F(RelayClientTest, IdleDeviceLearnsOfAChangeOfServersAtOnce) {
   EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
-TEST_F(RelayClientTest, KeepsItsIdsThroughAnOutageOfThirtySeconds) {
+TEST_F(RelayClientTest, KeepsItsBindingsThroughAnOutageOfThirtySeconds) {
   add_link();
   run_for(1s);
   const auto bindings = get_reachability().bindings;
@@ -392,18 +425,18 @@ TEST_F(RelayClientTest, KeepsItsIdsThroughAnOutageOfThirtySeconds) {
   run_for(200ms);
   EXPECT_TRUE(get_reachability().is_responsive);
   EXPECT_EQ(get_reachability().bindings, bindings);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
 TEST_F(RelayClientTest, WithdrawsBindingsThatWereNeverProvenAndRestoresThem) {
   is_link_down_ = true;
   add_link(LinkKind::kWifi);
-  run_for(2s);
+  run_for(2400ms);
   EXPECT_THAT(get_reachability().bindings, IsEmpty());
   run_for(60s);
   is_link_down_ = false;
   run_for(5s);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
 TEST_F(RelayClientTest, MeshLinkWithNoRouteAdvertisesNothingAndSendsAlmostNothing) {
@@ -414,7 +447,7 @@ TEST_F(RelayClientTest, MeshLinkWithNoRouteAdvertisesNothingAndSendsAlmostNothin
   EXPECT_LE(send_times_.size(), 40);
   is_link_down_ = false;
   run_for(70s);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
 TEST_F(RelayClientTest, BindsOverEachFamilyAndLearnsBothReflexiveAddresses) {
@@ -425,7 +458,7 @@ TEST_F(RelayClientTest, BindsOverEachFamilyAndLearnsBothReflexiveAddresses) {
               ElementsAre(public_address_, local_addresses_.back()));
   sink_.take_datagrams();
   client_.send_burst(now_);
-  ASSERT_THAT(sink_.get_datagrams(), SizeIs(2));
+  ASSERT_THAT(sink_.get_datagrams(), SizeIs(3));
   EXPECT_EQ(sink_.get_datagrams()[0].route.remote.get_family(), AddressFamily::kIpv4);
   EXPECT_EQ(sink_.get_datagrams()[1].route.remote.get_family(), AddressFamily::kIpv6);
 }
@@ -440,7 +473,7 @@ TEST_F(RelayClientTest, DualStackLinkDetectsASymmetricNatAndSurvivesItsRebind) {
   EXPECT_EQ(count_working_bindings(), 1);
 }
 
-TEST_F(RelayClientTest, RestoresABindingInEachFamilyAfterARelayDies) {
+TEST_F(RelayClientTest, KeepsABindingInEachFamilyAfterARelayDies) {
   local_addresses_.push_back(parse_address("[2001:db8:1::2]:4000"));
   add_link();
   run_for(1s);
@@ -458,15 +491,15 @@ TEST_F(RelayClientTest, MovesToIpv6WhenIpv4StopsWorking) {
   is_ipv4_blocked_ = true;
   client_.refresh_bindings(kLink, now_);
   run_for(700ms);
-  EXPECT_EQ(count_working_bindings(), 2);
+  EXPECT_EQ(count_working_bindings(), 3);
 }
 
-TEST_F(RelayClientTest, BindsOverAGeostationaryLinkWithoutChangingIds) {
+TEST_F(RelayClientTest, BindsOverAGeostationaryLink) {
   one_way_delay_ = 320ms;
   add_link();
   const auto announced = get_reachability().bindings;
   run_for(3s);
-  for (int count = 0; count < 50; ++count) ASSERT_EQ(count_working_bindings(), 2);
+  for (int count = 0; count < 50; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_EQ(get_reachability().bindings, announced);
 }
 

@@ -16,8 +16,12 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
+/// In the header of the packets of `make_packet`.
+constexpr ConnectionId kConnection{0};
+constexpr ConnectionId kOtherConnection{1};
+
 struct SentDatagram {
-  RelayRoute route;
+  UdpFlow flow;
   Bytes payload;
 };
 
@@ -34,17 +38,43 @@ class RelayServerTest : public ::testing::Test {
     PoolKeys keys;
     SocketAddress address;
     BindRequest request;
+    std::optional<SymmetricKey> route_key;
+    Bytes route_update;
+
+    [[nodiscard]] BindingId get_binding_id() const {
+      return make_binding_id(request.device, request.link);
+    }
   };
 
   Member create_member(std::string_view name, std::string_view address) {
     const DeviceIdentity identity = fleet_.issue_device(name, random_);
     const std::uint32_t serial = identity.certificate.serial;
-    return {identity,
-            derive_pool_keys(identity_.pool_secret, serial, identity.device_id),
-            parse_address(address),
-            {.binding = make_binding_id(identity.device_id, random_()),
-             .serial = serial,
-             .device = identity.device_id}};
+    Member member{identity,
+                  derive_pool_keys(identity_.pool_secret, serial, identity.device_id),
+                  parse_address(address),
+                  {.device = identity.device_id, .serial = serial}};
+    update_routes(member, {.added = {{kConnection}}});
+    return member;
+  }
+
+  /// Makes the member's next requests carry `update`. Without a route key, it starts a table.
+  void update_routes(Member& member, const RouteUpdate& update) {
+    std::optional<RouteTableId> table;
+    if (!member.route_key) {
+      table = RouteTableId{random_()};
+      member.route_key = derive_route_table_key(member.keys.binding_key, *table);
+    }
+    SealedRouteUpdate sealed = seal_route_update(*member.route_key, table, update);
+    member.route_key = sealed.next_key;
+    member.route_update = std::move(sealed.sealed);
+  }
+
+  static Bytes create_bind_request(Member& member) {
+    ++member.request.sequence;
+    BindRequest request = member.request;
+    if (member.route_key) request.route_proof = compute_route_proof(*member.route_key, request);
+    if (request.cookie != AddressCookie::kNone) request.route_update = member.route_update;
+    return seal_message(request, member.keys.binding_key);
   }
 
   static Bytes seal_message(const RelayMessage& message, const SymmetricKey& key) {
@@ -57,16 +87,14 @@ class RelayServerTest : public ::testing::Test {
     relay_.handle_datagram({source, local_address_}, datagram, now_);
     std::vector<SentDatagram> sent;
     while (const auto output = relay_.poll_datagram(now_)) {
-      sent.push_back({output->route, Bytes(output->payload.begin(), output->payload.end())});
+      sent.push_back({output->flow, Bytes(output->payload.begin(), output->payload.end())});
     }
     return sent;
   }
 
   /// Sends the member's next bind request and keeps the cookie of the response.
   std::vector<SentDatagram> send_bind_request(Member& member) {
-    ++member.request.sequence;
-    auto sent =
-        exchange_datagram(member.address, seal_message(member.request, member.keys.binding_key));
+    auto sent = exchange_datagram(member.address, create_bind_request(member));
     if (!sent.empty()) member.request.cookie = decode_as<BindResponse>(sent.front()).cookie;
     return sent;
   }
@@ -79,8 +107,9 @@ class RelayServerTest : public ::testing::Test {
 
   std::vector<SentDatagram> forward_packet(std::variant<BindingId, DeviceId> destination,
                                            const Bytes& packet) {
-    const ForwardRequest request{packet == media_ ? TrafficClass::kVoice : TrafficClass::kCheck,
-                                 destination, alice_.request.serial, packet};
+    const ForwardRequest request{
+        is_media_packet(packet) ? TrafficClass::kVoice : TrafficClass::kCheck, destination,
+        alice_.request.serial, packet, needs_recent_proof_};
     return exchange_datagram(alice_.address, seal_message(request, alice_.keys.forwarding_key));
   }
 
@@ -89,7 +118,7 @@ class RelayServerTest : public ::testing::Test {
                                             const Bytes& packet) {
     std::vector<SocketAddress> recipients;
     for (const SentDatagram& sent : forward_packet(destination, packet)) {
-      if (sent.payload == packet) recipients.push_back(sent.route.remote);
+      if (sent.payload == packet) recipients.push_back(sent.flow.remote);
     }
     return recipients;
   }
@@ -108,18 +137,18 @@ class RelayServerTest : public ::testing::Test {
   Member alice_ = create_member("alice", "198.51.100.1:1000");
   Member bob_ = create_member("bob", "198.51.100.2:2000");
   Bytes media_ = make_packet(/*has_media=*/true);
+  Bytes other_media_ = make_packet(/*has_media=*/true, 100, kOtherConnection);
+  bool needs_recent_proof_ = false;
   Bytes check_ = make_packet(/*has_media=*/false);
 };
 
-TEST_F(RelayServerTest, RefusesRenewalOfBindingUnderAnotherDeviceId) {
-  bind_member(alice_);
-  const Bytes certificate = encode_certificate(alice_.identity.certificate);
-  alice_.request.certificate = certificate;
-  alice_.request.device = bob_.identity.device_id;
+TEST_F(RelayServerTest, RefusesADeviceWithTheBindingIdsOfAnother) {
+  bind_member(bob_);
+  alice_.request.device = DeviceId{to_underlying(bob_.request.device) ^ 1U};
   alice_.keys =
       derive_pool_keys(identity_.pool_secret, alice_.request.serial, alice_.request.device);
   EXPECT_THAT(send_bind_request(alice_), IsEmpty());
-  EXPECT_EQ(relay_.get_stats().unauthenticated_count, 1);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
 }
 
 TEST_F(RelayServerTest, ForwardsThePacketAloneFromTheAddressThatTheDeviceBoundTo) {
@@ -127,15 +156,15 @@ TEST_F(RelayServerTest, ForwardsThePacketAloneFromTheAddressThatTheDeviceBoundTo
   bind_member(bob_);
   local_address_ = parse_address("203.0.113.1:7401");
 
-  const auto sent = forward_packet(bob_.request.binding, media_);
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
   EXPECT_EQ(sent[0].payload, media_);
-  EXPECT_EQ(sent[0].route, (RelayRoute{bob_.address, bound_local_address}));
+  EXPECT_EQ(sent[0].flow, (UdpFlow{bob_.address, bound_local_address}));
 }
 
 TEST_F(RelayServerTest, HoldsChecksUntilTheAddressIsProven) {
   send_bind_request(bob_);
-  EXPECT_THAT(forward_packet(bob_.request.binding, check_), IsEmpty());
+  EXPECT_THAT(forward_packet(bob_.get_binding_id(), check_), IsEmpty());
   EXPECT_THAT(forward_packet(bob_.request.device, check_), IsEmpty());
   now_ += 100ms;
 
@@ -147,7 +176,7 @@ TEST_F(RelayServerTest, HoldsChecksUntilTheAddressIsProven) {
 
 TEST_F(RelayServerTest, DropsHeldPacketsAfterTheHoldTime) {
   send_bind_request(bob_);
-  forward_packet(bob_.request.binding, check_);
+  forward_packet(bob_.get_binding_id(), check_);
   now_ += 251ms;
   EXPECT_THAT(send_bind_request(bob_), SizeIs(1));
   EXPECT_EQ(relay_.get_stats().undeliverable_count, 1);
@@ -170,11 +199,11 @@ TEST_F(RelayServerTest, RefusesACookieFromAnotherAddressOrOfAnotherDeviceOrExpir
 TEST_F(RelayServerTest, StopsMediaWithinFiveSecondsOfTheLastProofAndAsksForAnother) {
   bind_member(bob_);
   now_ += 4600ms;
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), ElementsAre(bob_.address));
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
   now_ += 200ms;
-  const auto sent = forward_packet(bob_.request.binding, media_);
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
-  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).binding, bob_.request.binding);
+  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
 
   now_ += 50ms;
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
@@ -182,14 +211,12 @@ TEST_F(RelayServerTest, StopsMediaWithinFiveSecondsOfTheLastProofAndAsksForAnoth
 
 TEST_F(RelayServerTest, ProofThatWaitedThroughAPauseCountsFromItsArrival) {
   bind_member(bob_);
-  ++bob_.request.sequence;
   now_ += 8s;
-  relay_.handle_datagram({bob_.address, local_address_},
-                         seal_message(bob_.request, bob_.keys.binding_key), now_, 4s);
+  relay_.handle_datagram({bob_.address, local_address_}, create_bind_request(bob_), now_, 4s);
   now_ += 600ms;
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), ElementsAre(bob_.address));
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
   now_ += 200ms;
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), IsEmpty());
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
 }
 
 TEST_F(RelayServerTest, KeepsAnIdleDeviceReachableForHandshakesUntilItsBindingExpires) {
@@ -206,39 +233,126 @@ TEST_F(RelayServerTest, KeepsAnIdleDeviceReachableForHandshakesUntilItsBindingEx
 
 TEST_F(RelayServerTest, ReplayedProofDoesNotExtendTheMediaLease) {
   send_bind_request(bob_);
-  ++bob_.request.sequence;
-  const Bytes proof = seal_message(bob_.request, bob_.keys.binding_key);
+  const Bytes proof = create_bind_request(bob_);
   exchange_datagram(bob_.address, proof);
   now_ += 4s;
   EXPECT_THAT(exchange_datagram(bob_.address, proof), IsEmpty());
   now_ += 1s;
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), IsEmpty());
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
   EXPECT_EQ(relay_.get_stats().replayed_count, 1);
 }
 
-TEST_F(RelayServerTest, NeverMovesAnIdAndStopsMediaWhenTheDeviceHasMoved) {
+TEST_F(RelayServerTest, DropsMediaThatWaitedInTheReceiveBuffer) {
   bind_member(bob_);
-  bob_.address = parse_address("198.51.100.2:2001");
-  for (int count = 0; count < 2; ++count) {
-    const auto response = decode_as<BindResponse>(send_bind_request(bob_).at(0));
-    EXPECT_EQ(response.status, BindStatus::kChallenge);
-    EXPECT_EQ(response.observed_address, bob_.address);
-  }
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), IsEmpty());
+  const auto is_forwarded = [&](const Bytes& packet, TrafficClass traffic_class, Duration delay) {
+    const ForwardRequest request{traffic_class, bob_.get_binding_id(), alice_.request.serial,
+                                 packet};
+    relay_.handle_datagram({alice_.address, local_address_},
+                           seal_message(request, alice_.keys.forwarding_key), now_, delay);
+    return relay_.poll_datagram(now_).has_value();
+  };
+  EXPECT_TRUE(is_forwarded(media_, TrafficClass::kVoice, 80ms));
+  EXPECT_FALSE(is_forwarded(media_, TrafficClass::kVoice, 81ms));
+  EXPECT_TRUE(is_forwarded(check_, TrafficClass::kCheck, 81ms));
+  EXPECT_EQ(relay_.get_stats().expired_count, 1);
 }
 
-TEST_F(RelayServerTest, NewBindingReplacesThatOfTheSameLinkAndADelayedProofDoesNotUndoIt) {
+TEST_F(RelayServerTest, StopsAtTheFirstRequestFromANewAddressAndResumesAtItsProof) {
   bind_member(bob_);
-  Member earlier = bob_;
-  now_ += 1s;
-  bob_.address = parse_address("198.51.100.7:7000");
-  bob_.request.binding = make_binding_id(bob_.request.device, random_());
-  bind_member(bob_);
-  send_bind_request(earlier);
+  bob_.address = parse_address("198.51.100.2:2001");
+  const auto response = decode_as<BindResponse>(send_bind_request(bob_).at(0));
+  EXPECT_EQ(response.status, BindStatus::kChallenge);
+  EXPECT_EQ(response.observed_address, bob_.address);
+  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), IsEmpty());
 
-  EXPECT_THAT(get_recipients(bob_.request.device, check_), ElementsAre(bob_.address));
-  const auto sent = forward_packet(earlier.request.binding, media_);
-  EXPECT_EQ(decode_as<UnknownBinding>(sent.at(0)).binding, earlier.request.binding);
+  now_ += 60ms;
+  const auto sent = send_bind_request(bob_);
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[1].payload, media_);
+  EXPECT_EQ(sent[1].flow.remote, bob_.address);
+}
+
+TEST_F(RelayServerTest, DelayedProofDoesNotUndoAMove) {
+  bind_member(bob_);
+  now_ += 1s;
+  send_bind_request(bob_);
+  const Bytes delayed_proof = create_bind_request(bob_);
+  const SocketAddress old_address = std::exchange(bob_.address, parse_address("198.51.100.7:7000"));
+  send_bind_request(bob_);
+  exchange_datagram(old_address, delayed_proof);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
+  send_bind_request(bob_);
+  exchange_datagram(old_address, delayed_proof);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
+}
+
+TEST_F(RelayServerTest, ForwardsARouteOnlyToLinksWhoseProofIncludesIt) {
+  bind_member(bob_);
+  Member other_link = bob_;
+  other_link.address = parse_address("203.0.113.5:5000");
+  other_link.request.link = LinkId{1};
+  bind_member(other_link);
+  update_routes(bob_, {.added = {{kOtherConnection}}});
+  send_bind_request(bob_);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), other_media_), ElementsAre(bob_.address));
+
+  EXPECT_TRUE(decode_as<BindResponse>(send_bind_request(other_link).at(0)).covers_routes);
+  EXPECT_THAT(get_recipients(other_link.get_binding_id(), media_), ElementsAre(other_link.address));
+  EXPECT_THAT(get_recipients(other_link.get_binding_id(), other_media_), IsEmpty());
+  other_link.route_key = bob_.route_key;
+  EXPECT_EQ(send_bind_request(other_link).back().payload, other_media_);
+}
+
+TEST_F(RelayServerTest, StopsARemovedRoute) {
+  bind_member(bob_);
+  update_routes(bob_, {.removed = {kConnection}});
+  send_bind_request(bob_);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
+  EXPECT_EQ(relay_.get_stats().route_count, 0);
+}
+
+TEST_F(RelayServerTest, CloneWithTheDevicesKeysGetsNoMediaOfItsRoutes) {
+  bind_member(bob_);
+  now_ += 1s;
+  Member clone = bob_;
+  clone.address = parse_address("203.0.113.5:5000");
+  clone.route_key.reset();
+  update_routes(clone, {.added = {{kOtherConnection}}});
+  send_bind_request(clone);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
+  send_bind_request(clone);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), other_media_), ElementsAre(clone.address));
+}
+
+TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
+  bind_member(bob_);
+  needs_recent_proof_ = true;
+  now_ += 149ms;
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
+  now_ += 1ms;
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
+  ASSERT_THAT(sent, SizeIs(1));
+  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+  now_ += 60ms;
+  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+}
+
+TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {
+  bind_member(bob_);
+  std::uint32_t next_id = 1;
+  while (relay_.get_stats().overflow_count == 0 && next_id < 2 * RouteTable::kMaxRouteCount) {
+    RouteUpdate update;
+    update.added.resize(RouteUpdate::kMaxRouteCount);
+    for (AddedRoute& route : update.added) route.connection = ConnectionId{next_id++};
+    update_routes(bob_, update);
+    send_bind_request(bob_);
+  }
+  EXPECT_EQ(relay_.get_stats().route_count,
+            RouteTable::kMaxRouteCount - RouteUpdate::kMaxRouteCount + 1);
+  now_ += 61s;
+  relay_.advance(now_);
+  EXPECT_EQ(relay_.get_stats().route_count, 0);
 }
 
 TEST_F(RelayServerTest, CopiesToEveryLinkOfADeviceButNeverMedia) {
@@ -246,7 +360,6 @@ TEST_F(RelayServerTest, CopiesToEveryLinkOfADeviceButNeverMedia) {
   Member other_link = bob_;
   other_link.address = parse_address("203.0.113.5:5000");
   other_link.request.link = LinkId{1};
-  other_link.request.binding = make_binding_id(bob_.request.device, random_());
   bind_member(other_link);
 
   EXPECT_THAT(get_recipients(bob_.request.device, check_),
@@ -254,23 +367,21 @@ TEST_F(RelayServerTest, CopiesToEveryLinkOfADeviceButNeverMedia) {
   EXPECT_THAT(forward_packet(bob_.request.device, media_), IsEmpty());
 }
 
-TEST_F(RelayServerTest, MemberCannotBindAsAnotherDeviceOrTakeItsBinding) {
+TEST_F(RelayServerTest, MemberCannotBindAsAnotherDeviceOrTakeItsRoute) {
   bind_member(bob_);
   Member impostor = alice_;
   impostor.request.device = bob_.request.device;
   EXPECT_THAT(send_bind_request(impostor), IsEmpty());
-  alice_.request.binding = bob_.request.binding;
-  alice_.request.sequence = 100;
-  EXPECT_THAT(send_bind_request(alice_), IsEmpty());
-  EXPECT_THAT(get_recipients(bob_.request.binding, media_), ElementsAre(bob_.address));
+  bind_member(alice_);  // Registers the same connection id, under her own device id.
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
 }
 
 TEST_F(RelayServerTest, RevocationEndsForwardingFromAndToTheDevice) {
   bind_member(alice_);
   bind_member(bob_);
-  ASSERT_THAT(get_recipients(bob_.request.binding, media_), SizeIs(1));
+  ASSERT_THAT(get_recipients(bob_.get_binding_id(), media_), SizeIs(1));
   revoke_member(alice_);
-  EXPECT_THAT(forward_packet(bob_.request.binding, media_), IsEmpty());
+  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), IsEmpty());
   EXPECT_THAT(send_bind_request(alice_), IsEmpty());
   EXPECT_EQ(relay_.get_stats().binding_count, 1);
 }
@@ -305,18 +416,17 @@ TEST_F(RelayServerTest, NeverAnswersAnUnprovenAddressWithMoreBytesThanItSent) {
 
   alice_.address = parse_address("[2001:db8::1]:1000");
   EXPECT_THAT(send_bind_request(alice_), IsEmpty());
-  alice_.request.padding_size = 8;
+  alice_.request.padding_size = 4;
   EXPECT_THAT(send_bind_request(alice_), SizeIs(1));
 }
 
 TEST_F(RelayServerTest, DropsAndCountsEveryTruncatedOrAlteredRequest) {
   bind_member(bob_);
-  ++bob_.request.sequence;
-  const ForwardRequest forward{TrafficClass::kVoice, bob_.request.binding, alice_.request.serial,
+  const ForwardRequest forward{TrafficClass::kVoice, bob_.get_binding_id(), alice_.request.serial,
                                media_};
   std::uint64_t invalid_count = 0;
-  for (const Bytes& valid : {seal_message(forward, alice_.keys.forwarding_key),
-                             seal_message(bob_.request, bob_.keys.binding_key)}) {
+  for (const Bytes& valid :
+       {seal_message(forward, alice_.keys.forwarding_key), create_bind_request(bob_)}) {
     for (std::size_t index = 0; index < valid.size(); ++index) {
       Bytes altered = valid;
       altered[index] ^= 1U << (random_() % 8);

@@ -12,7 +12,9 @@ namespace roamlink {
 Result<LinkId> LinkTable::set_link(OpenLink link) {
   std::pair key(link.config.name, link.interface_index);
   Slot& slot = *std::ranges::min_element(slots_, {}, [&](const Slot& candidate) {
-    return std::tuple(candidate.key != key, candidate.link.has_value(), candidate.removal_sequence);
+    // A new network takes the id of the link that was lost last, and with it the peers' routes.
+    return std::tuple(candidate.key != key, candidate.link.has_value(),
+                      removal_count_ - candidate.removal_sequence);
   });
   if (slot.key != key && slot.link) {
     return make_error(ErrorCode::kLimitExceeded,

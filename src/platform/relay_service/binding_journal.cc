@@ -26,6 +26,9 @@ constexpr Duration kWriteInterval = 50ms;
 constexpr std::size_t kMaxPendingCount = 250'000;
 constexpr std::size_t kMaxFileSize = 1 << 30;
 constexpr std::size_t kMaxEntrySize = 80;
+/// Followed by the version. Version 1 has no header, and starts with the two zero bytes of an id.
+constexpr std::string_view kMagic = "RLBJ";
+constexpr std::uint8_t kFormatVersion = 2;
 
 std::filesystem::path get_previous_path(const std::filesystem::path& path) {
   return path.string() + ".previous";
@@ -34,25 +37,24 @@ std::filesystem::path get_previous_path(const std::filesystem::path& path) {
 void write_entry(const BoundAddress& address, std::ostream& file) {
   std::array<std::uint8_t, kMaxEntrySize> fields{};
   ByteWriter writer(fields);
-  writer.write(address.binding);
   writer.write(address.device);
   writer.write(address.serial);
   writer.write(address.link);
-  writer.write_address(address.route.remote);
-  writer.write_address(address.route.local);
-  writer.write(address.route.channel);
+  writer.write_address(address.flow.remote);
+  writer.write_address(address.flow.local);
+  writer.write(address.flow.channel);
   writer.write(XXH3_64bits(fields.data(), writer.get_size()));
   file << as_string_view(writer.get_written());
 }
 
-std::optional<BoundAddress> read_entry(ByteView& contents) {
+std::optional<BoundAddress> read_entry(ByteView& contents, bool is_version_1) {
   ByteReader reader(contents);
+  if (is_version_1) reader.read<BindingId>();
   const BoundAddress address{
-      .binding = reader.read<BindingId>(),
       .device = reader.read<DeviceId>(),
       .serial = reader.read<std::uint32_t>(),
       .link = reader.read<LinkId>(),
-      .route = {reader.read_address(), reader.read_address(), reader.read<std::uint16_t>()}};
+      .flow = {reader.read_address(), reader.read_address(), reader.read<std::uint16_t>()}};
   const std::uint64_t checksum =
       XXH3_64bits(contents.data(), contents.size() - reader.get_remaining_size());
   if (reader.read<std::uint64_t>() != checksum || !reader.is_valid()) return std::nullopt;
@@ -73,7 +75,11 @@ std::vector<BoundAddress> BindingJournal::load_addresses(const std::filesystem::
   std::map<std::pair<DeviceId, LinkId>, BoundAddress> addresses_by_link;
   for (const std::filesystem::path& each_path : {get_previous_path(path), path}) {
     const Bytes contents = read_recent_file(each_path);
-    for (ByteView remaining = contents; const auto address = read_entry(remaining);) {
+    ByteReader header(contents);
+    const bool is_version_1 = as_string_view(header.read_bytes(kMagic.size())) != kMagic;
+    if (!is_version_1 && header.read<std::uint8_t>() != kFormatVersion) continue;
+    ByteView remaining = is_version_1 ? contents : header.read_remaining();
+    while (const auto address = read_entry(remaining, is_version_1)) {
       addresses_by_link[{address->device, address->link}] = *address;
     }
   }
@@ -106,7 +112,8 @@ void BindingJournal::run_writes(const std::stop_token& stop_token) {
       rotation_time = now + kRotationInterval;
     }
     {
-      std::ofstream file(path_, std::ios::app);
+      std::ofstream file(path_, std::ios::app | std::ios::ate);
+      if (file.tellp() == 0) file << kMagic << kFormatVersion;
       for (const BoundAddress& address : addresses) write_entry(address, file);
     }
     std::this_thread::sleep_for(kWriteInterval);

@@ -36,7 +36,7 @@ Result<void> open_sockets(const SocketAddress& address,
 std::vector<BoundAddress> load_reachable_addresses(const RelayServiceConfig& config) {
   std::vector<BoundAddress> addresses = BindingJournal::load_addresses(config.journal_path);
   std::erase_if(addresses, [&](const BoundAddress& address) {
-    return std::ranges::count(config.bind_addresses, address.route.local.get_family(),
+    return std::ranges::count(config.bind_addresses, address.flow.local.get_family(),
                               &SocketAddress::get_family) == 0;
   });
   return addresses;

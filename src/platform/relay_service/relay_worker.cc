@@ -20,8 +20,9 @@ constexpr std::size_t kSendBatchSize = 128;
 constexpr std::size_t kMaxPassedCount = 8192;
 // Above the number of small datagrams that a worker's sockets hold.
 constexpr std::size_t kMaxQueuedCount = 32'768;
-// An idle worker reads its sockets this often, which bounds the age that it assumes for a proof.
-using IdlePollInterval = std::chrono::duration<std::int64_t, std::deci>;
+// An idle worker reads its sockets this often, which bounds the age that it assumes for a datagram
+// at a quarter of `SendQueue::kMaxMediaAge`.
+using IdlePollInterval = std::chrono::duration<std::int64_t, std::ratio<1, 50>>;
 // Posted tasks wait at most this long.
 constexpr Duration kMaxRunTime = 2ms;
 // ENOBUFS is followed by no writability event, so a blocked socket is retried by a timer.
@@ -83,16 +84,16 @@ RelayStats RelayWorker::get_stats() const {
 void RelayWorker::take_datagrams(DatagramList& datagrams) {
   {
     const std::scoped_lock lock(mutex_);
-    if (inbox_.routes.empty()) loop_.post([this] { process_datagrams(); });
-    if (inbox_.routes.size() < kMaxPassedCount) {
-      inbox_.routes.insert(inbox_.routes.end(), datagrams.routes.begin(), datagrams.routes.end());
+    if (inbox_.flows.empty()) loop_.post([this] { process_datagrams(); });
+    if (inbox_.flows.size() < kMaxPassedCount) {
+      inbox_.flows.insert(inbox_.flows.end(), datagrams.flows.begin(), datagrams.flows.end());
       inbox_.payloads.insert(inbox_.payloads.end(), datagrams.payloads.begin(),
                              datagrams.payloads.end());
     } else {
-      refused_count_ += datagrams.routes.size();
+      refused_count_ += datagrams.flows.size();
     }
   }
-  datagrams.routes.clear();
+  datagrams.flows.clear();
   datagrams.payloads.clear();
 }
 
@@ -138,7 +139,7 @@ bool RelayWorker::receive_datagrams() {
   for (XdpPort& port : xdp_ports_) has_more |= receive_datagrams(*port.socket);
   arrival_bound_.record_reads(start_time, batch_size_ - initial_batch_size, !has_more);
   for (std::size_t index = 0; index < workers_.size(); ++index) {
-    if (!outboxes_[index].routes.empty()) workers_[index]->take_datagrams(outboxes_[index]);
+    if (!outboxes_[index].flows.empty()) workers_[index]->take_datagrams(outboxes_[index]);
   }
   receive_passed_datagrams();
   return has_more;
@@ -176,23 +177,23 @@ void RelayWorker::receive_passed_datagrams() {
   }
   const TimePoint now = read_clock();
   ByteReader payloads(taken_datagrams_.payloads);
-  for (const auto& [route, size, earliest_time] : taken_datagrams_.routes) {
-    dispatch_datagram(route, payloads.read_bytes(size), earliest_time, now);
+  for (const auto& [flow, size, earliest_time] : taken_datagrams_.flows) {
+    dispatch_datagram(flow, payloads.read_bytes(size), earliest_time, now);
   }
-  taken_datagrams_.routes.clear();
+  taken_datagrams_.flows.clear();
   taken_datagrams_.payloads.clear();
 }
 
-void RelayWorker::dispatch_datagram(const RelayRoute& route, ByteView payload,
-                                    TimePoint earliest_time, TimePoint now) {
+void RelayWorker::dispatch_datagram(const UdpFlow& flow, ByteView payload, TimePoint earliest_time,
+                                    TimePoint now) {
   ++batch_size_;
   const std::size_t owner_index = get_shard_byte(payload) % workers_.size();
   if (workers_[owner_index].get() == this || payload.size() > kMaxDatagramSize) {
-    server_.handle_datagram(route, payload, now, now - earliest_time);
+    server_.handle_datagram(flow, payload, now, now - earliest_time);
     return;
   }
   DatagramList& outbox = outboxes_[owner_index];
-  outbox.routes.emplace_back(route, payload.size(), earliest_time);
+  outbox.flows.emplace_back(flow, payload.size(), earliest_time);
   outbox.payloads.insert(outbox.payloads.end(), payload.begin(), payload.end());
 }
 
@@ -216,19 +217,19 @@ bool RelayWorker::send_datagrams() {
 }
 
 void RelayWorker::queue_datagram(const RelayOutput& output) {
-  const RelayRoute& route = output.route;
-  if (route.next_hop && !xdp_ports_.empty() &&
-      xdp_ports_.front().socket->queue_frame({.destination_mac = *route.next_hop,
-                                              .destination = route.remote,
-                                              .source = route.local,
+  const UdpFlow& flow = output.flow;
+  if (flow.next_hop && !xdp_ports_.empty() &&
+      xdp_ports_.front().socket->queue_frame({.destination_mac = *flow.next_hop,
+                                              .destination = flow.remote,
+                                              .source = flow.local,
                                               .payload = output.payload})) {
     return;
   }
-  Port& port = *std::ranges::find(ports_, route.local.get_family(), [](const Port& each) {
+  Port& port = *std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {
     return each.socket.get_local_address().get_family();
   });
-  DatagramHeader header{route.remote};
-  if (route.local != port.socket.get_local_address()) header.source = route.local;
+  DatagramHeader header{flow.remote};
+  if (flow.local != port.socket.get_local_address()) header.source = flow.local;
   port.output.add_datagram(header, output.payload);
 }
 

@@ -50,7 +50,7 @@ class RelayWorker {
   /// Copies of datagrams, on their way to the worker that serves them.
   struct DatagramList {
     /// With the payload's size and its earliest possible arrival time.
-    std::vector<std::tuple<RelayRoute, std::size_t, TimePoint>> routes;
+    std::vector<std::tuple<UdpFlow, std::size_t, TimePoint>> flows;
     Bytes payloads;
   };
 
@@ -65,7 +65,7 @@ class RelayWorker {
   bool receive_datagrams(Port& port);
   bool receive_datagrams(XdpSocket& socket);
   void receive_passed_datagrams();
-  void dispatch_datagram(const RelayRoute& route, ByteView payload, TimePoint earliest_time,
+  void dispatch_datagram(const UdpFlow& flow, ByteView payload, TimePoint earliest_time,
                          TimePoint now);
   /// Returns whether more output can be sent at once.
   bool send_datagrams();

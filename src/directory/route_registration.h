@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "crypto/route_key.h"
+
+namespace roamlink {
+
+/// The routes over which a device receives, by its own connection id.
+using RouteMap = absl::btree_map<ConnectionId, RouteSecret>;
+
+/// Keeps the route table of one relay equal to a RouteMap, with one update in flight.
+class RouteRegistration {
+ public:
+  /// `routes` must outlive this object.
+  explicit RouteRegistration(const RouteMap& routes) : routes_(&routes) { restart_table(); }
+
+  /// Records that the route of `connection` was added or removed.
+  void record_change(ConnectionId connection);
+  /// Makes the next update start a new table with all routes.
+  void restart_table();
+  /// Seals the recorded changes, unless an update is unacknowledged. Returns whether it did.
+  bool start_update(const SymmetricKey& binding_key, RandomSource& random);
+  /// Applies the relay's answer to a proof that was sent at `revision`.
+  void handle_answer(std::uint32_t revision, bool covers_routes);
+
+  /// Sets the route proof of `request`, and the unacknowledged update if it has a cookie.
+  void sign_request(BindRequest& request) const;
+  /// Changes with the key. A link covers every route once it was proven at the newest revision.
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+  /// Returns whether a route waits for the next update. A removal can wait for the next burst.
+  [[nodiscard]] bool has_pending_addition() const { return has_pending_addition_; }
+
+ private:
+  const RouteMap* routes_;
+  absl::btree_set<ConnectionId> changed_connections_;
+  std::optional<SymmetricKey> key_;  ///< After the last update; absent without a table.
+  Bytes unacknowledged_update_;
+  std::uint32_t revision_ = 0;
+  bool has_pending_addition_ = false;
+};
+
+}  // namespace roamlink
