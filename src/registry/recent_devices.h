@@ -8,6 +8,8 @@
 
 #include "base/token_bucket.h"
 #include "crypto/sealed_datagram.h"
+#include "registry/pool_view.h"
+#include "registry/version_census.h"
 #include "roamlink/environment.h"
 #include "wire/registry_messages.h"
 
@@ -27,9 +29,12 @@ class RecentDevices {
  public:
   enum class Verdict : std::uint8_t { kAccepted, kReplayed, kRateLimited };
 
+  /// References must outlive this object.
+  RecentDevices(const PoolView& pool, VersionCensus& census) : pool_(pool), census_(census) {}
+
   /// Precondition: the request is authentic.
   [[nodiscard]] Verdict record_request(const DeviceContact& contact, AeadNonce nonce,
-                                       RegistryRequestKind kind, TimePoint now);
+                                       const RegistryRequest& request, TimePoint now);
   /// Returns null if the device was forgotten.
   [[nodiscard]] const DeviceContact* find_contact(std::uint32_t serial) const;
   /// Returns the serials in ascending order.
@@ -38,6 +43,8 @@ class RecentDevices {
  private:
   struct DeviceState {
     DeviceContact contact;
+    /// As recorded in the census, whose table would cost each request a cache miss.
+    std::uint8_t max_version = 0;
     NonceWindow nonces;
     TokenBucket updates;
     TokenBucket reads;
@@ -46,6 +53,8 @@ class RecentDevices {
 
   DeviceState& find_or_add_device(std::uint32_t serial, TimePoint now);
 
+  const PoolView& pool_;
+  VersionCensus& census_;
   DeviceStates devices_;
   DeviceStates previous_devices_;
   TimePoint period_end_ = kDistantPast;

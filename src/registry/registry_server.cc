@@ -221,7 +221,7 @@ class RegistryServer::Implementation {
   Voter voter_;
   DeviceReplySender replies_;
   Coordinator coordinator_;
-  RecentDevices devices_;
+  RecentDevices devices_{pool_, versions_};
   RequestHandler requests_;
   PacedRounds<std::uint32_t> epoch_notices_;  ///< By the serials of the devices.
   std::vector<ReplicationMessage> messages_;

@@ -74,7 +74,7 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
     ++drops.malformed_count;
     return;
   }
-  switch (devices_.record_request(contact, nonce, request->kind, now)) {
+  switch (devices_.record_request(contact, nonce, *request, now)) {
     case RecentDevices::Verdict::kReplayed:
       ++drops.replayed_count;
       break;
@@ -96,10 +96,8 @@ void RequestHandler::dispatch_request(const Requester& requester,
       request.kind == RegistryRequestKind::kLookup ? request.peer : header.device;
   if (map.is_revoked(header.serial)) {
     ++context_.counters.dropped_datagrams.unauthenticated_count;
-    return replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
-  }
-  context_.versions.record_device(header.serial, request.versions);
-  if (!request.versions.overlaps(kSupportedVersions)) {
+    replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
+  } else if (!request.versions.overlaps(kSupportedVersions)) {
     context_.versions.record_mismatch("device", find_device_name(header.device), request.versions);
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnsupportedVersion});
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {

@@ -12,6 +12,7 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr std::size_t kMaxBatchSize = 16;
 // RFC 8489, section 5: the type, the length of the attributes, the cookie and the transaction id.
 constexpr std::size_t kStunHeaderSize = 20;
 constexpr std::uint16_t kBindingRequest = 0x0001;
@@ -40,6 +41,7 @@ bool is_binding_response(ByteView datagram, const TransactionId& id) {
 Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
                                                      std::span<const ServerInfo* const> servers,
                                                      Duration timeout) {
+  if (servers.empty()) return {};
   Result<PortSockets> sockets = open_client_sockets(pool_map);
   if (!sockets) return tl::unexpected(sockets.error());
   std::vector<SocketAddress> addresses;
@@ -49,7 +51,7 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
   SystemRandom random;
   const auto id = generate_random<TransactionId>(random);
   const Bytes request = encode_binding_request(id);
-  ReceiveBatch batch;
+  ReceiveBatch batch(std::min<std::size_t>(addresses.size(), kMaxBatchSize));
   const TimePoint deadline = read_clock() + timeout;
   for (TimePoint retry_time = read_clock(); !addresses.empty() && read_clock() < deadline;) {
     if (read_clock() >= retry_time) {
