@@ -57,3 +57,7 @@ random first sequence number would need no server change, but only makes a colli
 
 The rule relies on a voter's memory. Two claims can both succeed if a voter loses its disk between them
 and recovers the other claim; their updates then meet the same rule.
+
+Storing those 8 bytes took the storm benchmark's log past its rewrite threshold, which cost 10 to 15% of
+CPU per update. The disk now has the claim without them. After a restart it conflicts with both
+claimants, and they claim the next generation.

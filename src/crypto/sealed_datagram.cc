@@ -16,27 +16,31 @@ NonceSequence::NonceSequence(RandomSource& random)
     : next_{generate_random<std::uint32_t>(random), generate_random<std::uint64_t>(random) >> 1} {}
 
 bool NonceWindow::accept_nonce(AeadNonce nonce) {
-  if ((!base_ || base_->domain != nonce.domain) && !switch_sequence(nonce)) return false;
-  const auto number = static_cast<std::int64_t>(nonce.counter - base_->counter);
+  if (!has_sequence()) {
+    base_ = {nonce.domain, nonce.counter - kInitialReorderCount};
+  } else if (base_.domain != nonce.domain && !switch_sequence(nonce)) {
+    return false;
+  }
+  const auto number = static_cast<std::int64_t>(nonce.counter - base_.counter);
   if (number < 0 || !window_.is_fresh(number)) return false;
   window_.record_number(number);
-  next_counter_ = std::max(next_counter_, nonce.counter + 1);
   return true;
 }
 
 bool NonceWindow::switch_sequence(AeadNonce nonce) {
+  if (!inactive_sequences_) inactive_sequences_ = std::make_unique<std::vector<AeadNonce>>();
+  std::vector<AeadNonce>& sequences = *inactive_sequences_;
   std::uint64_t first_counter = nonce.counter - kInitialReorderCount;
-  const auto known = std::ranges::find(inactive_sequences_, nonce.domain, &AeadNonce::domain);
-  if (known != inactive_sequences_.end()) {
-    if (nonce.counter < known->counter) return false;
+  const auto known = std::ranges::find(sequences, nonce.domain, &AeadNonce::domain);
+  if (known != sequences.end()) {
+    if (static_cast<std::int64_t>(nonce.counter - known->counter) < 0) return false;
     first_counter = known->counter;
-    inactive_sequences_.erase(known);
-  } else if (inactive_sequences_.size() == kMaxInactiveSequenceCount) {
-    inactive_sequences_.erase(inactive_sequences_.begin());
+    sequences.erase(known);
+  } else if (sequences.size() == kMaxInactiveSequenceCount) {
+    sequences.erase(sequences.begin());
   }
-  if (base_) inactive_sequences_.push_back({base_->domain, next_counter_});
+  sequences.push_back({base_.domain, base_.counter + window_.get_next_expected()});
   base_ = {nonce.domain, first_counter};
-  next_counter_ = 0;
   window_ = {};
   return true;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -45,10 +46,14 @@ class NonceWindow {
   /// Makes the sequence of `nonce` the latest. Returns false if `nonce` is a replay.
   [[nodiscard]] bool switch_sequence(AeadNonce nonce);
 
-  std::optional<AeadNonce> base_;
-  std::uint64_t next_counter_ = 0;  ///< One above the highest of the latest sequence.
+  /// Returns whether any nonce was accepted, which makes `base_` valid.
+  [[nodiscard]] bool has_sequence() const { return window_.get_next_expected() != 0; }
+
+  AeadNonce base_;
   ReplayWindow window_;
-  std::vector<AeadNonce> inactive_sequences_;  ///< Their next nonces, oldest first.
+  /// Their next nonces, oldest first. A pointer, because a server has this for every device and few
+  /// devices have one.
+  std::unique_ptr<std::vector<AeadNonce>> inactive_sequences_;
 };
 
 /// Builds one sealed datagram: write the prefix, call `begin_plaintext`, write it, and seal.

@@ -18,15 +18,18 @@ constexpr Duration kRetentionPeriod = 300s;
 }  // namespace
 
 RecentDevices::Verdict RecentDevices::record_request(const DeviceContact& contact, AeadNonce nonce,
-                                                     const RegistryRequest& request, TimePoint now) {
+                                                     const RegistryRequest& request,
+                                                     TimePoint now) {
   DeviceState& device = find_or_add_device(contact.serial, now);
   if (!device.nonces.accept_nonce(nonce)) return Verdict::kReplayed;
   device.contact = contact;
-  if (std::exchange(device.max_version, request.versions.max_version) != request.versions.max_version &&
+  if (std::exchange(device.max_version, request.versions.max_version) !=
+          request.versions.max_version &&
       !pool_.get_map()->is_revoked(contact.serial)) {
     census_.record_device(contact.serial, request.versions);
   }
-  TokenBucket& budget = request.kind == RegistryRequestKind::kUpdate ? device.updates : device.reads;
+  TokenBucket& budget =
+      request.kind == RegistryRequestKind::kUpdate ? device.updates : device.reads;
   return budget.try_consume(1, now) ? Verdict::kAccepted : Verdict::kRateLimited;
 }
 

@@ -135,7 +135,10 @@ std::uint64_t WriteLog::append_records(Bytes& batch, std::uint64_t cursor,
     if (batch.size() >= max_batch_size) return entry.sequence - 1;
     if (!entry.record) continue;
     ByteWriter writer(buffer);
-    encode_record(entry.record->get_view(), writer);
+    RecordView record = entry.record->get_view();
+    // A claim that is loaded without its content conflicts with every claimant, which is safe.
+    if (is_generation_claim(record.version)) record.content = {};
+    encode_record(record, writer);
     batch.insert(batch.end(), writer.get_written().begin(), writer.get_written().end());
   }
   return end_sequence;
