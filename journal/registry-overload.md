@@ -7,7 +7,7 @@ keep retrying. In every run below, three servers share one core and the load las
 
 ## Naive clients
 
-`Tuning::uses_naive_registry_client` with `roamlink-server --no-shedding`: a handshake before every
+`InjectedDefects::uses_naive_registry_client` with `roamlink-server --no-shedding`: a handshake before every
 update, and a retry every 100 ms. 10,000 phones, on a busy machine:
 
 | Offered per second | Goodput | Afterwards |

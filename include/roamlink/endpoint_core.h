@@ -16,6 +16,7 @@
 namespace roamlink {
 
 struct DeviceIdentity;
+struct InjectedDefects;
 class PoolMap;
 class TransferManager;
 class TransferStorage;
@@ -32,6 +33,8 @@ struct EndpointSettings {
   TransferSettings transfer;
   Tuning tuning;
   GatewaySettings gateway;
+  /// Null except in the project's simulations. The constructor of EndpointCore copies the value.
+  const InjectedDefects* defects = nullptr;
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.

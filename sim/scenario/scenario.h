@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/injected_defects.h"
 #include "base/time_util.h"
 #include "roamlink/call_types.h"
 #include "roamlink/gateway_settings.h"
@@ -289,6 +290,7 @@ struct Scenario {
   Duration max_clock_offset = 1'000'000s;
   double max_clock_drift_ppm = 100;
   Tuning tuning;
+  InjectedDefects defects;
   GatewaySettings gateway;
   std::vector<LinkProfile> link_profiles;
   std::vector<Population> populations;

@@ -250,7 +250,9 @@ Scenario read_scenario(const toml::table& document, double scale) {
     reader.read("forwards_files_over_cellular", scenario.gateway.forwards_files_over_cellular);
     reader.read("uses_neighbors", scenario.gateway.uses_neighbors);
   });
-  root.read_table("tuning", [&](TableReader& reader) { read_tuning(reader, scenario.tuning); });
+  root.read_table("tuning", [&](TableReader& reader) {
+    read_tuning(reader, scenario.tuning, scenario.defects);
+  });
   read_link_profiles(root, scenario.link_profiles);
   root.require_key("populations");
   root.read_named_tables("populations", [&](const std::string& name, TableReader& reader) {

@@ -16,7 +16,7 @@ inline constexpr Bounds kRateFactorBounds{kMinRateFactor, kMaxRateFactor};
 [[nodiscard]] Fault read_fault(TableReader& reader, const Scenario& scenario, double scale);
 /// Reads the rates, queues and traces.
 void read_link_service(TableReader& reader, LinkProfile& profile);
-void read_tuning(TableReader& reader, Tuning& tuning);
+void read_tuning(TableReader& reader, Tuning& tuning, InjectedDefects& defects);
 
 /// Scales `count`, but never from a positive value to 0.
 [[nodiscard]] inline std::size_t scale_count(std::size_t count, double scale) {

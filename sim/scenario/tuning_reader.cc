@@ -2,7 +2,7 @@
 
 namespace roamlink::sim {
 
-void read_tuning(TableReader& reader, Tuning& tuning) {
+void read_tuning(TableReader& reader, Tuning& tuning, InjectedDefects& defects) {
   constexpr std::array<std::string_view, 6> kRedundancyModeNames = {
       "adaptive",        "single_path", "always_duplicate",
       "repeat_previous", "full_copies", "sparse_copies"};
@@ -11,10 +11,10 @@ void read_tuning(TableReader& reader, Tuning& tuning) {
   reader.read("pairs_frames", tuning.pairs_frames);
   reader.read("refuses_talkspurts", tuning.refuses_talkspurts);
   reader.read("starts_low", tuning.starts_low);
-  reader.read("checks_all_pairs", tuning.checks_all_pairs);
-  reader.read("waits_for_registry", tuning.waits_for_registry);
-  reader.read("skips_leases", tuning.skips_leases);
-  reader.read("uses_naive_registry_client", tuning.uses_naive_registry_client);
+  reader.read("checks_all_pairs", defects.checks_all_pairs);
+  reader.read("waits_for_registry", defects.waits_for_registry);
+  reader.read("skips_leases", defects.skips_leases);
+  reader.read("uses_naive_registry_client", defects.uses_naive_registry_client);
   constexpr std::array<std::string_view, 2> kCongestionControlNames = {"delay_target",
                                                                        "delivery_rate"};
   reader.read_choice("file_congestion_control", tuning.file_congestion_control,

@@ -9,7 +9,9 @@ Application::Application(const PhoneObservers& observers, const World& world, In
     : context_{observers, world, phone}, calls_(context_), transfers_(context_, file_system) {}
 
 EndpointSettings Application::get_endpoint_settings(const World& world) {
-  EndpointSettings settings{.tuning = world.scenario.tuning, .gateway = world.scenario.gateway};
+  EndpointSettings settings{.tuning = world.scenario.tuning,
+                            .gateway = world.scenario.gateway,
+                            .defects = &world.scenario.defects};
   settings.transfer.receive_directory = kReceiveDirectory;
   return settings;
 }

@@ -15,9 +15,9 @@ namespace roamlink {
 class DirectoryClient::Implementation {
  public:
   Implementation(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
-                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                 RandomSource& random, StateCache& cache, const InjectedDefects& defects,
                  DropCounters& drop_counters, TimePoint now)
-      : registry_(identity, sink, random, cache, tuning, drop_counters, now),
+      : registry_(identity, sink, random, cache, defects, drop_counters, now),
         context_(identity, sink, random, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
@@ -130,8 +130,9 @@ class DirectoryClient::Implementation {
 
 DirectoryClient::DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity,
                                  DatagramSink& sink, RandomSource& random, StateCache& cache,
-                                 const Tuning& tuning, DropCounters& drop_counters, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, tuning,
+                                 const InjectedDefects& defects, DropCounters& drop_counters,
+                                 TimePoint now)
+    : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, defects,
                                                        drop_counters, now)) {}
 
 DirectoryClient::~DirectoryClient() = default;

@@ -8,12 +8,12 @@
 #include <variant>
 
 #include "base/ids.h"
+#include "base/injected_defects.h"
 #include "base/time_util.h"
 #include "crypto/identity.h"
 #include "roamlink/environment.h"
 #include "roamlink/error.h"
 #include "roamlink/status.h"
-#include "roamlink/tuning.h"
 #include "wire/beacon.h"
 #include "wire/candidate_set.h"
 #include "wire/relay_messages.h"
@@ -88,7 +88,7 @@ using DirectoryEvent =
 class DirectoryClient {
  public:
   DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
-                  RandomSource& random, StateCache& cache, const Tuning& tuning,
+                  RandomSource& random, StateCache& cache, const InjectedDefects& defects,
                   DropCounters& drop_counters, TimePoint now);
   ~DirectoryClient();
 

@@ -38,13 +38,13 @@ bool is_progress(RegistryReplyStatus status) {
 class RegistryClient::Implementation {
  public:
   Implementation(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
-                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                 RandomSource& random, StateCache& cache, const InjectedDefects& defects,
                  DropCounters& drop_counters)
       : identity_(std::move(identity)),
         random_(random),
         cache_(cache),
         drop_counters_(drop_counters),
-        is_naive_(tuning.uses_naive_registry_client),
+        is_naive_(defects.uses_naive_registry_client),
         channel_{.identity = *identity_,
                  .sink = sink,
                  .pool_map = load_newest_pool_map(*identity_, cache),
@@ -316,10 +316,11 @@ class RegistryClient::Implementation {
 };
 
 RegistryClient::RegistryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
-                               RandomSource& random, StateCache& cache, const Tuning& tuning,
-                               DropCounters& drop_counters, TimePoint /*now*/)
+                               RandomSource& random, StateCache& cache,
+                               const InjectedDefects& defects, DropCounters& drop_counters,
+                               TimePoint /*now*/)
     : implementation_(std::make_unique<Implementation>(std::move(identity), sink, random, cache,
-                                                       tuning, drop_counters)) {}
+                                                       defects, drop_counters)) {}
 
 RegistryClient::~RegistryClient() = default;
 

@@ -33,7 +33,7 @@ class RegistryClient {
  public:
   /// Loads the pool keys and the newest pool map from `cache`. References must outlive the client.
   RegistryClient(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
-                 RandomSource& random, StateCache& cache, const Tuning& tuning,
+                 RandomSource& random, StateCache& cache, const InjectedDefects& defects,
                  DropCounters& drop_counters, TimePoint now);
   ~RegistryClient();
 

@@ -160,7 +160,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
       record ? record->is_stale : !is_peer_unregistered_ && context_.paths.links.has_reached_pool();
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
   if (!set) return;
-  if (channel_ && context_.paths.tuning.waits_for_registry) {
+  if (channel_ && context_.paths.defects.waits_for_registry) {
     channel_->get_paths().set_peer_candidates(std::move(*set), now);
     return;
   }
@@ -252,7 +252,7 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
   if (start_time == kNever) return kNever;
   const auto get_due_time = [&] {
     const Duration backoff =
-        context_.paths.tuning.waits_for_registry ? Duration{} : lookup_time_ - start_time;
+        context_.paths.defects.waits_for_registry ? Duration{} : lookup_time_ - start_time;
     return std::max(start_time, lookup_time_) + std::max(kFirstLookupDelay, backoff);
   };
   if (now >= get_due_time()) {
@@ -300,7 +300,7 @@ TimePoint Connection::advance_channel(TimePoint now) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
   }
   const TimePoint lookup_start_time =
-      context_.paths.tuning.waits_for_registry
+      context_.paths.defects.waits_for_registry
           ? channel_->get_paths().get_selector().get_recovery_time()
           : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
   return std::min({get_expiry_time(), channel_->get_next_timeout(),

@@ -60,6 +60,7 @@ class Device : private PeerConnector, private GatewayHost {
   void update_connections(const Function& update);
 
   Tuning tuning_;
+  InjectedDefects defects_;
   HandshakeKeys keys_;
   DropCounters drops_;
   EventQueue events_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/injected_defects.h"
 #include "crypto/packet_protector.h"
 #include "directory/directory_client.h"
 #include "path/path.h"
@@ -19,6 +20,7 @@ inline constexpr std::size_t kIpv6UdpHeaderSize = 48;
 struct PathContext {
   DeviceId own_id{};
   const Tuning& tuning;
+  const InjectedDefects& defects;
   DatagramSink& sink;
   RandomSource& random;
   DirectoryClient& directory;

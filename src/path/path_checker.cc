@@ -71,7 +71,7 @@ PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path
   if (path.challenge_timeout != kNever) return {};
   const PlannedCheck check = policy.plan_check(path);
   const TimePoint all_pairs_time = path.challenge_time + kAllPairsInterval;
-  const bool is_forced = context_.tuning.checks_all_pairs && all_pairs_time < check.time;
+  const bool is_forced = context_.defects.checks_all_pairs && all_pairs_time < check.time;
   return is_forced ? PlannedCheck{all_pairs_time, CheckPurpose::kUrgent} : check;
 }
 

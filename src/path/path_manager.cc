@@ -138,7 +138,7 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   sender_.set_has_voice(demand.has_voice);
   challenges_.set_fails_fast(demand.needs_path);
   if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();
-  if (context_.tuning.skips_leases) {
+  if (context_.defects.skips_leases) {
     for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
   }
   if (!selector_.update_selection(demand, now)) return false;

@@ -21,7 +21,7 @@ constexpr std::uint32_t kMaxIdleAttemptCount = 6;
 
 bool StateAnnouncer::has_new_candidates() const {
   return context_.links.get_candidate_set().version > acknowledged_.candidate_version &&
-         !context_.tuning.waits_for_registry;
+         !context_.defects.waits_for_registry;
 }
 
 ByteView StateAnnouncer::encode_candidate_update() {

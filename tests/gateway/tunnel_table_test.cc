@@ -31,7 +31,7 @@ struct Neighbor {
   Neighbor(const DeviceIdentity& device, std::string_view address, RandomSource& random)
       : identity(std::make_shared<DeviceIdentity>(device)),
         route{kLink, parse_address(address)},
-        directory(identity, directory_sink, random, cache, tuning, drops, kStartTime),
+        directory(identity, directory_sink, random, cache, defects, drops, kStartTime),
         context{*identity, {}, sink, random, drops, directory, links, host} {
     links.add_link(kLink, {.kind = LinkKind::kMesh, .addresses = {route.remote}}, kStartTime);
   }
@@ -41,7 +41,7 @@ struct Neighbor {
   RecordingSink sink;
   RecordingSink directory_sink;
   MemoryStateCache cache;
-  Tuning tuning;
+  InjectedDefects defects;
   DropCounters drops;
   UnusedHost host;
   DirectoryClient directory;

@@ -209,7 +209,7 @@ TEST_F(ClientTest, DeviceCannotWriteAnotherDevicesRecord) {
   DeviceIdentity impostor = *reader.identity;
   impostor.device_id = writer.get_id();
   RegistryClient client(std::make_shared<const DeviceIdentity>(impostor), reader.sink, pool.random,
-                        reader.cache, reader.tuning, reader.drops, pool.now);
+                        reader.cache, reader.defects, reader.drops, pool.now);
   ASSERT_NE(client.get_pool_keys(), nullptr);
   client.add_link(LinkId{0}, make_link_config(), pool.now);
   client.publish_record(Bytes(10), /*has_path=*/true, pool.now);

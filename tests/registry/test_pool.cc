@@ -78,7 +78,7 @@ TestDevice& TestPool::add_device(bool needs_handshake) {
 void TestPool::start_device(TestDevice& device) {
   device.lookup_start_times.clear();
   device.client = std::make_unique<RegistryClient>(device.identity, device.sink, random,
-                                                   device.cache, device.tuning, device.drops, now);
+                                                   device.cache, device.defects, device.drops, now);
   device.client->add_link(LinkId{0}, make_link_config(), now);
 }
 

@@ -60,7 +60,7 @@ struct TestDevice {
   std::shared_ptr<const DeviceIdentity> identity;
   NodeSink sink;
   MemoryStateCache cache;
-  Tuning tuning;
+  InjectedDefects defects;
   DropCounters drops;
   std::unique_ptr<RegistryClient> client;
   std::map<DeviceId, std::deque<TimePoint>> lookup_start_times;

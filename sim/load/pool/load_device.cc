@@ -25,8 +25,8 @@ void LoadDevice::power_on() {
   DatagramSink& sink = *this;
   StateCache& cache = *this;
   client_ = std::make_unique<RegistryClient>(identity_, sink, context_.random, cache,
-                                             context_.world.scenario.tuning, context_.drop_counters,
-                                             get_now());
+                                             context_.world.scenario.defects,
+                                             context_.drop_counters, get_now());
   is_starting_ = true;
 }
 

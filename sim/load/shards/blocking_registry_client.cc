@@ -15,7 +15,7 @@ constexpr Duration kRequestTimeout = 20s;
 BlockingRegistryClient::BlockingRegistryClient(DeviceIdentity identity, UdpSocket socket)
     : socket_(std::move(socket)),
       client_(std::make_shared<const DeviceIdentity>(std::move(identity)), *this, random_, *this,
-              tuning_, drop_counters_, read_clock()) {
+              defects_, drop_counters_, read_clock()) {
   client_.add_link(LinkId{0}, {.addresses = {socket_.get_local_address()}}, read_clock());
 }
 

@@ -30,7 +30,7 @@ class BlockingRegistryClient final : private DatagramSink, private StateCache {
   UdpSocket socket_;
   ReceiveBatch batch_;
   SystemRandom random_;
-  Tuning tuning_;
+  InjectedDefects defects_;
   DropCounters drop_counters_;
   RegistryClient client_;
 };
