@@ -113,6 +113,7 @@ void Connection::close(CloseReason reason, TimePoint now) {
 
 void Connection::handle_revocation(TimePoint now) {
   if (channel_) {
+    context_.table.add_revoked_id(channel_->get_local_id());
     close(CloseReason::kRevoked, now);
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -43,6 +44,10 @@ class ConnectionTable {
   [[nodiscard]] ConnectionId generate_id();
   void add_id(ConnectionId id, Connection& connection) { by_id_[id] = &connection; }
   void remove_id(ConnectionId id) { by_id_.erase(id); }
+  /// Records the id of a connection that closed because its peer was revoked. A revoked device gets
+  /// no new connection, so the pool map's limit on revocations bounds the number of ids.
+  void add_revoked_id(ConnectionId id) { revoked_ids_.insert(id); }
+  [[nodiscard]] bool is_revoked_id(ConnectionId id) const { return revoked_ids_.contains(id); }
   void add_reset_token(const ResetToken& token, Connection& connection) {
     by_reset_token_[token] = &connection;
   }
@@ -80,6 +85,7 @@ class ConnectionTable {
   absl::flat_hash_map<DeviceId, Connection*> by_peer_;
   absl::flat_hash_map<ConnectionId, Connection*> by_id_;
   absl::flat_hash_map<ResetToken, Connection*> by_reset_token_;
+  absl::flat_hash_set<ConnectionId> revoked_ids_;
   TimerHeap timers_;
   std::vector<std::uint32_t> requested_indices_;
   std::size_t session_connection_count_ = 0;

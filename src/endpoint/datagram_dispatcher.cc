@@ -152,6 +152,8 @@ Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now
 }
 
 void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimePoint now) {
+  // A peer that has not yet received the revocation would report a reset as a restart.
+  if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
   if ((source.is_relayed && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
   const Bytes reset =
       encode_peer_datagram(StatelessReset{id, context_.keys.compute_reset_token(id)});

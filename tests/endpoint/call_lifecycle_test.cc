@@ -81,6 +81,31 @@ TEST_F(CallLifecycleTest, RevokedDeviceAndItsPeerAreToldWithoutServers) {
   EXPECT_THAT(bob.core->get_status(network.now).pool_error, testing::HasSubstr("revoked"));
 }
 
+TEST_F(CallLifecycleTest, RevocationIsNotReportedAsARestartWhicheverEndReceivesItFirst) {
+  for (const bool is_revoked_device_first : {false, true}) {
+    SCOPED_TRACE(is_revoked_device_first);
+    LocalNetwork segments({Segment{}, Segment{}});
+    Phone& caller = segments.add_phone("caller");
+    Phone& revoked = segments.add_phone("revoked");
+    Phone& second = is_revoked_device_first ? caller : revoked;
+    second.core->remove_link(LinkId{1}, segments.now);
+    const CallId call = segments.connect(caller, revoked);
+    const CallId second_call =
+        is_revoked_device_first ? call : revoked.get_events<IncomingCallEvent>().at(0).call;
+
+    segments.revoke_phone(revoked);
+    segments.add_phone("informed").core->remove_link(LinkId{0}, segments.now);
+    for (int index = 0; index < 3000 && second.get_events<CallClosedEvent>().empty(); ++index) {
+      ASSERT_THAT(second.core->send_frame(second_call, Bytes(80), {}, segments.now), IsOk());
+      segments.run_for(2ms);
+    }
+    for (const Phone* phone : {&caller, &revoked}) {
+      EXPECT_THAT(phone->get_events<CallClosedEvent>(),
+                  ElementsAre(IsClosedBy(CloseReason::kRevoked)));
+    }
+  }
+}
+
 TEST_F(CallLifecycleTest, CloseDeliversLastFrameAndReachesPeer) {
   const CallId call = network.connect(alice, bob);
   ASSERT_THAT(alice.core->send_frame(call, Bytes(80), {}, network.now), IsOk());
