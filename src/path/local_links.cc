@@ -5,12 +5,6 @@
 namespace roamlink {
 namespace {
 
-// A link's budget for exploration, in bytes per second, and the seconds of it that can be saved.
-constexpr double kBaseCheckRate = 180;
-constexpr double kCheckRatePerConnection = 25;
-constexpr double kCheckBurstSeconds = 2;
-// The bytes that one check costs its link: the packet and a share of the replies.
-constexpr double kCheckCost = 110;
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
 // A link that is heard can have lost only its NAT mappings, which is rare. A gateway's link is
@@ -60,13 +54,6 @@ CandidateChange classify_change(const LinkCandidates& before, const LinkCandidat
 
 }  // namespace
 
-TimePoint LocalLink::reserve_check(bool is_optional, TimePoint now) {
-  const double reserve = is_optional ? check_budget.get_capacity() / 2 : 0;
-  const TimePoint time = check_budget.get_available_time(kCheckCost + reserve, now);
-  if (time <= now) check_budget.consume(kCheckCost, now);
-  return time;
-}
-
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   if (last_generation_ > 0 && std::ranges::all_of(links_, &LocalLink::is_silent)) loss_time_ = now;
   // A new link often replaces one that has failed silently.
@@ -100,11 +87,7 @@ void LocalLinks::remove_link(LinkId id, TimePoint now) {
 
 void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint now) {
   connection_count_ = connection_count;
-  const double rate =
-      kBaseCheckRate + kCheckRatePerConnection * static_cast<double>(connection_count);
-  for (LocalLink* link : links_) {
-    link->check_budget.set_limits(rate, rate * kCheckBurstSeconds, now);
-  }
+  for (LocalLink* link : links_) link->control.set_connection_count(connection_count, now);
 }
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {

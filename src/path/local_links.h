@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/time_util.h"
-#include "base/token_bucket.h"
 #include "directory/directory_client.h"
+#include "link/control_pacer.h"
 #include "link/link_budget.h"
 #include "link/overload_detector.h"
 #include "roamlink/link.h"
@@ -35,16 +35,11 @@ struct LocalLink {
   TimePoint spare_probe_time = kDistantPast;
   LocalBudget budget;
   OverloadDetector overload;
-  /// Limits the bytes of all checks except renewals and those of connections that carry voice.
-  TokenBucket check_budget{1, 1};
+  ControlPacer control;
 
   [[nodiscard]] LinkId get_id() const { return candidates.id; }
   [[nodiscard]] bool is_silent() const { return candidates.is_silent; }
   [[nodiscard]] bool reaches_pool() const { return !candidates.bindings.empty(); }
-
-  /// Charges one packet and its replies to the budget and returns `now`, or returns when to try
-  /// again. Optional packets leave half of the budget to the others.
-  [[nodiscard]] TimePoint reserve_check(bool is_optional, TimePoint now);
 };
 
 /// How soon peers need a new version of the candidate set.

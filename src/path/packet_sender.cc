@@ -74,11 +74,13 @@ void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
   link.overload.record_late_packet(now);
 }
 
-TimePoint PacketSender::reserve_control(const LocalLink& link, TimePoint now) {
-  if (!is_overloaded(link, now)) return now;
-  const TimePoint time = control_time_ + (has_voice_ ? KNOB_MS(CV, 500) : KNOB_MS(CS, 4000));
-  if (time > now) return std::min(time, now + KNOB_MS(CV, 500));
-  return control_time_ = now;
+TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class, TimePoint now) {
+  const bool is_limited = is_overloaded(link, now);
+  const TimePoint limit_time = control_time_ + (has_voice_ ? KNOB_MS(CV, 500) : KNOB_MS(CS, 4000));
+  if (is_limited && now < limit_time) return std::min(limit_time, now + KNOB_MS(CV, 500));
+  const TimePoint time = link.control.reserve_packet(control_class, link.budget, now);
+  if (is_limited && time <= now) control_time_ = now;
+  return time;
 }
 
 std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePayload& payload,

@@ -51,9 +51,8 @@ class PacketSender {
   /// Records that the answer to a packet on `path` took `rtt`.
   void record_round_trip(const Path& path, Duration rtt, TimePoint now);
   void record_late_frame(LocalLink& link, TimePoint now);
-  /// Admits one packet that is neither media nor an answer, and returns `now`; or returns when to
-  /// try again. Such packets are limited only while `link` or the way to the peer is overloaded.
-  [[nodiscard]] TimePoint reserve_control(const LocalLink& link, TimePoint now);
+  /// Admits one control packet on `link` and returns `now`, or returns when to try again.
+  [[nodiscard]] TimePoint reserve_control(LocalLink& link, ControlClass control_class, TimePoint now);
 
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "link/knob.h"
+
 namespace roamlink {
 namespace {
 
@@ -54,7 +56,7 @@ bool may_have_lost_answer(const Path& path) {
 
 void PathChecker::handle_new_link(TimePoint now) {
   restart_search();
-  exploration_time_ = background_search_time_ = now + kSettlingTime;
+  background_search_time_ = now + kSettlingTime;
 }
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
@@ -82,6 +84,17 @@ Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
                                               : path.priority == PairPriority::kHigh;
   return selector_.get_cost(path, now) +
          (path.unanswered_challenge_count - (is_preferred ? 1 : 0)) * kRankStep;
+}
+
+ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
+                                         const PathDemand& demand, TimePoint now) const {
+  if (purpose == CheckPurpose::kRenewal) return ControlClass::kRenewal;
+  if (purpose == CheckPurpose::kUrgent)
+    return demand.has_voice ? ControlClass::kRecovery : ControlClass::kRenewal;
+  // A link with room finds the paths of a new or talking connection at once.
+  const bool is_hurried = demand.has_voice || challenge_count_ < kInitialChallengeCount;
+  if (is_hurried && now >= path.get_spare_time()) return ControlClass::kRecovery;
+  return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 
 void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
@@ -112,22 +125,15 @@ void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
     // A challenge of the same binding from another link may have been sent in this loop.
     PlannedCheck check = plan_check(policy, *due.path);
     if (check.purpose == CheckPurpose::kRenewal && is_renewal_due) check.time = now;
-    const bool is_congested = due.path->is_congested(now);
-    const bool is_exempt =
-        !is_congested && (demand.has_voice || challenge_count_ < kInitialChallengeCount);
-    const bool is_budgeted = check.purpose >= CheckPurpose::kValidation && !is_exempt;
-    if (is_congested && check.purpose == CheckPurpose::kExploration)
+    if (check.purpose == CheckPurpose::kExploration && due.path->is_congested(now))
       check.time = std::max(check.time, now + kCongestedSearchDelay);
-    if (is_budgeted && check.purpose == CheckPurpose::kExploration &&
-        due.path->local->reaches_pool())
-      check.time = std::max(check.time, exploration_time_);
     if (check.purpose != CheckPurpose::kExploration && due.path->is_relayed() &&
         !demand.has_media() && selector_.is_recovering())
       check.time = std::max(check.time, relay_challenge_time_ + kSilentRecoverySpacing);
-    if (is_budgeted && check.time <= now) {
-      check.time = due.path->local->reserve_check(check.purpose == CheckPurpose::kExploration, now);
+    if (check.time <= now) {
+      check.time = sender_.reserve_control(
+          *due.path->local, classify_check(*due.path, check.purpose, demand, now), now);
     }
-    if (check.time <= now) check.time = sender_.reserve_control(*due.path->local, now);
     if (check.time <= now) {
       send_challenge(*due.path, demand.needs_path && may_have_lost_answer(*due.path), now);
     } else {
@@ -196,13 +202,16 @@ void PathChecker::search_for_voice(TimePoint now) {
   for (LocalLink* link : links) {
     if (link->is_silent() && has_heard_link && search_round_count_ % kSilentLinkSearchPeriod != 1)
       continue;
-    if (search_round_count_ % 2 == 1) request_challenge(*link, now);
+    if (search_round_count_ % 2 == 1 && link->reaches_pool() &&
+ sender_.reserve_control(*link, ControlClass::kRecovery, now) <= now) {
+ request_challenge(*link, now);
+}
     // Later rounds alternate, because the peer has probably lost all its links and will announce
     // itself.
     if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
     for (const bool is_relayed : {true, false}) {
       Path* path = select_search_path(*link, is_relayed, now);
-      if (path != nullptr && sender_.reserve_control(*link, now) <= now)
+      if (path != nullptr && sender_.reserve_control(*link, ControlClass::kRecovery, now) <= now)
         send_challenge(*path, /*is_urgent=*/true, now);
     }
   }
@@ -215,17 +224,17 @@ void PathChecker::search_in_background(TimePoint now) {
   for (LocalLink* link : context_.links.get_links()) {
     Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
-        (!is_final && link->reserve_check(/*is_optional=*/false, now) > now))
+        (!is_final && sender_.reserve_control(*link, ControlClass::kUpkeep, now) > now))
       continue;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if ((is_direct && sender_.reserve_control(*link, now) <= now) || (is_final && path != nullptr))
+    if (is_direct || (is_final && path != nullptr))
       send_challenge(*path, /*is_urgent=*/false, now);
     if (!is_direct || is_final) request_challenge(*link, now);
   }
 }
 
 void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
-  if (!link.reaches_pool() || sender_.reserve_control(link, now) > now) return;
+  if (!link.reaches_pool()) return;
   RealtimePayload payload{.requests_challenge = true};
   announcer_.attach_all_state(payload, now);
   sender_.send_addressed_realtime(link, payload, now);
@@ -259,7 +268,11 @@ void PathChecker::send_challenge(Path& path, bool is_urgent, TimePoint now) {
   if (path.is_relayed()) relay_challenge_time_ = now;
   challenges_.attach_challenge(path, payload, now);
   // An unproven direct path would probably lose the state.
-  if (path.is_relayed() || path.was_answered() || !path.local->reaches_pool()) {
+  // A routine check leaves the candidates until the link has room.
+  const bool is_routine = !is_urgent && !selector_.is_recovering() && KNOB(NOCAND, 1) > 0;
+  if (is_routine && now < path.local->budget.get_restart_time() + KNOB_MS(SETTLE, 3000)) {
+    announcer_.attach_call_list(payload);
+  } else if (path.is_relayed() || path.was_answered() || !path.local->reaches_pool()) {
     announcer_.attach_state(payload, now);
   }
   sender_.send_realtime(path, payload, now);

@@ -38,6 +38,7 @@ class PathChecker {
   void send_planned_checks(const PathDemand& demand, TimePoint now);
   /// Of the due checks with one purpose, those with the lowest rank get the budget first.
   [[nodiscard]] Duration get_check_rank(const Path& path, TimePoint now) const;
+  [[nodiscard]] ControlClass classify_check(const Path& path, CheckPurpose purpose, const PathDemand& demand, TimePoint now) const;
   [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
 
   void advance_search(const PathDemand& demand, TimePoint now);
@@ -63,7 +64,6 @@ class PathChecker {
   std::uint32_t search_round_count_ = 0;
   TimePoint probed_recovery_time_ = kNever;
   TimePoint background_search_time_ = kDistantPast;
-  TimePoint exploration_time_ = kDistantPast;
   TimePoint relay_challenge_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;

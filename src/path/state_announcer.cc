@@ -148,15 +148,15 @@ void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint n
       std::ranges::any_of(links, [this](const LocalLink* link) { return is_unannounced(*link); });
   Path* active = selector.get_active();
   if (has_new_link && (attempt_count_ % 3 != 2 || active == nullptr)) {
-    for (const LocalLink* link : links) {
-      if (is_unannounced(*link) && sender_.reserve_control(*link, now) <= now)
+    for (LocalLink* link : links) {
+      if (is_unannounced(*link) && sender_.reserve_control(*link, ControlClass::kRecovery, now) <= now)
         sender_.send_addressed_realtime(*link, payload, now);
     }
   } else if (active != nullptr) {
     const PathSelector::Paths& standbys = selector.get_standbys();
     const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();
     Path& path = uses_standby ? *standbys.front() : *active;
-    if (sender_.reserve_control(*path.local, now) <= now) sender_.send_realtime(path, payload, now);
+    if (sender_.reserve_control(*path.local, ControlClass::kRecovery, now) <= now) sender_.send_realtime(path, payload, now);
   } else {
     // The packets of the search for a path carry the state instead.
     candidate_send_time_ = kDistantPast;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/token_bucket.h"
+#include "link/link_budget.h"
+
+namespace roamlink {
+
+/// A packet that is neither media nor an answer, in descending order of priority.
+enum class ControlClass : std::uint8_t {
+  kRenewal,      ///< Keeps a path that is in use.
+  kRecovery,     ///< Voice waits for it.
+  kUpkeep,       ///< A silent connection needs it.
+  kExploration,  ///< Looks for a better path.
+};
+
+/// Paces the control packets of all connections on one link.
+class ControlPacer {
+ public:
+  /// Scales the rates to the number of connections.
+  void set_connection_count(std::size_t connection_count, TimePoint now);
+  /// Charges one packet and its replies and returns `now`, or returns when to try again.
+  /// `budget` is that of the link.
+  [[nodiscard]] TimePoint reserve_packet(ControlClass control_class, const LinkBudget& budget,
+                                         TimePoint now);
+
+ private:
+  TokenBucket recovery_bucket_{1, 1};
+  TokenBucket background_bucket_{1, 1};
+};
+
+}  // namespace roamlink
