@@ -10,8 +10,7 @@ namespace roamlink {
 
 /// A packet that is neither media nor an answer, in descending order of priority.
 enum class ControlClass : std::uint8_t {
-  kRenewal,      ///< Keeps a path that is in use.
-  kRecovery,     ///< Voice waits for it.
+  kUrgent,       ///< Voice waits for it, or it keeps a lease. Never paced.
   kUpkeep,       ///< A silent connection needs it.
   kExploration,  ///< Looks for a better path.
 };
@@ -27,8 +26,7 @@ class ControlPacer {
                                          TimePoint now);
 
  private:
-  TokenBucket recovery_bucket_{1, 1};
-  TokenBucket background_bucket_{1, 1};
+  TokenBucket bucket_{1, 1};
 };
 
 }  // namespace roamlink

@@ -35,6 +35,8 @@ bool LinkBudget::is_congested(TimePoint now) const {
   return now - state_.decrease_time < kCongestionDuration;
 }
 
+TimePoint LinkBudget::get_settled_time() const { return restart_time_ + KNOB_MS(SETTLE, 4000); }
+
 TimePoint LinkBudget::get_spare_time() const {
   return std::max(state_.decrease_time, restart_time_) + KNOB_MS(SPARE, 8000);
 }

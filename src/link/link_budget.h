@@ -25,6 +25,8 @@ class LinkBudget {
     return state_.decrease_time > restart_time_ && get_share(now) < kMaximumBitrateShare;
   }
 
+  /// Returns from when the traffic of other phones has moved here too, and upkeep may resume.
+  [[nodiscard]] TimePoint get_settled_time() const;
   /// Returns from when the bottleneck has room for traffic below voice in priority: precautionary
   /// copies and exploration.
   [[nodiscard]] TimePoint get_spare_time() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "link/knob.h"
 #include "path/check_policy.h"
 
 namespace roamlink {
@@ -55,7 +56,7 @@ void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, Time
   const bool is_due = !path.is_relayed() && path.role != PathRole::kOther &&
                       now - path.challenge_time > kRenewalInterval - kRenewalLead;
   const bool may_lapse =
-      is_in_doubt && now - path.challenge_time > kMinRescueChallengeAge &&
+      is_in_doubt && now - path.challenge_time > KNOB_MS(RESC, 70) &&
       path.get_lease().get_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
   if (is_due || may_lapse) attach_challenge(path, payload, now);
 }

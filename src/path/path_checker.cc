@@ -5,8 +5,6 @@
 #include <tuple>
 #include <utility>
 
-#include "link/knob.h"
-
 namespace roamlink {
 namespace {
 
@@ -88,12 +86,10 @@ Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
 
 ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
                                          const PathDemand& demand, TimePoint now) const {
-  if (purpose == CheckPurpose::kRenewal) return ControlClass::kRenewal;
-  if (purpose == CheckPurpose::kUrgent)
-    return demand.has_voice ? ControlClass::kRecovery : ControlClass::kRenewal;
+  if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
   // A link with room finds the paths of a new or talking connection at once.
   const bool is_hurried = demand.has_voice || challenge_count_ < kInitialChallengeCount;
-  if (is_hurried && now >= path.get_spare_time()) return ControlClass::kRecovery;
+  if (is_hurried && now >= path.get_spare_time()) return ControlClass::kUrgent;
   return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 
@@ -203,7 +199,7 @@ void PathChecker::search_for_voice(TimePoint now) {
     if (link->is_silent() && has_heard_link && search_round_count_ % kSilentLinkSearchPeriod != 1)
       continue;
     if (search_round_count_ % 2 == 1 && link->reaches_pool() &&
- sender_.reserve_control(*link, ControlClass::kRecovery, now) <= now) {
+ sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now) {
  request_challenge(*link, now);
 }
     // Later rounds alternate, because the peer has probably lost all its links and will announce
@@ -211,7 +207,7 @@ void PathChecker::search_for_voice(TimePoint now) {
     if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
     for (const bool is_relayed : {true, false}) {
       Path* path = select_search_path(*link, is_relayed, now);
-      if (path != nullptr && sender_.reserve_control(*link, ControlClass::kRecovery, now) <= now)
+      if (path != nullptr && sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now)
         send_challenge(*path, /*is_urgent=*/true, now);
     }
   }
@@ -269,8 +265,8 @@ void PathChecker::send_challenge(Path& path, bool is_urgent, TimePoint now) {
   challenges_.attach_challenge(path, payload, now);
   // An unproven direct path would probably lose the state.
   // A routine check leaves the candidates until the link has room.
-  const bool is_routine = !is_urgent && !selector_.is_recovering() && KNOB(NOCAND, 1) > 0;
-  if (is_routine && now < path.local->budget.get_restart_time() + KNOB_MS(SETTLE, 3000)) {
+  const bool is_routine = !is_urgent && !selector_.is_recovering();
+  if (is_routine && now < path.local->budget.get_settled_time()) {
     announcer_.attach_call_list(payload);
   } else if (path.is_relayed() || path.was_answered() || !path.local->reaches_pool()) {
     announcer_.attach_state(payload, now);

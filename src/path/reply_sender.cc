@@ -103,9 +103,17 @@ void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payl
     }
     reply.responses.push_back({*payload.challenge});
   }
-  if (reply.responses.empty() && !reply.feedback && !reply.acknowledgement &&
+  // Every packet repeats the peer's state until the first acknowledgement has arrived.
+  const bool is_acknowledgement_due =
+      reply.acknowledgement && (reply.acknowledgement != acknowledgement_ ||
+                                now - acknowledgement_time_ >= kMinRepeatSpacing);
+  if (reply.responses.empty() && !reply.feedback && !is_acknowledgement_due &&
       !payload.requests_challenge) {
     return;
+  }
+  if (reply.acknowledgement) {
+    acknowledgement_ = *reply.acknowledgement;
+    acknowledgement_time_ = now;
   }
 
   Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);

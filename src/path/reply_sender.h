@@ -61,6 +61,8 @@ class ReplySender {
   TimePoint repeat_time_ = kDistantPast;
   std::vector<DeferredResponse> deferred_responses_;
   Arrival deferred_arrival_;
+  StateAcknowledgement acknowledgement_;  ///< The last one that was sent.
+  TimePoint acknowledgement_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

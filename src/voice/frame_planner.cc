@@ -42,8 +42,8 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
     if (!shares_queue && !is_spared && can_meet_deadline(*standby, time_left, now))
       paths.push_back(standby);
   }
-  // The estimate is a round trip old, and the queue may have drained since.
-  if (paths.empty() && is_queued) paths.push_back(active);
+  // A frame that a queue will make late only lengthens it. A few still go, to show its end.
+  if (paths.empty() && is_queued && now - send_time_ >= KNOB_MS(PROBE, 50)) paths.push_back(active);
   return paths;
 }
 
@@ -53,6 +53,7 @@ FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallb
   Result result{.paths = select_paths(time_left, is_recovering, now)};
   PathSelector::Paths& paths = result.paths;
   if (paths.empty()) return result;
+  send_time_ = now;
   const Path& primary = *paths.front();
   const bool is_confirmed = now - primary.answered_send_time <=
                             primary.estimate.get_reply_timeout() + kMaxFeedbackInterval;

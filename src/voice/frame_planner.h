@@ -39,6 +39,7 @@ class FramePlanner {
 
   const PathSelector& selector_;
   const Tuning& tuning_;
+  TimePoint send_time_ = kDistantPast;  ///< Of the last frame that got a path.
   VoicePhase phase_ = VoicePhase::kSteady;
   std::uint32_t phase_frame_count_ = 0;
   std::uint32_t frames_since_request_ = 0;

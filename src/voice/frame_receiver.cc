@@ -140,7 +140,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
       paths_.probe_link(selector.get_standbys().front()->local->get_id(), now);
   }
   for (Path* path : select_report_paths(now)) {
-    if (paths_.get_sender().reserve_control(*path->local, ControlClass::kRecovery, now) > now) continue;
+    if (paths_.get_sender().reserve_control(*path->local, ControlClass::kUrgent, now) > now) continue;
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
     paths_.get_sender().send_realtime(*path, payload, now);
   }

@@ -156,6 +156,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
 
 void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint now) {
   Path& active = *paths_.get_selector().get_active();
+  if (active.has_lease(now) && active.estimate.has_queue() && active.estimate.get_base_delay() <= get_time_left(frame, now)) return;
   paths_.request_check(active, now);
   if (!active.is_healthy(now) || frame.submit_time + kMinFrameDeadline / 2 < now) return;
   const std::uint32_t frame_count = ++calls_.find_call(frame.call)->infeasible_frame_count;
@@ -225,6 +226,8 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
          .age = std::chrono::round<TimestampTicks>(now - frame->submit_time),
          .payload = is_fallback ? ByteView(frame->fallback_payload) : frame->payload,
          .is_fallback = is_fallback});
+    // The peer must not take the frames that a queue keeps back for a failure.
+    payload.frames.back().ends_talkspurt |= KNOB(PROBE, 50) > 0 && !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) && frame == transmission.frames.back();
     payload.precedes_pair |= frame->precedes_pair && frame == transmission.frames.back();
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }

@@ -140,9 +140,10 @@ void plan_steady(const FrameConditions& conditions, const Tuning& tuning, FrameP
     plan.repeats_previous = true;
   }
   const bool has_other_radio = conditions.standby_count > 0 && conditions.paths[1].is_independent;
-  const std::uint32_t period = can_retransmit && has_other_radio && primary.has_spare_budget
+  std::uint32_t period = can_retransmit && has_other_radio && primary.has_spare_budget
                                    ? kFastFeedbackPeriod
                                    : get_slow_feedback_period(rtt);
+  if (!primary.has_spare_budget && conditions.standby_count > 0 && plan.copies.size() == 1 && KNOB(FB6, 1) > 0) period = kMaxFeedbackPeriod;
   plan.copies.front().requests_feedback = conditions.frames_since_request + 1 >= period;
 }
 
@@ -166,7 +167,7 @@ FramePlan schedule_frame(const FrameConditions& conditions, const Tuning& tuning
 }
 
 bool can_pair_frames(const PathSnapshot& path, Duration time_left, Duration interval) {
-  return path.unloaded_delay + interval + KNOB_MS(PAIRM, 5) <= time_left;
+  return path.unloaded_delay + interval + (path.is_full ? KNOB_MS(PAIRF, 5) : KNOB_MS(PAIRM, 5)) <= time_left;
 }
 
 }  // namespace roamlink

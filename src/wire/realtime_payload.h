@@ -75,6 +75,8 @@ struct VoiceFrame {
 struct StateAcknowledgement {
   std::uint32_t candidate_version = 0;
   std::uint32_t call_version = 0;
+
+  friend bool operator==(const StateAcknowledgement&, const StateAcknowledgement&) = default;
 };
 
 /// The plaintext of a packet in PacketSpace::kRealtime. Views point into the packet.
