@@ -61,3 +61,8 @@ and recovers the other claim; their updates then meet the same rule.
 Storing those 8 bytes took the storm benchmark's log past its rewrite threshold, which cost 10 to 15% of
 CPU per update. The disk now has the claim without them. After a restart it conflicts with both
 claimants, and they claim the next generation.
+
+Version ranges, message lengths, smaller datagrams and port probes still added about 3%. Prefetching the
+hash tables' slots before decryption, and for a whole datagram or page, recovers that. Medians of five
+concurrent storm runs on a loaded machine, in microseconds per update: 39.0 before these changes, 41.7
+without the prefetches, 38.5 with them. Single runs ranged from 33 to 69.

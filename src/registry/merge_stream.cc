@@ -33,6 +33,8 @@ MergeStream::MergeStream(ReplicaContext& context, ServerId peer, TimePoint now)
 void MergeStream::handle_page(const replication::ListPage& page, TimePoint now) {
   if (phase_ != Phase::kListing || page.request_id != round_id_) return;
   if (detect_restart(page.start_id)) return start_round(now);
+  for (const replication::ListEntry& entry : page.entries)
+    context_.table.prefetch_index(entry.device);
   for (const replication::ListEntry& entry : page.entries) {
     if (!context_.table.merge_listed_version(entry, now)) missing_records_.push_back(entry);
   }

@@ -35,6 +35,8 @@ class RecentDevices {
   /// Precondition: the request is authentic.
   [[nodiscard]] Verdict record_request(const DeviceContact& contact, AeadNonce nonce,
                                        const RegistryRequest& request, TimePoint now);
+  /// Starts to load the index of `serial` into the CPU cache.
+  void prefetch_index(std::uint32_t serial) const { devices_.prefetch(serial); }
   /// Returns null if the device was forgotten.
   [[nodiscard]] const DeviceContact* find_contact(std::uint32_t serial) const;
   /// Returns the serials in ascending order.

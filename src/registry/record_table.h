@@ -76,6 +76,8 @@ class RecordTable {
   /// Recomputes the placements under a new map, and drops the records that moved away.
   void update_placements();
 
+  /// Starts to load the index of `device` into the CPU cache.
+  void prefetch_index(DeviceId device) const { indices_.prefetch(device); }
   [[nodiscard]] const RecordEntry* find_entry(DeviceId device) const;
   /// Returns 0 if the table has no record of `device`.
   [[nodiscard]] std::uint64_t get_version(DeviceId device) const;

@@ -66,6 +66,11 @@ class RegistryServer::Implementation {
     if (auto map = map_exchange_.handle_datagram(route, *header, messages_, now)) {
       adopt_pool_map(std::move(map), now);
     }
+    for (const ReplicationMessage& message : messages_) {
+      if (const auto* forward = std::get_if<replication::Forward>(&message)) {
+        table_.prefetch_index(forward->record.device);
+      }
+    }
     // Votes and merges count only within one epoch.
     const bool is_from_peer =
         header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender) && log_.is_loaded();

@@ -61,6 +61,9 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
                                            AeadNonce nonce, MutableByteView datagram,
                                            TimePoint now) {
   DropCounters& drops = context_.counters.dropped_datagrams;
+  // These cache misses overlap with the cryptography.
+  devices_.prefetch_index(header.serial);
+  context_.table.prefetch_index(header.device);
   const DeviceContact contact{header.serial, header.device, route, nonce.counter};
   const Requester requester = replies_.make_requester(contact);
   const std::optional<ByteView> plaintext =
