@@ -25,10 +25,10 @@ void AudioEngine::start() {
   }
 }
 
-void AudioEngine::add_frame(CallId call, Duration deadline, EncodedFrame frame) {
+void AudioEngine::add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame) {
   if (sink_) {
     const std::scoped_lock lock(mutex_);
-    buffers_.try_emplace(call, deadline).first->second.add_frame(std::move(frame));
+    buffers_.try_emplace(speaker, deadline).first->second.add_frame(std::move(frame));
   }
 }
 

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <thread>
+#include <utility>
 
 #include "audio/audio_stream.h"
 #include "audio/playout_buffer.h"
@@ -16,6 +18,9 @@ namespace roamlink {
 /// its own thread, so a slow sink never delays the source. Thread-safe.
 class AudioEngine {
  public:
+  /// A call and, in a group call, the name of a member.
+  using Speaker = std::pair<CallId, std::string>;
+
   /// Called on the engine's threads.
   struct Callbacks {
     std::function<void(ByteView packet, const CapturedFrame& frame)> send_packet;
@@ -31,7 +36,7 @@ class AudioEngine {
   void start();
   /// Applies from the next frame that is encoded.
   void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
-  void add_frame(CallId call, Duration deadline, EncodedFrame frame);
+  void add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame);
   /// Returns at once. Frames that were already added are still played; the destructor waits for
   /// that, for about one deadline.
   void request_stop();
@@ -47,7 +52,7 @@ class AudioEngine {
   Callbacks callbacks_;
   std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
   std::mutex mutex_;
-  std::map<CallId, PlayoutBuffer> buffers_;  // Guarded by `mutex_`.
+  std::map<Speaker, PlayoutBuffer> buffers_;  // Guarded by `mutex_`.
   std::jthread capture_thread_;
   std::jthread playback_thread_;
 };

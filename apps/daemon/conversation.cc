@@ -1,5 +1,6 @@
 #include "daemon/conversation.h"
 
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr std::string_view kOpusLabel = "opus";
 constexpr std::string_view kBridgeLabel = "udp-bridge";
+constexpr std::string_view kHeldMessage = "No path to {}; holding the call for 30 s";
+constexpr std::string_view kResumedMessage = "Call with {} resumed";
 /// After the input ends, the call lasts two deadlines and this margin, so that an echo of the last
 /// frame still arrives.
 constexpr std::chrono::milliseconds kInputEndMargin{200};
@@ -126,14 +129,24 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
 
 void Conversation::open_calls() {
   options_.call.label = options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel;
-  for (const std::string& peer : options_.peers) {
-    const Result<Call> call = context_.endpoint.open_call(peer, options_.call);
-    if (!call) {
-      handle_media_error(call.error());
-      return;
-    }
-    members_[call->get_id()] = {
-        .peer = peer, .deadline = options_.call.deadline, .is_outgoing = true};
+  if (!is_outgoing()) {
+    return;
+  }
+  const std::vector<std::string>& peers = options_.peers;
+  const bool is_group = peers.size() > 1;
+  const Result<CallId> call =
+      is_group ? context_.endpoint.open_group_call(peers, options_.call).map(&Call::get_id)
+               : context_.endpoint.open_call(peers.front(), options_.call).map(&Call::get_id);
+  if (!call) {
+    handle_media_error(call.error());
+    return;
+  }
+  Member& member = members_[*call] = {.peer = absl::StrJoin(peers, ", "),
+                                      .deadline = options_.call.deadline,
+                                      .is_outgoing = true,
+                                      .is_group = is_group};
+  for (const std::string& peer : std::span(peers).first(is_group ? peers.size() : 0)) {
+    member.group_states[peer] = MemberState::kConnecting;
   }
 }
 
@@ -148,9 +161,14 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   members_[call.call] = {.peer = call.peer,
                          .label = call.options.label,
                          .deadline = call.options.deadline,
-                         .is_connected = true};
+                         .is_connected = true,
+                         .is_group = call.is_group};
+  if (call.is_group) {
+    members_[call.call].group_states[call.peer] = MemberState::kConnected;
+  }
   Json event = make_call_event("incoming_call", call.call, "Answered a call from {}");
   event["label"] = call.options.label;
+  event["is_group"] = call.is_group;
   event["priority"] = to_string(call.options.priority);
   report_event(event);
   handle_connection();
@@ -200,24 +218,30 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     const Member& member = members_.at(event.call);
     media_->deliver_frame(event.call, member.deadline, *frame);
     if (context_.trace != nullptr) {
-      context_.trace->record_frame(member.peer, frame->age, member.deadline, read_clock());
+      context_.trace->record_frame(member.is_group ? frame->speaker : member.peer, frame->age,
+                                   member.deadline, read_clock());
     }
   }
 }
 
 void Conversation::handle_event(const CallConnectedEvent& event) {
   members_.at(event.call).is_connected = true;
-  report_event(make_call_event("call_connected", event.call, "Connected to {}"));
+  if (!members_.at(event.call).is_group) {
+    report_event(make_call_event("call_connected", event.call, "Connected to {}"));
+  }
   handle_connection();
 }
 
 void Conversation::handle_event(const CallHeldEvent& event) {
-  report_event(
-      make_call_event("call_held", event.call, "No path to {}; holding the call for 30 s"));
+  if (!members_.at(event.call).is_group) {
+    report_event(make_call_event("call_held", event.call, kHeldMessage));
+  }
 }
 
 void Conversation::handle_event(const CallResumedEvent& event) {
-  report_event(make_call_event("call_resumed", event.call, "Call with {} resumed"));
+  if (!members_.at(event.call).is_group) {
+    report_event(make_call_event("call_resumed", event.call, kResumedMessage));
+  }
 }
 
 void Conversation::handle_event(const DeadlineUnreachableEvent& event) {
@@ -253,21 +277,68 @@ void Conversation::handle_event(const ReceptionReportEvent& event) {
   report_event(record);
 }
 
+void Conversation::handle_event(const GroupMemberEvent& event) {
+  Member& group = members_.at(event.call);
+  const auto& [peer, state, reason, can_hear] = event.member;
+  if (!group.is_outgoing && peer != group.peer) {
+    Json record = make_call_event("group_member", event.call,
+                                  fmt::format("Member {{}}: {}", to_string(state)), peer);
+    record["state"] = to_string(state);
+    record["can_hear"] = can_hear;
+    report_event(record);
+    return;
+  }
+  if (reason) {
+    if (group.group_states.erase(peer) == 0) {
+      return;
+    }
+    report_closure(event.call, peer, *reason, group.group_states.empty() && members_.size() == 1);
+    if (group.group_states.empty()) {
+      context_.endpoint.get_call(event.call).close();
+    }
+    return;
+  }
+  if (state == MemberState::kConnecting) {
+    return;
+  }
+  const MemberState previous = std::exchange(group.group_states[peer], state);
+  if (previous == MemberState::kConnecting) {
+    report_event(make_call_event("call_connected", event.call, "Connected to {}", peer));
+  } else if (state != previous) {
+    report_event(state == MemberState::kHeld
+                     ? make_call_event("call_held", event.call, kHeldMessage, peer)
+                     : make_call_event("call_resumed", event.call, kResumedMessage, peer));
+  }
+}
+
 void Conversation::handle_event(const CallClosedEvent& event) {
-  const bool is_closed_unanswered =
-      event.reason == CloseReason::kPeerClose && !members_.at(event.call).is_connected;
-  const CloseReason reason = is_closed_unanswered ? CloseReason::kDeclined : event.reason;
-  Json record = make_call_event("call_closed", event.call, describe_close_reason(reason));
+  const Member& member = members_.at(event.call);
+  const bool is_last = members_.size() == 1;
+  for (const auto& [peer, state] : member.group_states) {
+    report_closure(event.call, peer, event.reason,
+                   is_last && peer == member.group_states.rbegin()->first);
+  }
+  if (!member.is_group) {
+    const bool is_unanswered = event.reason == CloseReason::kPeerClose && !member.is_connected;
+    report_closure(event.call, member.peer, is_unanswered ? CloseReason::kDeclined : event.reason,
+                   is_last);
+  }
   members_.erase(event.call);
+}
+
+void Conversation::report_closure(CallId call, const std::string& peer, CloseReason reason,
+                                  bool is_last) const {
+  Json record = make_call_event("call_closed", call, describe_close_reason(reason), peer);
   record["reason"] = to_string(reason);
   record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;
-  record["is_last"] = members_.empty();
+  record["is_last"] = is_last;
   report_event(record);
 }
 
 bool Conversation::has_outgoing_call(const std::string& peer) const {
   return std::ranges::any_of(members_, [&](const auto& entry) {
-    return entry.second.is_outgoing && entry.second.peer == peer;
+    return entry.second.is_outgoing &&
+           (entry.second.peer == peer || entry.second.group_states.contains(peer));
   });
 }
 
@@ -325,9 +396,11 @@ void Conversation::report_event(const Json& event) const {
   }
 }
 
-Json Conversation::make_call_event(std::string_view name, CallId call,
-                                   std::string_view message) const {
-  const std::string& peer = members_.at(call).peer;
+Json Conversation::make_call_event(std::string_view name, CallId call, std::string_view message,
+                                   std::string peer) const {
+  if (peer.empty()) {
+    peer = members_.at(call).peer;
+  }
   return {{"event", name},
           {"peer", peer},
           {"call", call},

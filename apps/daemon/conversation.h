@@ -52,6 +52,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void handle_event(const TargetBitrateEvent& event);
   void handle_event(const TalkspurtRefusedEvent& event);
   void handle_event(const ReceptionReportEvent& event);
+  void handle_event(const GroupMemberEvent& event);
   void handle_event(const CallClosedEvent& event);
 
   [[nodiscard]] bool has_call(CallId call) const { return members_.contains(call); }
@@ -69,6 +70,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     Duration deadline{};
     bool is_outgoing = false;
     bool is_connected = false;
+    bool is_group = false;
+    /// Of a group call: the devices whose `call_closed` is still to come, with their last state.
+    std::map<std::string, MemberState> group_states;
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
@@ -84,10 +88,11 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void open_calls();
   void start_media();
   void handle_connection();
+  void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last) const;
   void report_event(const Json& event) const;
-  /// `message` has one placeholder for the peer's name.
-  [[nodiscard]] Json make_call_event(std::string_view name, CallId call,
-                                     std::string_view message) const;
+  /// `message` has one placeholder for the peer's name, which is `peer` unless that is empty.
+  [[nodiscard]] Json make_call_event(std::string_view name, CallId call, std::string_view message,
+                                     std::string peer = {}) const;
 
   DaemonContext context_;
   ConversationOptions options_;

@@ -40,7 +40,7 @@ class AudioMedia final : public Media {
   }
 
   void deliver_frame(CallId call, Duration deadline, const Frame& frame) override {
-    engine_.add_frame(call, deadline,
+    engine_.add_frame({call, frame.speaker}, deadline,
                       {.sequence = frame.sequence,
                        .submit_time = std::chrono::steady_clock::now() - frame.age,
                        .packet = frame.payload});

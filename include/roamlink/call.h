@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "roamlink/call_types.h"
 #include "roamlink/error.h"
@@ -20,6 +21,8 @@ struct Frame {
   Bytes payload;
   /// `payload` is the sender's `FrameOptions::fallback_payload`.
   bool is_fallback = false;
+  /// The member that sent the frame of a group call, else empty.
+  std::string speaker;
 };
 
 /// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it
@@ -48,10 +51,12 @@ class Call {
   /// closed, and fails with kInvalidArgument if this device opened it.
   Result<void> decline() const;
 
- private:
+ protected:
   friend class Endpoint;
   Call(std::shared_ptr<EndpointDriver> driver, CallId id) : driver_(std::move(driver)), id_(id) {}
+  [[nodiscard]] EndpointDriver& get_driver() const { return *driver_; }
 
+ private:
   std::shared_ptr<EndpointDriver> driver_;
   CallId id_;
 };

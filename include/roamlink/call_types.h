@@ -67,6 +67,8 @@ struct ReceivedFrame {
   ByteView payload;
   /// `payload` is the sender's `FrameOptions::fallback_payload`.
   bool is_fallback = false;
+  /// The member that sent the frame of a group call, else empty. Valid as long as `payload`.
+  std::string_view speaker;
 };
 
 struct CallStats {

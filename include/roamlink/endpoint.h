@@ -10,6 +10,7 @@
 #include "roamlink/call.h"
 #include "roamlink/endpoint_options.h"
 #include "roamlink/events.h"
+#include "roamlink/group_call.h"
 #include "roamlink/status.h"
 #include "roamlink/transfer.h"
 
@@ -44,6 +45,11 @@ class Endpoint {
   [[nodiscard]] Result<Call> open_call(std::string_view peer, const CallOptions& options = {});
   /// Returns a handle of the call that an event names, such as an IncomingCallEvent.
   [[nodiscard]] Call get_call(CallId id) const { return {driver_, id}; }
+  /// Starts a call among this device and `members`, who are invited.
+  [[nodiscard]] Result<GroupCall> open_group_call(std::span<const std::string> members,
+                                                  const CallOptions& options = {});
+  /// Returns a handle of the group call that an event names.
+  [[nodiscard]] GroupCall get_group_call(CallId id) const { return {driver_, id}; }
 
   /// Sends a file, or creates an empty directory if `path` is one. If a stored transfer has the
   /// same peer, path and name, resumes that one and repeats its TransferStartedEvent.

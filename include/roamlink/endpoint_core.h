@@ -2,7 +2,10 @@
 
 #include <memory>
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "roamlink/call_types.h"
 #include "roamlink/environment.h"
@@ -75,6 +78,13 @@ class EndpointCore {
   /// See Call::decline.
   Result<void> decline_call(CallId call, TimePoint now);
   [[nodiscard]] Result<CallStats> get_call_stats(CallId call) const;
+
+  /// See GroupCall. The methods above also take the id of a group call.
+  [[nodiscard]] Result<CallId> open_group_call(std::span<const std::string> members,
+                                               const CallOptions& options, TimePoint now);
+  Result<void> add_member(CallId call, std::string_view peer, TimePoint now);
+  Result<void> remove_member(CallId call, std::string_view peer, TimePoint now);
+  [[nodiscard]] Result<std::vector<MemberStatus>> list_members(CallId call) const;
 
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);
   /// Sends one IP packet of `packet_size` bytes through a relay back to `link`. LinkStatus tells

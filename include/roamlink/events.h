@@ -7,6 +7,7 @@
 
 #include "roamlink/call_types.h"
 #include "roamlink/error.h"
+#include "roamlink/group_types.h"
 #include "roamlink/status.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/types.h"
@@ -23,6 +24,7 @@ struct IncomingCallEvent {
   CallId call{};
   std::string peer;
   CallOptions options;
+  bool is_group = false;  ///< `call` is a group call, and `peer` is its owner.
 };
 
 /// The peer knows of a call that this device opened, and a path has a lease.
@@ -69,6 +71,12 @@ struct ReceptionReportEvent {
   double on_time_ratio = 1;  ///< Over about the last second of talk.
 };
 
+/// A group call has a new member, or a member's status has changed.
+struct GroupMemberEvent {
+  CallId call{};
+  MemberStatus member;
+};
+
 /// The last event of a call.
 struct CallClosedEvent {
   CallId call{};
@@ -92,6 +100,6 @@ struct LookupCompletedEvent {
 using Event = std::variant<RegisteredEvent, IncomingCallEvent, CallConnectedEvent, FrameReadyEvent,
                            CallHeldEvent, CallResumedEvent, DeadlineUnreachableEvent,
                            CallClosedEvent, LookupCompletedEvent, TransferEvent, TargetBitrateEvent,
-                           TalkspurtRefusedEvent, ReceptionReportEvent>;
+                           TalkspurtRefusedEvent, ReceptionReportEvent, GroupMemberEvent>;
 
 }  // namespace roamlink

@@ -20,6 +20,7 @@ extern "C" {
 #endif
 
 #define ROAMLINK_MAX_FRAME_SIZE 960
+#define ROAMLINK_MAX_NAME_SIZE 63
 /* Any negative timeout has no limit. */
 #define ROAMLINK_NO_TIMEOUT (-1)
 
@@ -145,7 +146,8 @@ typedef struct roamlink_frame {
   int64_t age_us;    /* The estimated time since the peer submitted the frame. */
   size_t size;
   uint8_t payload[ROAMLINK_MAX_FRAME_SIZE];
-  bool is_fallback; /* `payload` is the sender's `fallback_payload`. */
+  bool is_fallback;                         /* `payload` is the sender's `fallback_payload`. */
+  char speaker[ROAMLINK_MAX_NAME_SIZE + 1]; /* The sender in a group call, else empty. */
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {
@@ -212,6 +214,29 @@ roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call);
 /* Ends an incoming call with the reason "declined" at both ends. Fails for an outgoing call. */
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call);
 
+/* Group calls. The functions of calls take them too. See roamlink/group_call.h. */
+
+/* Starts a call among this device and up to 63 `members`, who are invited. */
+roamlink_status roamlink_open_group_call(roamlink_endpoint* endpoint, const char* const* members,
+                                         size_t member_count, const roamlink_call_options* options,
+                                         uint64_t* call);
+roamlink_status roamlink_add_member(roamlink_endpoint* endpoint, uint64_t call, const char* peer);
+roamlink_status roamlink_remove_member(roamlink_endpoint* endpoint, uint64_t call,
+                                       const char* peer);
+
+typedef struct roamlink_member {
+  const char* name;
+  const char* state;  /* "connecting", "connected", "held", "disconnected" or "left". */
+  const char* reason; /* For the last two states, else empty. */
+  bool can_hear;
+} roamlink_member;
+
+/* Calls `visit` on this thread for each other member. Its argument is valid only during the call.
+ */
+roamlink_status roamlink_list_members(roamlink_endpoint* endpoint, uint64_t call,
+                                      void (*visit)(void* context, const roamlink_member* member),
+                                      void* context);
+
 /* Transfers */
 
 /* Sends a file, or resumes the stored transfer with the same peer, path and name. `name` is the
@@ -260,7 +285,7 @@ roamlink_status roamlink_list_transfers(roamlink_endpoint* endpoint,
 typedef enum roamlink_event_type {
   ROAMLINK_EVENT_REGISTERED = 1,            /* version */
   ROAMLINK_EVENT_INCOMING_CALL = 2,         /* call, peer, label, deadline_us, priority,
-                                               min_bitrate, max_bitrate */
+                                               min_bitrate, max_bitrate, is_group */
   ROAMLINK_EVENT_CALL_CONNECTED = 3,        /* call */
   ROAMLINK_EVENT_FRAME_READY = 4,           /* call; receive frames until none is left */
   ROAMLINK_EVENT_CALL_HELD = 5,             /* call */
@@ -281,7 +306,8 @@ typedef enum roamlink_event_type {
   ROAMLINK_EVENT_STREAM_DATA = 19,          /* transfer, offset_bytes, data, data_size, is_end */
   ROAMLINK_EVENT_TARGET_BITRATE = 20,       /* call, bitrate */
   ROAMLINK_EVENT_TALKSPURT_REFUSED = 21,    /* call */
-  ROAMLINK_EVENT_RECEPTION_REPORT = 22      /* call, on_time_ratio */
+  ROAMLINK_EVENT_RECEPTION_REPORT = 22,     /* call, on_time_ratio */
+  ROAMLINK_EVENT_GROUP_MEMBER = 23          /* call, peer, state, reason, can_hear */
 } roamlink_event_type;
 
 /* An array element, so it never grows. */
@@ -321,6 +347,9 @@ typedef struct roamlink_event {
   uint32_t bitrate; /* In bit/s, as are the next two. */
   uint32_t min_bitrate;
   uint32_t max_bitrate;
+  bool is_group;
+  bool can_hear;
+  const char* state; /* As in roamlink_member. */
 } roamlink_event;
 
 /* Takes the oldest event, which the caller must free. Otherwise returns ROAMLINK_TIMEOUT, or

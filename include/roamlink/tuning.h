@@ -46,6 +46,9 @@ struct Tuning {
   /// Traffic that moves to a link starts at its minimum bitrate. Turn off only to measure its gain;
   /// see journal/link-budget.md.
   bool starts_low = true;
+  /// A group call sends one packet for all listeners, which the pool copies. Turn off only to
+  /// measure its gain; see journal/group-calls.md.
+  bool uses_fan_out = true;
   FileCongestionControl file_congestion_control = FileCongestionControl::kDelayTarget;
 };
 

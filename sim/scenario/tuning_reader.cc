@@ -11,6 +11,7 @@ void read_tuning(TableReader& reader, Tuning& tuning, InjectedDefects& defects) 
   reader.read("pairs_frames", tuning.pairs_frames);
   reader.read("refuses_talkspurts", tuning.refuses_talkspurts);
   reader.read("starts_low", tuning.starts_low);
+  reader.read("uses_fan_out", tuning.uses_fan_out);
   reader.read("checks_all_pairs", defects.checks_all_pairs);
   reader.read("waits_for_registry", defects.waits_for_registry);
   reader.read("skips_leases", defects.skips_leases);

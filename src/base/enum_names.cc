@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "roamlink/call_types.h"
+#include "roamlink/group_types.h"
 #include "roamlink/link.h"
 #include "roamlink/status.h"
 
@@ -16,6 +17,7 @@ constexpr std::array kCloseReasonNames{"local_close",      "peer_close",   "unkn
                                        "peer_unreachable", "hold_expired", "peer_restarted",
                                        "revoked",          "declined"};
 constexpr std::array kCallPriorityNames{"low", "normal", "high", "emergency"};
+constexpr std::array kMemberStateNames{"connecting", "connected", "held", "disconnected", "left"};
 
 template <typename Enum, std::size_t Size>
 std::optional<Enum> parse_name(const std::array<const char*, Size>& names, std::string_view text) {
@@ -41,6 +43,8 @@ std::string_view to_string(ConnectionState state) {
 std::string_view to_string(CloseReason reason) {
   return kCloseReasonNames.at(to_underlying(reason));
 }
+
+std::string_view to_string(MemberState state) { return kMemberStateNames.at(to_underlying(state)); }
 
 std::optional<LinkKind> parse_link_kind(std::string_view text) {
   return parse_name<LinkKind>(kLinkKindNames, text);

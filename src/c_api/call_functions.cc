@@ -53,6 +53,51 @@ roamlink_status roamlink_open_call_with_options(roamlink_endpoint* endpoint, con
   });
 }
 
+roamlink_status roamlink_open_group_call(roamlink_endpoint* endpoint, const char* const* members,
+                                         size_t member_count, const roamlink_call_options* options,
+                                         uint64_t* call) {
+  return use_endpoint(endpoint, [&](Endpoint& self) {
+    require_pointer(call, "call");
+    std::vector<std::string> names;
+    for (const char* member : require_array<const char*>(members, member_count, "members"))
+      names.emplace_back(require_pointer(member, "an element of members"));
+    return self.open_group_call(names, convert_call_options(require_struct(options, "options")))
+        .map([&](const Call& opened) { *call = to_underlying(opened.get_id()); });
+  });
+}
+
+roamlink_status roamlink_add_member(roamlink_endpoint* endpoint, uint64_t call, const char* peer) {
+  return use_endpoint(endpoint, [&](Endpoint& self) {
+    return self.get_group_call(CallId{call}).add_member(require_pointer(peer, "peer"));
+  });
+}
+
+roamlink_status roamlink_remove_member(roamlink_endpoint* endpoint, uint64_t call,
+                                       const char* peer) {
+  return use_endpoint(endpoint, [&](Endpoint& self) {
+    return self.get_group_call(CallId{call}).remove_member(require_pointer(peer, "peer"));
+  });
+}
+
+roamlink_status roamlink_list_members(roamlink_endpoint* endpoint, uint64_t call,
+                                      void (*visit)(void* context, const roamlink_member* member),
+                                      void* context) {
+  return use_endpoint(endpoint, [&](Endpoint& self) {
+    require_pointer(visit, "visit");
+    return self.get_group_call(CallId{call})
+        .list_members()
+        .map([&](const std::vector<MemberStatus>& members) {
+          for (const MemberStatus& member : members) {
+            const std::string state(to_string(member.state));
+            const std::string reason(member.reason ? to_string(*member.reason) : "");
+            const roamlink_member output{member.name.c_str(), state.c_str(), reason.c_str(),
+                                         member.can_hear};
+            visit(context, &output);
+          }
+        });
+  });
+}
+
 roamlink_status roamlink_get_target_bitrate(roamlink_endpoint* endpoint, uint64_t call,
                                             uint32_t* bitrate) {
   return use_call(endpoint, call, [&](const Call& self) {
@@ -95,7 +140,11 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
     output.age_us = to_microseconds(received->age);
     output.size = std::min(received->payload.size(), kMaxFrameSize);
     std::copy_n(received->payload.begin(), output.size, std::begin(output.payload));
-    if (output.struct_size >= sizeof(output)) output.is_fallback = received->is_fallback;
+    if (output.struct_size >= sizeof(output)) {
+      output.is_fallback = received->is_fallback;
+      std::ranges::fill(output.speaker, '\0');
+      received->speaker.copy(std::data(output.speaker), ROAMLINK_MAX_NAME_SIZE);
+    }
     return ROAMLINK_OK;
   });
 }

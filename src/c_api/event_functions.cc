@@ -38,7 +38,7 @@ constexpr auto kPlainEventType<TransferCompletedEvent> = ROAMLINK_EVENT_TRANSFER
 class OwnedEvent : public roamlink_event {
  public:
   explicit OwnedEvent(Event source) : roamlink_event{}, source_(std::move(source)) {
-    peer = label = name = path = reason = message = priority = "";
+    peer = label = name = path = reason = message = priority = state = "";
     assign_variant(source_);
   }
   OwnedEvent(const OwnedEvent&) = delete;
@@ -88,7 +88,15 @@ class OwnedEvent : public roamlink_event {
     priority = store_string(to_string(event.options.priority));
     min_bitrate = event.options.min_bitrate;
     max_bitrate = event.options.max_bitrate;
+    is_group = event.is_group;
     return ROAMLINK_EVENT_INCOMING_CALL;
+  }
+  roamlink_event_type assign_specific_members(const GroupMemberEvent& event) {
+    peer = event.member.name.c_str();
+    state = store_string(to_string(event.member.state));
+    if (event.member.reason) reason = store_string(to_string(*event.member.reason));
+    can_hear = event.member.can_hear;
+    return ROAMLINK_EVENT_GROUP_MEMBER;
   }
   roamlink_event_type assign_specific_members(const TargetBitrateEvent& event) {
     bitrate = event.bitrate;

@@ -57,12 +57,12 @@ Result<CallId> Connection::open_call(const CallOptions& options, TimePoint now) 
 }
 
 Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOptions options,
-                                    TimePoint now) {
+                                    TimePoint now, RandomSource* rank_source) {
   if (channel_) channel_->prefetch_state();
   frames_.drop_expired_frames(calls_, now);
   return frames_.validate_frame(payload, options).map([&] {
     const CallRate::Context context{call.id, call.entry.options, context_.events,
-                                    context_.paths.random};
+                                    rank_source != nullptr ? *rank_source : context_.paths.random};
     const float share = get_share(now);
     const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
     if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),
@@ -75,6 +75,11 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
     if (channel_) channel_->record_voice_activity(now);
     frames_.submit_frame(call, payload, options, now);
   });
+}
+
+void Connection::flush_call(CallState& call, TimePoint now) {
+  call.send_cadence.end_talkspurt();
+  if (channel_) channel_->send_frames(now);
 }
 
 float Connection::get_share(TimePoint now) const {

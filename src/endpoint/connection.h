@@ -60,8 +60,11 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] PeerStatus get_status(TimePoint now) const;
 
   [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
+  /// `rank_source`, if not null, replaces the random source that ranks a new talkspurt.
   [[nodiscard]] Result<void> send_frame(CallState& call, ByteView payload, FrameOptions options,
-                                        TimePoint now);
+                                        TimePoint now, RandomSource* rank_source = nullptr);
+  /// Ends the talkspurt of `call` and sends the frames that wait, before the call is closed.
+  void flush_call(CallState& call, TimePoint now);
   /// Returns the share of the budgets on the active path, or that of the minimum bitrate.
   [[nodiscard]] float get_share(TimePoint now) const;
   /// Sets whether transfers use the connection.

@@ -16,6 +16,20 @@ std::vector<Connection*> ConnectionTable::list_connections() const {
   return connections;
 }
 
+std::optional<OpenCall> ConnectionTable::find_call(CallId id) const {
+  Connection* connection = find_in(by_serial_, CallTable::get_table_serial(id));
+  CallState* call = connection == nullptr ? nullptr : connection->get_calls().find_call(id);
+  if (call == nullptr) return std::nullopt;
+  return OpenCall{*connection, *call};
+}
+
+void ConnectionTable::close_call(CallId id) {
+  if (const std::optional<OpenCall> open = find_call(id)) {
+    open->connection.get_calls().close_call(id, CloseReason::kLocalClose);
+    request_advance(open->connection);
+  }
+}
+
 Result<Connection*> ConnectionTable::ensure_connection(const ConnectionContext& context,
                                                        std::string_view peer_name) {
   Connection* connection = find_by_peer(compute_device_id(peer_name));

@@ -15,6 +15,11 @@ namespace roamlink {
 /// A dispatcher has a few thousand peers.
 inline constexpr std::size_t kMaxConnectionCount = 16384;
 
+struct OpenCall {
+  Connection& connection;
+  CallState& call;
+};
+
 /// Owns the connections of one Endpoint, finds them by each of their keys, and advances those that
 /// have input or a due timer. Its cost per packet does not grow with their number.
 class ConnectionTable {
@@ -32,9 +37,9 @@ class ConnectionTable {
   [[nodiscard]] Connection* find_by_reset_token(const ResetToken& token) const {
     return find_in(by_reset_token_, token);
   }
-  [[nodiscard]] Connection* find_by_call(CallId call) const {
-    return find_in(by_serial_, CallTable::get_table_serial(call));
-  }
+  [[nodiscard]] std::optional<OpenCall> find_call(CallId id) const;
+  /// Closes the call `id` with kLocalClose, if it is open.
+  void close_call(CallId id);
 
   /// Returns the connection to `peer_name`, creating it if necessary, and requests its advance.
   [[nodiscard]] Result<Connection*> ensure_connection(const ConnectionContext& context,

@@ -172,6 +172,12 @@ void Device::process_candidate_change(TimePoint now) {
       [&](Connection& connection) { connection.handle_candidate_change(change, now); });
 }
 
+void Device::advance_connections(TimePoint now) {
+  groups_.advance(now);
+  connections_.advance(now);
+  groups_.advance(now);
+}
+
 void Device::advance(TimePoint now) {
   directory_.advance(now);
   dispatcher_.advance(now);
@@ -179,7 +185,7 @@ void Device::advance(TimePoint now) {
   do {
     gateway_.advance(now);
     process_candidate_change(now);
-    connections_.advance(now);
+    advance_connections(now);
     publisher_.advance(now);
     transfers_.advance(now);
     if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {
@@ -189,7 +195,7 @@ void Device::advance(TimePoint now) {
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
     }
-    if (connections_.has_requests()) connections_.advance(now);
+    if (connections_.has_requests()) advance_connections(now);
   } while (process_directory_events(now));
 }
 
@@ -197,7 +203,8 @@ TimePoint Device::get_next_timeout() const {
   return std::min({directory_.get_next_timeout(), dispatcher_.get_next_timeout(),
                    links_.get_next_timeout(), connections_.get_next_timeout(),
                    publisher_.get_next_timeout(), transfers_.get_next_timeout(),
-                   gateway_.get_next_timeout()});
+                   gateway_.get_next_timeout(), groups_.get_next_timeout(),
+                   connections_.has_requests() ? kDistantPast : kNever});
 }
 
 std::optional<Event> Device::poll_event() {
@@ -205,10 +212,8 @@ std::optional<Event> Device::poll_event() {
   std::optional<Event> event = std::move(events_.front());
   events_.pop_front();
   if (const auto* ready = std::get_if<FrameReadyEvent>(&*event)) {
-    Connection* connection = connections_.find_by_call(ready->call);
-    CallState* call =
-        connection == nullptr ? nullptr : connection->get_calls().find_call(ready->call);
-    if (call != nullptr) call->has_frame_event = false;
+    if (const auto open = connections_.find_call(ready->call)) open->call.has_frame_event = false;
+    if (GroupSession* group = groups_.find_group(ready->call)) group->clear_frame_event();
   }
   return event;
 }

@@ -4,6 +4,7 @@
 
 #include "endpoint/candidate_publisher.h"
 #include "endpoint/datagram_dispatcher.h"
+#include "endpoint/group_table.h"
 #include "roamlink/endpoint_core.h"
 
 namespace roamlink {
@@ -16,6 +17,7 @@ class Device : private PeerConnector, private GatewayHost {
          const EndpointEnvironment& environment, const EndpointSettings& settings, TimePoint now);
 
   [[nodiscard]] ConnectionTable& get_connections() { return connections_; }
+  [[nodiscard]] GroupTable& get_groups() { return groups_; }
   [[nodiscard]] PeerDirectory& get_peers() { return peers_; }
   [[nodiscard]] MtuProber& get_mtu_prober() { return dispatcher_.get_mtu_prober(); }
   [[nodiscard]] TransferManager& get_transfers() { return transfers_; }
@@ -53,6 +55,7 @@ class Device : private PeerConnector, private GatewayHost {
   /// Returns whether the directory client had any event.
   bool process_directory_events(TimePoint now);
   void process_candidate_change(TimePoint now);
+  void advance_connections(TimePoint now);
   void close_revoked_connections(TimePoint now);
   template <typename Function>
   void update_connection(DeviceId peer, const Function& update);
@@ -64,6 +67,7 @@ class Device : private PeerConnector, private GatewayHost {
   HandshakeKeys keys_;
   DropCounters drops_;
   EventQueue events_;
+  EventQueue call_events_;  ///< They reach `events_` through `groups_`.
   CrewGateway gateway_;
   DirectoryClient directory_;
   LocalLinks links_{directory_};
@@ -72,9 +76,10 @@ class Device : private PeerConnector, private GatewayHost {
   PeerDirectory peers_;
   ConnectionTable connections_;
   TransferManager transfers_;
-  ConnectionContext context_{path_context_, keys_,   peers_, connections_,
-                             transfers_,    events_, drops_, gateway_};
+  ConnectionContext context_{path_context_, keys_,        peers_, connections_,
+                             transfers_,    call_events_, drops_, gateway_};
   DatagramDispatcher dispatcher_{context_};
+  GroupTable groups_{context_, events_};
   bool has_link_change_ = false;
   bool has_sessions_ = false;
   std::size_t connection_count_ = 0;

@@ -37,16 +37,51 @@ Result<Duration> normalize_deadline(Duration deadline) {
                   to_milliseconds(kMinFrameDeadline), to_milliseconds(kMaxFrameDeadline)));
 }
 
-struct OpenCall {
-  Connection& connection;
-  CallState& call;
-};
+/// Returns `options` as the peer learns them.
+Result<CallOptions> normalize_options(CallOptions options, const Certificate& certificate) {
+  if (options.label.size() > kMaxCallLabelSize) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("call label size {} exceeds the limit of {} bytes",
+                                  options.label.size(), kMaxCallLabelSize));
+  }
+  if (!has_valid_bitrates(options)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("min_bitrate {} and max_bitrate {} are not a range within {} to {} bit/s; set "
+                    "both to 0 for frames of a fixed size",
+                    options.min_bitrate, options.max_bitrate, kMinCallBitrate, kMaxCallBitrate));
+  }
+  if (options.priority == CallPriority::kEmergency && !certificate.allows_emergency) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "priority emergency needs a certificate that allows it; enroll this device "
+                      "with `roamlink fleet enroll --emergency`, or use priority high");
+  }
+  return normalize_deadline(options.deadline).map([&](Duration deadline) {
+    options.deadline = deadline;
+    return options;
+  });
+}
 
 Result<OpenCall> find_open_call(ConnectionTable& connections, CallId id) {
-  Connection* connection = connections.find_by_call(id);
-  CallState* call = connection == nullptr ? nullptr : connection->get_calls().find_call(id);
-  if (call == nullptr) return make_error(ErrorCode::kClosed, "the call is closed");
-  return OpenCall{*connection, *call};
+  const std::optional<OpenCall> open = connections.find_call(id);
+  // A call with a member belongs to its group.
+  if (!open || open->call.member) return make_error(ErrorCode::kClosed, "the call is closed");
+  return *open;
+}
+
+Result<GroupSession*> find_open_group(Device& device, CallId id) {
+  if (GroupSession* group = device.get_groups().find_group(id)) return group;
+  return find_open_call(device.get_connections(), id)
+      .and_then([id](const OpenCall& /*open*/) -> Result<GroupSession*> {
+        return make_error(ErrorCode::kInvalidArgument,
+                          fmt::format("call {} is not a group call", to_underlying(id)));
+      });
+}
+
+tl::unexpected<Error> make_decline_error(CallId call) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    fmt::format("call {} is outgoing; only an incoming call can be declined",
+                                to_underlying(call)));
 }
 
 }  // namespace
@@ -95,34 +130,45 @@ std::optional<Event> EndpointCore::poll_event() { return implementation_->poll_e
 
 Result<CallId> EndpointCore::open_call(std::string_view peer, const CallOptions& options,
                                        TimePoint now) {
-  if (options.label.size() > kMaxCallLabelSize) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      fmt::format("call label size {} exceeds the limit of {} bytes",
-                                  options.label.size(), kMaxCallLabelSize));
+  return normalize_options(options, implementation_->get_certificate())
+      .and_then([&](const CallOptions& normalized) {
+        return implementation_->ensure_connection(peer).and_then(
+            [&](Connection* connection) { return connection->open_call(normalized, now); });
+      });
+}
+
+Result<CallId> EndpointCore::open_group_call(std::span<const std::string> members,
+                                             const CallOptions& options, TimePoint now) {
+  for (const std::string& member : members) {
+    if (const Result<void> valid = implementation_->validate_peer_name(member); !valid)
+      return tl::unexpected(valid.error());
   }
-  if (!has_valid_bitrates(options)) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        fmt::format("min_bitrate {} and max_bitrate {} are not a range within {} to {} bit/s; set "
-                    "both to 0 for frames of a fixed size",
-                    options.min_bitrate, options.max_bitrate, kMinCallBitrate, kMaxCallBitrate));
-  }
-  if (options.priority == CallPriority::kEmergency &&
-      !implementation_->get_certificate().allows_emergency) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "priority emergency needs a certificate that allows it; enroll this device "
-                      "with `roamlink fleet enroll --emergency`, or use priority high");
-  }
-  return normalize_deadline(options.deadline).and_then([&](Duration deadline) {
-    CallOptions normalized = options;
-    normalized.deadline = deadline;
-    return implementation_->ensure_connection(peer).and_then(
-        [&](Connection* connection) { return connection->open_call(normalized, now); });
+  return normalize_options(options, implementation_->get_certificate())
+      .and_then([&](const CallOptions& normalized) {
+        return implementation_->get_groups().open_group(members, normalized, now);
+      });
+}
+
+Result<void> EndpointCore::add_member(CallId call, std::string_view peer, TimePoint now) {
+  return implementation_->validate_peer_name(peer)
+      .and_then([&] { return find_open_group(*implementation_, call); })
+      .and_then([&](GroupSession* group) { return group->add_member(peer, now); });
+}
+
+Result<void> EndpointCore::remove_member(CallId call, std::string_view peer, TimePoint /*now*/) {
+  return find_open_group(*implementation_, call).and_then([&](GroupSession* group) {
+    return group->remove_member(peer);
   });
+}
+
+Result<std::vector<MemberStatus>> EndpointCore::list_members(CallId call) const {
+  return find_open_group(*implementation_, call).map(&GroupSession::list_members);
 }
 
 Result<void> EndpointCore::send_frame(CallId call, ByteView payload, FrameOptions options,
                                       TimePoint now) {
+  if (GroupSession* group = implementation_->get_groups().find_group(call))
+    return group->send_frame(payload, options, now);
   ConnectionTable& connections = implementation_->get_connections();
   return find_open_call(connections, call).and_then([&](const OpenCall& open) {
     connections.request_advance(open.connection);
@@ -131,12 +177,16 @@ Result<void> EndpointCore::send_frame(CallId call, ByteView payload, FrameOption
 }
 
 std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint now) {
+  if (GroupSession* group = implementation_->get_groups().find_group(call))
+    return group->receive_frame(implementation_->received_payload, now);
   const Result<OpenCall> open = find_open_call(implementation_->get_connections(), call);
   if (!open) return std::nullopt;
   return open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
 }
 
 Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint now) const {
+  if (const GroupSession* group = implementation_->get_groups().find_group(call))
+    return group->get_target_bitrate(now);
   return find_open_call(implementation_->get_connections(), call).map([now](const OpenCall& open) {
     const CallOptions& options = open.call.entry.options;
     return allocate_bitrate(open.connection.get_share(now), options.min_bitrate,
@@ -146,7 +196,11 @@ Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint no
 
 Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, TimePoint /*now*/) {
   ConnectionTable& connections = implementation_->get_connections();
-  return normalize_deadline(deadline).and_then([&](Duration normalized) {
+  return normalize_deadline(deadline).and_then([&](Duration normalized) -> Result<void> {
+    if (GroupSession* group = implementation_->get_groups().find_group(call)) {
+      group->set_deadline(normalized);
+      return {};
+    }
     return find_open_call(connections, call).map([&](const OpenCall& open) {
       open.connection.get_calls().set_deadline(open.call, normalized);
       connections.request_advance(open.connection);
@@ -155,31 +209,33 @@ Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, Tim
 }
 
 void EndpointCore::close_call(CallId call, TimePoint now) {
+  if (GroupSession* group = implementation_->get_groups().find_group(call))
+    return group->close(CloseReason::kLocalClose, now);
   ConnectionTable& connections = implementation_->get_connections();
   const Result<OpenCall> open = find_open_call(connections, call);
   if (!open) return;
-  // Frames that were submitted but not sent yet go first.
-  open->call.send_cadence.end_talkspurt();
-  if (Channel* channel = open->connection.get_channel()) channel->send_frames(now);
-  open->connection.get_calls().close_call(call, CloseReason::kLocalClose);
-  connections.request_advance(open->connection);
+  open->connection.flush_call(open->call, now);
+  connections.close_call(call);
 }
 
-Result<void> EndpointCore::decline_call(CallId call, TimePoint /*now*/) {
+Result<void> EndpointCore::decline_call(CallId call, TimePoint now) {
+  if (GroupSession* group = implementation_->get_groups().find_group(call)) {
+    if (!group->get_definition().owner) return make_decline_error(call);
+    group->close(CloseReason::kDeclined, now);
+    return {};
+  }
   ConnectionTable& connections = implementation_->get_connections();
   const Result<OpenCall> open = find_open_call(connections, call);
   if (!open) return {};
-  if (open->call.is_outgoing) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      fmt::format("call {} is outgoing; only an incoming call can be declined",
-                                  to_underlying(call)));
-  }
+  if (open->call.is_outgoing) return make_decline_error(call);
   open->connection.get_calls().decline_call(open->call);
   connections.request_advance(open->connection);
   return {};
 }
 
 Result<CallStats> EndpointCore::get_call_stats(CallId call) const {
+  if (const GroupSession* group = implementation_->get_groups().find_group(call))
+    return group->get_stats();
   return find_open_call(implementation_->get_connections(), call).map([](const OpenCall& open) {
     return open.call.stats;
   });
@@ -209,6 +265,7 @@ std::optional<PeerStatus> EndpointCore::get_peer_status(std::string_view peer,
 }
 
 void EndpointCore::close_connections(TimePoint now) {
+  implementation_->get_groups().close_groups(now);
   ConnectionTable& connections = implementation_->get_connections();
   for (Connection* connection : connections.list_connections()) {
     connection->close(CloseReason::kLocalClose, now);

@@ -51,16 +51,22 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   CallState& call = *calls_.emplace_back(std::make_unique<CallState>());
   call.id = CallId{++last_call_id_};
   call.entry = entry;
+  if (entry.group) {
+    call.entry.group = GroupFields{entry.group->id, entry.group->is_invitation};
+    call.member = std::make_unique<MemberCall>(MemberCall{*entry.group});
+  }
   return call;
 }
 
-Result<CallId> CallTable::open_call(const CallOptions& options, TimePoint now) {
+Result<CallId> CallTable::open_call(const CallOptions& options, TimePoint now,
+                                    std::optional<GroupFields> group) {
   if (calls_.size() >= kMaxCallsPerPeer) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("{} calls with {} are open, which is the limit; close one first",
                                   calls_.size(), peer_name_));
   }
-  CallState& call = add_call({.number = allocate_number(), .options = options});
+  CallState& call =
+      add_call({.number = allocate_number(), .options = options, .group = std::move(group)});
   call.is_outgoing = true;
   call.close_time = now + kConnectTimeout;
   call.close_reason = CloseReason::kPeerUnreachable;
@@ -78,6 +84,23 @@ void CallTable::set_deadline(CallState& call, Duration deadline) {
   ++call.entry.revision;
   call.infeasible_frame_count = 0;
   has_changed_ = true;
+}
+
+void CallTable::set_group_fields(CallState& call, GroupFields fields) {
+  call.entry.group = std::move(fields);
+  has_changed_ = true;
+}
+
+void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) {
+  call.member->peer_fields = fields;
+  events_.emplace_back(GroupMemberEvent{call.id});
+  GroupFields& own_fields = *call.entry.group;
+  if (fields.acknowledged_number != own_fields.update_number || own_fields.update.empty()) return;
+  own_fields.update.clear();
+  // The last list may have had no room for the update of another group.
+  has_changed_ |= std::ranges::any_of(get_calls(), [](const CallState& other) {
+    return other.entry.group && !other.entry.group->update.empty();
+  });
 }
 
 void CallTable::close_call(CallId id, CloseReason reason) {
@@ -130,6 +153,7 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
     const std::uint32_t limit = call.is_outgoing ? list.peer_number_limit : list.own_number_limit;
     if (entry != list.calls.end()) {
       call.is_accepted = true;
+      if (call.member && entry->group) handle_group_fields(call, *entry->group);
       // Of two concurrent changes, the longer deadline wins at both ends.
       if (std::tie(entry->revision, entry->options.deadline) >
           std::tie(call.entry.revision, call.entry.options.deadline)) {
@@ -148,7 +172,8 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
     if (!is_new || calls_.size() >= kMaxCallsPerPeer) continue;
     CallState& call = add_call(entry);
     call.is_accepted = true;
-    events_.emplace_back(IncomingCallEvent{call.id, peer_name_, entry.options});
+    events_.emplace_back(
+        IncomingCallEvent{call.id, peer_name_, entry.options, entry.group.has_value()});
   }
   if (list.own_number_limit > peer_number_limit_) {
     peer_number_limit_ = list.own_number_limit;

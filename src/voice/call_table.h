@@ -10,6 +10,7 @@
 #include "voice/cadence.h"
 #include "voice/call_rate.h"
 #include "voice/event_queue.h"
+#include "voice/member_call.h"
 #include "voice/reorder_buffer.h"
 #include "wire/call_list.h"
 
@@ -30,6 +31,7 @@ struct CallState {
   TimePoint close_time = kNever;
   CloseReason close_reason{};
   CallStats stats;
+  std::unique_ptr<MemberCall> member;  ///< Null unless `entry.group` is set.
 
   Cadence send_cadence;
   std::uint64_t next_sequence = 0;
@@ -69,10 +71,12 @@ class CallTable {
   [[nodiscard]] CallState* find_call(CallNumber number) const;
 
   /// Precondition: `options` is valid.
-  [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
+  [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now,
+                                         std::optional<GroupFields> group = {});
   /// Lets the calls that are connecting wait until `time`.
   void extend_connect_timeouts(TimePoint time);
   void set_deadline(CallState& call, Duration deadline);
+  void set_group_fields(CallState& call, GroupFields fields);
   void close_call(CallId id, CloseReason reason);
   /// Closes `call` with kDeclined at both ends. Precondition: the peer opened `call`.
   void decline_call(const CallState& call);
@@ -95,6 +99,8 @@ class CallTable {
 
  private:
   CallState& add_call(const CallEntry& entry);
+  /// Stores `fields`, and raises a GroupMemberEvent with the id of `call` for its group.
+  void handle_group_fields(CallState& call, const GroupFields& fields);
   [[nodiscard]] CallNumber allocate_number();
   [[nodiscard]] bool is_own_number(CallNumber number) const {
     return (to_underlying(number) % 2 == 0) == opens_even_numbers_;

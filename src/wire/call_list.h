@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "roamlink/call_types.h"
+#include "wire/group_update.h"
 
 namespace roamlink {
 
@@ -17,6 +18,7 @@ struct CallEntry {
   /// Counts the changes of the deadline, which either end may make.
   std::uint32_t revision = 0;
   CallOptions options;
+  std::optional<GroupFields> group;
 };
 
 /// All calls that one end of a connection has open. A list replaces any list with a lower version.
@@ -33,6 +35,7 @@ struct CallList {
 /// Returns whether the bitrates of `options` are both 0, or a range within the limits.
 [[nodiscard]] bool has_valid_bitrates(const CallOptions& options);
 
+/// Omits the group updates that would make the list too large for a packet.
 [[nodiscard]] Bytes encode_call_list(const CallList& list);
 [[nodiscard]] std::optional<CallList> decode_call_list(ByteView encoded);
 

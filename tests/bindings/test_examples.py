@@ -51,3 +51,17 @@ def test_echo_device_receives_files_and_stops_on_interrupt(alice, bob, echo_devi
     assert (bob.receive_directory / "note.txt").read_text() == "water at the bridge"
     echo_device.send_signal(signal.SIGINT)
     echo_device.wait_for_success()
+
+
+def test_push_to_talk_reaches_the_whole_channel(alice, bob, carol):
+    command = [sys.executable, EXAMPLES_DIRECTORY / "push_to_talk.py"]
+    speaker, listener = (device.start_application(*command) for device in (bob, carol))
+    owner = alice.start_application(*command, "bob", "carol")
+    for name in ("alice", "carol"):
+        wait_until(lambda name=name: f"{name} can hear you" in speaker.read_stdout(), name)
+    speaker.write_stdin(b"pump is on\n")
+    for process in (owner, listener):
+        wait_until(lambda process=process: "bob: pump is on" in process.read_stdout(), "the frame")
+    owner.close_stdin()
+    for process in (owner, speaker, listener):
+        process.wait_for_success()

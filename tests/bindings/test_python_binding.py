@@ -262,3 +262,22 @@ def test_excluded_link_is_not_registered(alice, callee):
         candidates = wait_for_event(callee, events.LookupCompleted).candidates
     hosts = [entry.address.partition(":")[0] for entry in candidates if entry.kind == "host"]
     assert hosts == ["127.0.0.2"]
+
+
+def test_group_call_names_speakers_and_members(caller, callee):
+    with pytest.raises(roamlink.RoamlinkError, match="limit of 64"):
+        caller.open_group_call([f"phone{index}" for index in range(64)])
+    group = caller.open_group_call(["absent"], deadline_s=1)
+    group.add_member("bob")
+    group.remove_member("absent")
+    incoming = wait_for_event(callee, events.IncomingCall)
+    assert (incoming.peer, incoming.is_group) == ("alice", True)
+    joined = callee.get_group_call(incoming.call)
+
+    assert exchange_frame(joined, group, b"copy").speaker == "bob"
+    expected = [roamlink.Member("bob", "connected", "", can_hear=True)]
+    wait_until(lambda: group.list_members() == expected, "the member's status")
+    joined.close()
+    while (event := wait_for_event(caller, events.GroupMember)).reason != "peer_close":
+        pass
+    assert (event.peer, event.state, event.can_hear) == ("bob", "left", False)

@@ -148,3 +148,12 @@ def test_call_without_a_sound_card_warns_and_connects(alice, bob, monkeypatch):
     bob.start_up()
     call = alice.start_call("bob")
     assert "microphone 'default'" in call.get_events("warning")[0]["message"]
+
+
+def test_invited_members_hear_each_other(alice, bob, carol, tmp_path):
+    bob.start_up("--input", write_tone(tmp_path / "bob.wav", 400, 1), "--loop")
+    up = carol.start_up("--record-dir", tmp_path)
+    call = alice.run_command("call", "bob", "carol", "--silent", "--duration=4")
+    assert {event["peer"] for event in call.get_events("call_connected")} == {"bob", "carol"}
+    assert up.wait_for_event("incoming_call")["is_group"]
+    assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 1.5

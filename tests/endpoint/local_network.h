@@ -28,6 +28,7 @@ struct Delivery {
   std::uint64_t sequence = 0;
   TimePoint time;
   bool is_fallback = false;
+  std::string speaker;
 };
 
 struct Phone {

@@ -3,7 +3,7 @@
 from roamlink import events
 from roamlink._native import MAX_FRAME_SIZE, RoamlinkError, Status
 from roamlink.endpoint import Endpoint, Path, TransferStatus
-from roamlink.sessions import Call, CallStats, Frame, Transfer
+from roamlink.sessions import Call, CallStats, Frame, GroupCall, Member, Transfer
 
 __all__ = [
     "MAX_FRAME_SIZE",
@@ -11,6 +11,8 @@ __all__ = [
     "CallStats",
     "Endpoint",
     "Frame",
+    "GroupCall",
+    "Member",
     "Path",
     "RoamlinkError",
     "Status",

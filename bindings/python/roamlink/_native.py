@@ -11,6 +11,7 @@ from ctypes import (
     CFUNCTYPE,
     POINTER,
     c_bool,
+    c_char,
     c_char_p,
     c_double,
     c_int,
@@ -27,6 +28,7 @@ from typing import Any, TypeVar
 Record = TypeVar("Record")
 
 MAX_FRAME_SIZE = 960
+MAX_NAME_SIZE = 63
 MAX_WAIT_S = 0.2
 """Python handles signals only between native calls, so longer waits are split."""
 
@@ -114,6 +116,10 @@ Frame = _define_struct(
     size=c_size_t,
     payload=c_uint8 * MAX_FRAME_SIZE,
     is_fallback=c_bool,
+    speaker=c_char * (MAX_NAME_SIZE + 1),
+)
+Member = _define_struct(
+    "roamlink_member", **dict.fromkeys(["name", "state", "reason"], c_char_p), can_hear=c_bool
 )
 CallStats = _define_struct(
     "roamlink_call_stats",
@@ -169,6 +175,8 @@ Event = _define_struct(
     priority=c_char_p,
     on_time_ratio=c_double,
     **dict.fromkeys(["bitrate", "min_bitrate", "max_bitrate"], c_uint32),
+    **dict.fromkeys(["is_group", "can_hear"], c_bool),
+    state=c_char_p,
 )
 Visitor = CFUNCTYPE(None, c_void_p, c_void_p)
 
@@ -188,6 +196,10 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "get_call_stats": [c_uint64, POINTER(CallStats)],
     "close_call": [c_uint64],
     "decline_call": [c_uint64],
+    "open_group_call": [POINTER(c_char_p), c_size_t, POINTER(CallOptions), POINTER(c_uint64)],
+    "add_member": [c_uint64, c_char_p],
+    "remove_member": [c_uint64, c_char_p],
+    "list_members": [c_uint64, Visitor, c_void_p],
     "send_file": [c_char_p, c_char_p, c_char_p, POINTER(c_uint64)],
     "cancel_transfer": [c_uint64],
     "confirm_transfer": [c_uint64],
@@ -259,6 +271,18 @@ def convert_struct(struct: Any, record_type: type[Record], **members: object) ->
             value = getattr(struct, field.name)
             members[field.name] = os.fsdecode(value) if isinstance(value, bytes) else value
     return record_type(**members)
+
+
+def collect_records(
+    visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
+) -> list[Record]:
+    records: list[Record] = []
+
+    def append_record(_context: object, address: int) -> None:
+        records.append(convert_struct(struct_type.from_address(address), record_type))
+
+    visit_all(Visitor(append_record))
+    return records
 
 
 def wait_in_slices(wait: Callable[[int], bool], timeout_s: float | None) -> bool:

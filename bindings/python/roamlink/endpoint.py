@@ -11,9 +11,9 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 from roamlink import _native
-from roamlink._native import Record, check_unsigned, encode_text, library
+from roamlink._native import check_unsigned, encode_text, library
 from roamlink.events import Event, convert_event
-from roamlink.sessions import Call, Transfer
+from roamlink.sessions import Call, GroupCall, Transfer
 
 FilePath = str | os.PathLike[str]
 LinkKind = Literal["wifi", "cellular", "mesh", "wired"]
@@ -63,16 +63,17 @@ def _encode_strings(parameter: str, strings: Sequence[str]) -> "ctypes.Array[cty
     return (ctypes.c_char_p * len(strings))(*map(encode_text, strings))
 
 
-def _collect_records(
-    visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
-) -> list[Record]:
-    records: list[Record] = []
-
-    def append_record(_context: object, address: int) -> None:
-        records.append(_native.convert_struct(struct_type.from_address(address), record_type))
-
-    visit_all(_native.Visitor(append_record))
-    return records
+def _create_call_options(
+    label: str, deadline_s: float, min_bitrate: int, max_bitrate: int, priority: str
+) -> Any:
+    return _native.create_struct(
+        _native.CallOptions,
+        label=encode_text(label),
+        priority=encode_text(priority),
+        deadline_us=_native.to_microseconds("deadline_s", deadline_s),
+        min_bitrate=_native.check_unsigned("min_bitrate", min_bitrate, 32),
+        max_bitrate=_native.check_unsigned("max_bitrate", max_bitrate, 32),
+    )
 
 
 class Endpoint:
@@ -193,19 +194,31 @@ class Endpoint:
         The bitrates, in bit/s, limit `Call.get_target_bitrate` at both ends; 0 means frames of a
         fixed size. `priority` is "low", "normal", "high" or "emergency".
         """
-        options = _native.create_struct(
-            _native.CallOptions,
-            label=encode_text(label),
-            priority=encode_text(priority),
-            deadline_us=_native.to_microseconds("deadline_s", deadline_s),
-            min_bitrate=_native.check_unsigned("min_bitrate", min_bitrate, 32),
-            max_bitrate=_native.check_unsigned("max_bitrate", max_bitrate, 32),
-        )
+        options = _create_call_options(label, deadline_s, min_bitrate, max_bitrate, priority)
         function = library.roamlink_open_call_with_options
         return self.get_call(self._create_id(function, encode_text(peer), options))
 
     def get_call(self, call_id: int) -> Call:
         return Call(self._handle, call_id)
+
+    def open_group_call(
+        self,
+        members: Sequence[str],
+        *,
+        label: str = "",
+        deadline_s: float = 0.11,
+        min_bitrate: int = 0,
+        max_bitrate: int = 0,
+        priority: str = "normal",
+    ) -> GroupCall:
+        """Start a call among this device and `members`. The options are those of `open_call`."""
+        options = _create_call_options(label, deadline_s, min_bitrate, max_bitrate, priority)
+        names = _encode_strings("members", members)
+        function = library.roamlink_open_group_call
+        return self.get_group_call(self._create_id(function, names, len(names), options))
+
+    def get_group_call(self, call_id: int) -> GroupCall:
+        return GroupCall(self._handle, call_id)
 
     def send_file(self, peer: str, path: FilePath, name: str = "") -> Transfer:
         """Send a file, or resume the stored transfer with the same arguments."""
@@ -222,14 +235,14 @@ class Endpoint:
 
     def list_transfers(self) -> list[TransferStatus]:
         """Return the unfinished and the unconfirmed transfers."""
-        return _collect_records(
+        return _native.collect_records(
             lambda visit: library.roamlink_list_transfers(self._handle, visit, None),
             _native.TransferStatus,
             TransferStatus,
         )
 
     def list_paths(self, peer: str) -> list[Path]:
-        return _collect_records(
+        return _native.collect_records(
             lambda visit: library.roamlink_list_paths(self._handle, encode_text(peer), visit, None),
             _native.Path,
             Path,

@@ -40,6 +40,8 @@ class IncomingCall(CallEvent):
     priority: str
     min_bitrate: int
     max_bitrate: int
+    is_group: bool = False
+    """`call` is for `Endpoint.get_group_call`, and `peer` is its owner."""
 
 
 class CallConnected(CallEvent):
@@ -81,6 +83,16 @@ class ReceptionReport(CallEvent):
     """The share of this device's frames that reach the peer on time has changed."""
 
     on_time_ratio: float
+
+
+@dataclass(frozen=True)
+class GroupMember(CallEvent):
+    """A group call has a new member, or a member's status has changed. See `Member`."""
+
+    peer: str
+    state: str
+    reason: str
+    can_hear: bool
 
 
 @dataclass(frozen=True)
@@ -206,6 +218,7 @@ EVENT_TYPES: dict[int, type[Event]] = {
     20: TargetBitrate,
     21: TalkspurtRefused,
     22: ReceptionReport,
+    23: GroupMember,
 }
 """By `roamlink_event_type`. An unknown type of a newer library becomes a plain `Event`."""
 

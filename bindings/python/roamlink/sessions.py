@@ -15,6 +15,18 @@ class Frame:
     payload: bytes
     is_fallback: bool = False
     """`payload` is the sender's `fallback_payload`."""
+    speaker: str = ""
+    """The member that sent the frame of a group call."""
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    state: str
+    """One of "connecting", "connected", "held", "disconnected" and "left"."""
+    reason: str
+    """Why the member is disconnected or has left, else empty."""
+    can_hear: bool
 
 
 @dataclass(frozen=True)
@@ -81,7 +93,7 @@ class Call:
         if not has_frame:
             return None
         payload = ctypes.string_at(frame.payload, frame.size)
-        return Frame(frame.sequence, frame.age_us / 1e6, payload, frame.is_fallback)
+        return _native.convert_struct(frame, Frame, payload=payload)
 
     def set_deadline(self, deadline_s: float) -> None:
         deadline_us = to_microseconds("deadline_s", deadline_s)
@@ -99,6 +111,25 @@ class Call:
     def decline(self) -> None:
         """End an incoming call with the reason "declined" at both ends."""
         library.roamlink_decline_call(self._handle, self.id)
+
+
+class GroupCall(Call):
+    """A call among up to 64 devices. The member list of its owner applies to all."""
+
+    def add_member(self, peer: str) -> None:
+        library.roamlink_add_member(self._handle, self.id, _native.encode_text(peer))
+
+    def remove_member(self, peer: str) -> None:
+        """`peer` can decrypt no later frame of this device."""
+        library.roamlink_remove_member(self._handle, self.id, _native.encode_text(peer))
+
+    def list_members(self) -> list[Member]:
+        """Return the other members."""
+        return _native.collect_records(
+            lambda visit: library.roamlink_list_members(self._handle, self.id, visit, None),
+            _native.Member,
+            Member,
+        )
 
 
 @dataclass(frozen=True)

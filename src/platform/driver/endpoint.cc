@@ -48,6 +48,15 @@ Result<Call> Endpoint::open_call(std::string_view peer, const CallOptions& optio
       .map([this](CallId id) { return get_call(id); });
 }
 
+Result<GroupCall> Endpoint::open_group_call(std::span<const std::string> members,
+                                            const CallOptions& options) {
+  return driver_->get_core()
+      .update_core([&](EndpointCore& core, TimePoint now) {
+        return core.open_group_call(members, options, now);
+      })
+      .map([this](CallId id) { return get_group_call(id); });
+}
+
 Result<Transfer> Endpoint::send_file(std::string_view peer, const std::filesystem::path& path,
                                      const SendOptions& options) {
   std::error_code error;

@@ -55,7 +55,8 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
     if (!core_) return true;
     if (const std::optional<ReceivedFrame> received = core_->receive_frame(call, read_clock())) {
       frame = {received->sequence, received->age,
-               Bytes(received->payload.begin(), received->payload.end()), received->is_fallback};
+               Bytes(received->payload.begin(), received->payload.end()), received->is_fallback,
+               std::string(received->speaker)};
       return true;
     }
     return !core_->get_call_stats(call).has_value();

@@ -1,0 +1,175 @@
+#include "endpoint/group_member.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kMinRedialDelay = 250ms;
+constexpr Duration kMaxRedialDelay = 8s;
+constexpr double kMinAudibleRatio = 0.5;
+
+/// Yields the same bytes for every request.
+class ConstantRandom final : public RandomSource {
+ public:
+  explicit ConstantRandom(std::uint64_t value) : value_(value) {}
+
+  void fill_bytes(MutableByteView output) override {
+    for (std::size_t index = 0; index < output.size(); ++index)
+      output[index] = static_cast<std::uint8_t>(value_ >> (8 * (index % sizeof(value_))));
+  }
+
+ private:
+  std::uint64_t value_;
+};
+
+void add_counts(const CallStats& source, CallStats& total) {
+  for (const auto count : {&CallStats::unsent_frame_count, &CallStats::redundant_copy_count,
+                           &CallStats::delivered_frame_count, &CallStats::missed_frame_count,
+                           &CallStats::late_copy_count, &CallStats::refused_frame_count,
+                           &CallStats::peer_on_time_frame_count}) {
+    total.*count += source.*count;
+  }
+}
+
+}  // namespace
+
+void GroupMember::add_stats(CallStats& stats) const {
+  const std::optional<OpenCall> open = find_call();
+  add_counts(earlier_stats_, stats);
+  add_counts(open ? open->call.stats : exchange_.stats, stats);
+}
+
+void GroupMember::attach_call(CallId id, std::uint64_t sequence) {
+  call_id_ = id;
+  sequence_base_ = sequence_limit_;
+  has_frames_ = true;
+  if (const std::optional<OpenCall> open = find_call())
+    open->call.member->sequence_offset = sequence;
+}
+
+void GroupMember::detach_call(MemberState state, std::optional<CloseReason> reason) {
+  if (const std::optional<OpenCall> open = find_call()) exchange_.stats = open->call.stats;
+  if (call_id_) connections_.close_call(*call_id_);
+  call_id_.reset();
+  add_counts(std::exchange(exchange_, {}).stats, earlier_stats_);
+  has_new_status_ |= status_.state != state || status_.reason != reason;
+  status_ = {status_.name, state, reason};
+}
+
+Duration GroupMember::draw_redial_delay() {
+  redial_delay_ = std::clamp(2 * redial_delay_, kMinRedialDelay, kMaxRedialDelay);
+  return redial_delay_;
+}
+
+std::optional<GroupUpdate> GroupMember::poll_update() {
+  const std::optional<OpenCall> open = find_call();
+  if (!open) return std::nullopt;
+  MemberCall& member = *open->call.member;
+  GroupFields fields = *open->call.entry.group;
+  if (member.peer_fields.update_number != fields.acknowledged_number + 1) return std::nullopt;
+  std::optional<GroupUpdate> update = decode_group_update(member.peer_fields.update);
+  if (!update) return std::nullopt;
+  if (update->key) {
+    member.peer_keys = {update->key, member.peer_keys.front()};
+    member.peer_sequence_offset = update->sequence_offset;
+  }
+  ++fields.acknowledged_number;
+  open->connection.get_calls().set_group_fields(open->call, std::move(fields));
+  connections_.request_advance(open->connection);
+  return update;
+}
+
+bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
+  const auto try_add = [&](const std::string& name, bool is_removal) {
+    update.changes.push_back({name, is_removal});
+    if (estimate_encoded_size(update) <= kMaxGroupUpdateSize) return true;
+    update.changes.pop_back();
+    return false;
+  };
+  NameSet& sent = exchange_.sent_names;
+  for (auto name = sent.begin(); name != sent.end();) {
+    const bool is_removed = !names.contains(*name);
+    if (is_removed && !try_add(*name, true)) return false;
+    name = is_removed ? sent.erase(name) : std::next(name);
+  }
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    return name == status_.name || sent.contains(name) ||
+           (try_add(name, false) && sent.insert(name).second);
+  });
+}
+
+void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names) {
+  const std::optional<OpenCall> open = find_call();
+  if (!open) return;
+  MemberCall& member = *open->call.member;
+  GroupFields fields = *open->call.entry.group;
+  const bool has_key = exchange_.sent_epoch == cipher->key.epoch;
+  if (!has_key) member.cipher = nullptr;
+  if (member.peer_fields.acknowledged_number != fields.update_number) return;
+
+  GroupUpdate update{.sequence_offset = static_cast<std::uint16_t>(member.sequence_offset)};
+  if (has_key) {
+    member.cipher = cipher;
+  } else {
+    update.key = cipher->key;
+    exchange_.sent_epoch = cipher->key.epoch;
+  }
+  update.completes_list = names != nullptr && add_changes(*names, update);
+  const bool is_first_list = update.completes_list && !std::exchange(exchange_.has_sent_list, true);
+  if (!update.key && update.changes.empty() && !is_first_list) return;
+  ++fields.update_number;
+  fields.update = encode_group_update(update);
+  open->connection.get_calls().set_group_fields(open->call, std::move(fields));
+  connections_.request_advance(open->connection);
+}
+
+bool GroupMember::send_frame(ByteView payload, const FrameOptions& options, std::uint64_t rank_seed,
+                             TimePoint now) {
+  const std::optional<OpenCall> open = find_call();
+  if (!open) return false;
+  CallState& call = open->call;
+  const std::uint64_t refused_count = call.stats.refused_frame_count;
+  ConstantRandom rank_source(rank_seed);
+  if (!open->connection.send_frame(call, payload, options, now, &rank_source)) {
+    // The queue to this member is full. Its sequence numbers stay in step with the group's.
+    ++call.next_sequence;
+    ++call.stats.refused_frame_count;
+  }
+  connections_.request_advance(open->connection);
+  exchange_.stats = call.stats;
+  exchange_.is_refused = call.stats.refused_frame_count != refused_count;
+  return !exchange_.is_refused;
+}
+
+std::optional<ReceivedFrame> GroupMember::receive_frame(FramePayload& storage, TimePoint now) {
+  const std::optional<OpenCall> open = has_frames_ ? find_call() : std::nullopt;
+  if (!open) return std::nullopt;
+  std::optional<ReceivedFrame> frame = open->call.reorder_buffer.take_frame(storage, now);
+  exchange_.stats = open->call.stats;
+  has_frames_ = frame.has_value();
+  if (frame) {
+    frame->sequence += sequence_base_;
+    frame->speaker = status_.name;
+    sequence_limit_ = frame->sequence + 1;
+  }
+  return frame;
+}
+
+bool GroupMember::update_status() {
+  const std::optional<OpenCall> open = find_call();
+  // A device that has not joined the group sends no update.
+  if (open && open->call.entry.group->acknowledged_number > 0 && !open->call.is_connecting()) {
+    const MemberState state = open->call.is_held ? MemberState::kHeld : MemberState::kConnected;
+    const bool can_hear = state == MemberState::kConnected && !exchange_.is_refused &&
+                          exchange_.on_time_ratio >= kMinAudibleRatio;
+    has_new_status_ |= std::exchange(status_.state, state) != state;
+    has_new_status_ |= std::exchange(status_.can_hear, can_hear) != can_hear;
+    status_.reason.reset();
+    redial_delay_ = {};
+  }
+  return std::exchange(has_new_status_, false);
+}
+
+}  // namespace roamlink

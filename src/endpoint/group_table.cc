@@ -1,0 +1,122 @@
+#include "endpoint/group_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace roamlink {
+namespace {
+
+std::optional<CallId> get_call_id(const Event& event) {
+  return std::visit(
+      [](const auto& specific) -> std::optional<CallId> {
+        if constexpr (requires { specific.call; }) return specific.call;
+        return std::nullopt;
+      },
+      event);
+}
+
+}  // namespace
+
+GroupSession* GroupTable::find_group(CallId call) {
+  if (CallTable::get_table_serial(call) != 0) return nullptr;
+  const auto entry = groups_.find(call);
+  return entry == groups_.end() || entry->second.is_closed() ? nullptr : &entry->second;
+}
+
+GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner,
+                                    const CallOptions& options) {
+  const CallId call{++last_call_id_};
+  const GroupSession::Definition definition{call, group, std::move(owner), options};
+  return groups_.try_emplace(call, context_, definition).first->second;
+}
+
+Result<CallId> GroupTable::open_group(std::span<const std::string> members,
+                                      const CallOptions& options, TimePoint now) {
+  const NameSet names(members.begin(), members.end());
+  if (names.size() >= kMaxGroupSize) {
+    return make_error(
+        ErrorCode::kLimitExceeded,
+        fmt::format("{} members and this device exceed the limit of {} in a group call",
+                    names.size(), kMaxGroupSize));
+  }
+  GroupSession& session =
+      add_group(generate_random<GroupId>(context_.connections.paths.random), std::nullopt, options);
+  for (const std::string& name : names) std::ignore = session.add_member(name, now);
+  return session.get_definition().call;
+}
+
+void GroupTable::close_groups(TimePoint now) {
+  for (auto& [call, session] : groups_) session.close(CloseReason::kLocalClose, now);
+}
+
+bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
+  const std::optional<OpenCall> open = context_.connections.table.find_call(incoming.call);
+  if (!open) return true;
+  const GroupFields& fields = *open->call.entry.group;
+  for (auto& [call, session] : groups_) {
+    if (session.get_definition().group == fields.id &&
+        session.accept_call(incoming.call, incoming.peer, fields.is_invitation)) {
+      return true;
+    }
+  }
+  if (!fields.is_invitation) return false;
+  GroupSession& session = add_group(fields.id, incoming.peer, incoming.options);
+  context_.events.emplace_back(
+      IncomingCallEvent{session.get_definition().call, incoming.peer, incoming.options, true});
+  return session.accept_call(incoming.call, incoming.peer, true);
+}
+
+bool GroupTable::assign_pending_calls(TimePoint now) {
+  return std::erase_if(pending_calls_, [&](const PendingCall& pending) {
+           if (now < pending.expiry_time) return assign_call(pending.call);
+           context_.connections.table.close_call(pending.call.call);
+           return true;
+         }) > 0;
+}
+
+void GroupTable::route_event(Event event, TimePoint now) {
+  if (const auto* incoming = std::get_if<IncomingCallEvent>(&event);
+      incoming != nullptr && incoming->is_group) {
+    context_.member_calls.try_emplace(incoming->call);
+    if (!assign_call(*incoming)) pending_calls_.push_back({*incoming, now + kConnectTimeout});
+    return;
+  }
+  const std::optional<CallId> call =
+      context_.member_calls.empty() ? std::nullopt : get_call_id(event);
+  const auto entry = call ? context_.member_calls.find(*call) : context_.member_calls.end();
+  if (entry == context_.member_calls.end()) return context_.events.push_back(std::move(event));
+  GroupSession* session = find_group(entry->second);
+  if (std::holds_alternative<CallClosedEvent>(event)) context_.member_calls.erase(entry);
+  if (std::holds_alternative<FrameReadyEvent>(event)) {
+    if (const auto open = context_.connections.table.find_call(*call))
+      open->call.has_frame_event = false;
+  }
+  if (session != nullptr) session->handle_event(*call, event, now);
+}
+
+void GroupTable::advance(TimePoint now) {
+  EventQueue& input = context_.connections.events;
+  do {
+    while (!input.empty()) {
+      Event event = std::move(input.front());
+      input.pop_front();
+      route_event(std::move(event), now);
+    }
+    for (auto& [call, session] : groups_) {
+      if (now >= session.get_next_timeout()) session.advance(now);
+    }
+    std::erase_if(groups_, [](const auto& entry) { return entry.second.is_closed(); });
+  } while (assign_pending_calls(now) || !input.empty());
+}
+
+TimePoint GroupTable::get_next_timeout() const {
+  TimePoint timeout = pending_calls_.empty() ? kNever : pending_calls_.front().expiry_time;
+  for (const auto& [call, session] : groups_)
+    timeout = std::min(timeout, session.get_next_timeout());
+  return timeout;
+}
+
+}  // namespace roamlink

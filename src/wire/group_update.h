@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "roamlink/types.h"
+
+namespace roamlink {
+
+/// Chosen at random by the owner of a group call.
+enum class GroupId : std::uint64_t {};
+
+/// With it, the call list of `kMaxCallsPerPeer` calls has room for at least one update.
+inline constexpr std::size_t kMaxGroupUpdateSize = 128;
+
+/// What a call list says about a call that connects two members of a group call.
+struct GroupFields {
+  GroupId id{};
+  bool is_invitation = false;  ///< The owner of the group opened the call.
+  /// Counts the sender's updates. The next one waits for the acknowledgement of the last.
+  std::uint32_t update_number = 0;
+  std::uint32_t acknowledged_number = 0;  ///< The peer's last update that the sender has applied.
+  Bytes update;                           ///< An encoded GroupUpdate, or empty.
+};
+
+/// Encrypts the frames that one speaker sends to several listeners in one packet.
+struct SenderKey {
+  std::uint32_t epoch = 0;  ///< Counts the speaker's keys in one group, from 1.
+  std::array<std::uint8_t, 32> secret{};
+};
+
+struct MemberChange {
+  std::string name;
+  bool is_removal = false;
+};
+
+struct GroupUpdate {
+  std::optional<SenderKey> key;
+  /// With `key`: the group's sequence number of the frame that is number 0 in this call, truncated.
+  std::uint16_t sequence_offset = 0;
+  std::vector<MemberChange> changes;  ///< Only from the owner.
+  /// The changes on this call so far add up to the whole member list.
+  bool completes_list = false;
+};
+
+/// Returns an upper bound of the encoded size of `update`.
+[[nodiscard]] std::size_t estimate_encoded_size(const GroupUpdate& update);
+[[nodiscard]] Bytes encode_group_update(const GroupUpdate& update);
+[[nodiscard]] std::optional<GroupUpdate> decode_group_update(ByteView encoded);
+
+}  // namespace roamlink
