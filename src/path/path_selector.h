@@ -72,6 +72,12 @@ class PathSelector {
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
+  /// Returns whether a path has failed and none is confirmed. A new connection merely awaits its
+  /// first answer.
+  [[nodiscard]] bool has_failed() const {
+    const Path* active = get_active();
+    return is_recovering() && (has_confirmed_path_before() || active == nullptr || active->is_overdue());
+  }
   /// Returns when the current recovery started, or `kNever`.
   [[nodiscard]] TimePoint get_recovery_time() const {
     return recovery_ ? recovery_->start_time : kNever;

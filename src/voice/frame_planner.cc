@@ -49,7 +49,7 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
 
 FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallback_payload,
                                               bool is_active_suspect, TimePoint now) {
-  const bool is_recovering = selector_.is_recovering() || is_active_suspect;
+  const bool is_recovering = selector_.has_failed() || is_active_suspect;
   Result result{.paths = select_paths(time_left, is_recovering, now)};
   PathSelector::Paths& paths = result.paths;
   if (paths.empty()) return result;
@@ -63,7 +63,7 @@ FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallb
 
   if (phase != VoicePhase::kStarting && paths.size() > 2) paths.resize(2);
   const std::size_t standby_count = paths.size() - 1;
-  if (selector_.is_recovering()) {
+  if (selector_.has_failed()) {
     for (Path* path : selector_.get_fallback_paths(now)) {
       if (can_meet_deadline(*path, time_left, now) && std::ranges::find(paths, path) == paths.end())
         paths.push_back(path);

@@ -55,7 +55,7 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
                                    const Path& path, TimePoint now) const {
   if (!tuning_.pairs_frames || frame.payload.size() > kMaxPairedFrameSize ||
       frame.sequence + 1 != call.next_sequence ||
-      (paths_.get_selector().is_recovering() && !path.limits_voice(now))) {
+      (paths_.get_selector().has_failed() && !path.limits_voice(now))) {
     return false;
   }
   return call.rate.needs_pairing(path.get_share(now)) &&

@@ -38,38 +38,34 @@ std::int64_t predict_gap_frames(const PathSnapshot& primary, const PathSnapshot&
   return (std::max(lost_time, Duration{}) + kFrameInterval - 1ns) / kFrameInterval;
 }
 
-/// Adds copies on the paths after the standbys, in rotation.
-void add_fan_out(const FrameConditions& conditions, std::uint32_t round, FramePlan& plan) {
-  const std::size_t first_index = 1 + conditions.standby_count;
-  const std::size_t path_count = conditions.paths.size() - first_index;
-  const PathSnapshot& primary = conditions.paths.front();
-  const bool is_wide =
-      conditions.phase_frame_count < kFullRecoveryFrameCount && primary.has_spare_budget;
-  const std::size_t width =
-      std::min<std::size_t>(path_count, is_wide ? static_cast<std::size_t>(KNOB(WIDE, 2)) : 1);
-  for (std::size_t offset = 0; offset < width; ++offset) {
-    const std::size_t index = first_index + (round * width + offset) % path_count;
-    // Over the same radios, a copy would wait in the queue that may be the cause.
-    if (conditions.paths[index].is_independent || !primary.is_congested)
-      plan.copies.push_back({.path_index = index, .is_small = true});
-  }
-}
-
 void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const std::uint32_t index = conditions.phase_frame_count;
   const PathSnapshot& primary = conditions.paths.front();
   const bool has_standby = conditions.standby_count > 0;
   const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
-  const std::uint32_t period =
-      primary.is_congested || (primary.is_full && !has_other_radio)
-          ? static_cast<int>(KNOB(RP, 4))
-          : (index >= kFullRecoveryFrameCount ? 2 : 1) * (has_other_radio ? 1 : 2);
+  // Over the same radios, a copy guards only against a failed relay or NAT, and needs room.
+  const bool has_room = has_other_radio ? !conditions.paths[1].is_full : primary.has_spare_budget;
+  const bool is_dense = has_room && index < kFullRecoveryFrameCount;
+  const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : static_cast<int>(KNOB(RP, 3)));
   if (index % period != 0) return;
-  const bool is_lean = !has_other_radio && (primary.is_congested || primary.is_full);
-  if (has_standby && !is_lean) plan.copies.push_back({.path_index = 1, .is_small = true});
+  // One answer per path confirms it, and a second follows a burst of loss.
+  const bool requests_feedback = !is_dense || index % static_cast<int>(KNOB(RREQ, 2)) == 0;
+  plan.copies.front() = {.requests_feedback = requests_feedback, .is_urgent = true};
+  if (has_standby && (has_other_radio || has_room)) {
+    plan.copies.push_back({.path_index = 1, .requests_feedback = requests_feedback, .is_urgent = true, .is_small = true});
+  }
   const std::uint32_t fan_out_index = has_other_radio ? kFanOutFrameCount : 0;
-  if (index >= fan_out_index) add_fan_out(conditions, (index - fan_out_index) / period, plan);
-  for (FrameCopy& copy : plan.copies) copy.requests_feedback = copy.is_urgent = true;
+  if (index < fan_out_index) return;
+  // The other paths take turns.
+  const std::size_t first_index = plan.copies.size() == 1 ? 1 : 2;
+  const std::size_t path_count = conditions.paths.size() - first_index;
+  const std::size_t width = std::min<std::size_t>(path_count, is_dense ? static_cast<int>(KNOB(WIDE, 2)) : 1);
+  for (std::size_t offset = 0; offset < width; ++offset) {
+    const std::size_t path_index = first_index + ((index - fan_out_index) / period * width + offset) % path_count;
+    // A copy would wait in the queue that may be the cause.
+    if (conditions.paths[path_index].is_independent || !primary.is_congested)
+      plan.copies.push_back({.path_index = path_index, .requests_feedback = true, .is_urgent = true, .is_small = true});
+  }
 }
 
 void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePlan& plan) {
@@ -80,6 +76,7 @@ void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePl
       tuning.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
+  if (!conditions.paths[1].has_spare_budget && index % static_cast<int>(KNOB(SP, 3)) != 0) return;
   if (conditions.paths[1].is_congested && index % 3 != 0) return;
   // A standby on the same radios guards only against a failed relay or NAT, so one copy tests it.
   if (!conditions.paths[1].is_independent && (index != 2 || conditions.paths[0].is_congested))
@@ -167,7 +164,7 @@ FramePlan schedule_frame(const FrameConditions& conditions, const Tuning& tuning
 }
 
 bool can_pair_frames(const PathSnapshot& path, Duration time_left, Duration interval) {
-  return path.unloaded_delay + interval + (path.is_full ? KNOB_MS(PAIRF, 5) : KNOB_MS(PAIRM, 5)) <= time_left;
+  return path.unloaded_delay + interval + (path.is_full ? KNOB_MS(PAIRF, 0) : KNOB_MS(PAIRM, 3)) <= time_left;
 }
 
 }  // namespace roamlink
