@@ -18,6 +18,9 @@ constexpr Duration kVoiceActivityDuration = 400ms;
 constexpr Duration kInterruptedVoiceDuration = 4s;
 // A recovery that takes longer than this, plus the time for a check, is reported as a hold.
 constexpr Duration kHoldReportDelay = 700ms;
+// The margin of a new clock offset shrinks only as packets arrive, and a silent connection has few.
+constexpr Duration kClockReviewInterval = 300ms;
+constexpr std::uint8_t kClockReviewCount = 4;
 
 }  // namespace
 
@@ -30,6 +33,7 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
       peer_serial_(handshake.peer_certificate.serial),
       max_peer_priority_(handshake.peer_certificate.allows_emergency ? CallPriority::kEmergency
                                                                      : CallPriority::kHigh),
+      clock_review_time_(now + kClockReviewInterval),
       protector_(std::move(handshake.protector)),
       paths_(context, peer, protector_, std::move(handshake.paths), now),
       frame_sender_(paths_, calls_, sessions.frames, arrivals_, sessions.events, context),
@@ -142,9 +146,26 @@ bool Channel::advance(TimePoint now) {
     update_selection(now);
   }
   frame_sender_.send_frames(frame_receiver_.get_peer_activity(), now);
+  if (now >= clock_review_time_) review_clock_margin(now);
   paths_.send_checks(now);
   return std::exchange(has_new_selection_, false) && has_transfers_ &&
          file_channel_.poll_path_change(now);
+}
+
+void Channel::review_clock_margin(TimePoint now) {
+  clock_review_time_ =
+      ++clock_review_count_ < kClockReviewCount ? now + kClockReviewInterval : kNever;
+  Path* active = paths_.get_selector().get_active();
+  if (active == nullptr || now < active->get_spare_time()) return;
+  const ClockOffset& clock = paths_.get_clock();
+  const Duration excess_margin = clock.get_deadline_margin() - clock.get_peer_margin();
+  const Duration delay_limit = get_demand(now).delay_limit;
+  const auto is_excluded = [&](const Path* path) {
+    const Duration delay = path->estimate.get_base_delay();
+    return delay <= delay_limit && delay + excess_margin > delay_limit;
+  };
+  if (is_excluded(active) || std::ranges::any_of(paths_.get_selector().get_standbys(), is_excluded))
+    paths_.request_check(*active, now);
 }
 
 bool Channel::has_lost_mesh_path(TimePoint now) const {
@@ -168,7 +189,7 @@ TimePoint Channel::get_hold_time() const {
 
 TimePoint Channel::get_next_timeout() const {
   return std::min({paths_.get_next_timeout(), frame_sender_.get_next_timeout(),
-                   frame_receiver_.get_next_timeout()});
+                   frame_receiver_.get_next_timeout(), clock_review_time_});
 }
 
 void Channel::send_close(TimePoint now) {

@@ -71,6 +71,8 @@ class Channel {
   [[nodiscard]] PathDemand get_demand(TimePoint now) const;
   [[nodiscard]] bool is_talking() const;
   void announce_calls(TimePoint now);
+  /// Challenges the active path if only the clock offset's margin makes a selected path too slow.
+  void review_clock_margin(TimePoint now);
 
   const PathContext& context_;
   CallTable& calls_;
@@ -81,6 +83,8 @@ class Channel {
   bool has_transfers_ = false;
   bool has_new_selection_ = false;
   TimePoint voice_end_time_ = kDistantPast;
+  std::uint8_t clock_review_count_ = 0;
+  TimePoint clock_review_time_;
   PacketProtector protector_;
   PathManager paths_;
   ArrivalLog arrivals_;
