@@ -91,9 +91,9 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
   if (estimate.has_queue()) {
     // Files, also those of other phones, yield to a short queue within a round trip or two.
     const Duration extra =
-        KNOB(QLIM, 0) > 0 && share < KNOB(QLIM, 0) ? Duration{} : KNOB_MS(QEXTRA, 0);
+        KNOB(QLIM, 0) > 0 && share < KNOB(QLIM, 0) ? Duration{} : KNOB_MS(QEXTRA, 2);
     if (estimate.get_queue_delay() < estimate.get_queue_threshold() + extra &&
-        estimate.get_queue_duration() < KNOB_MS(QWAIT, 300)) {
+        estimate.get_queue_duration() < KNOB_MS(QWAIT, 100)) {
       return;
     }
     const bool is_draining = estimate.get_queue_gradient() < -KNOB(GDRAIN, 0.03);
