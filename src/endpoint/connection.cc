@@ -83,8 +83,13 @@ void Connection::flush_call(CallState& call, TimePoint now) {
 }
 
 float Connection::get_share(TimePoint now) const {
-  const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr;
-  return active == nullptr ? kMinimumBitrateShare : active->get_share(now);
+  if (!channel_) return kMinimumBitrateShare;
+  const PathSelector& selector = channel_->get_paths().get_selector();
+  if (const Path* active = selector.get_active()) return active->get_share(now);
+  // A queue that is long enough to suspend every lease must still refuse talkspurts.
+  const Path* last_active = selector.find_last_active();
+  return std::min(kMinimumBitrateShare,
+                  last_active == nullptr ? kFullShare : last_active->get_share(now));
 }
 
 void Connection::set_retained(bool is_retained) {

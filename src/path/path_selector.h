@@ -64,6 +64,8 @@ class PathSelector {
     drop_removed_paths();
     return active_;
   }
+  /// Returns the path that is or last was active, or null if it has been removed.
+  [[nodiscard]] const Path* find_last_active() const { return table_.find_path(active_id_); }
   /// Returns healthy paths that are as independent of the active one as possible, best first.
   [[nodiscard]] const Paths& get_standbys() const {
     drop_removed_paths();
