@@ -15,7 +15,7 @@ function(roamlink_add_fuzzer name)
   add_dependencies(fuzzers ${name}_fuzzer)
 endfunction()
 
-roamlink_add_fuzzer(control_codec roamlink_control)
+roamlink_add_fuzzer(control_codec roamlink_app_common roamlink_control)
 roamlink_add_fuzzer(control_request roamlink_daemon)
 roamlink_add_fuzzer(deployment)
 roamlink_add_fuzzer(fleet_file roamlink_relay_service roamlink_roster)

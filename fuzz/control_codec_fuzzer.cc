@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "common/output.h"
 #include "platform/control/message_codec.h"
 #include "platform/io/file_descriptor.h"
 #include "support/fuzz_input.h"

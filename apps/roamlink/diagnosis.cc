@@ -177,15 +177,12 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
       fmt::format("peer {}: {} paths; the fastest is {} on {}, RTT {} ms", name, paths.size(),
                   format_cell(best_path.at("kind")), format_cell(best_path.at("link")),
                   format_cell(finding["rtt_ms"]));
-  const auto active_path = std::find_if(
-      paths.begin(), paths.end(), [](const Json& path) { return path.at("role") == "active"; });
-  const double loss_ratio =
-      (active_path == paths.end() ? best_path : *active_path).at("loss_ratio");
+  const double loss_ratio = peer_status.value("loss_ratio", 0.0);
   finding["loss_ratio"] = loss_ratio;
   if (loss_ratio > kMaxLossRatio) {
     return add_problem(
         finding, "warning",
-        fmt::format("The active path loses {:.0f}% of its packets. Run 'roamlink doctor' on both "
+        fmt::format("{:.0f}% of the packets to it are lost. Run 'roamlink doctor' on both "
                     "devices to find the link.",
                     100 * loss_ratio));
   }

@@ -52,13 +52,6 @@ Result<Json> look_up_record(DeviceSession& session, const std::string& name) {
               {"is_unknown", record.error().code == ErrorCode::kNotFound}};
 }
 
-Json find_peer_status(const Json& status, const std::string& name) {
-  const Json& peers = status.at("peers");
-  const auto peer = std::find_if(peers.begin(), peers.end(),
-                                 [&](const Json& entry) { return entry.at("name") == name; });
-  return peer == peers.end() ? Json() : *peer;
-}
-
 Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
   const auto is_connected = [&](const Json& status) {
     const Json peer = find_peer_status(status, name);
@@ -69,14 +62,11 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
       .and_then([&](const Json& record) {
         return wait_for_status(session, is_connected)
             .and_then([&](const Json& status) {
-              return is_connected(status) ? send_probe_frames(session) : Result<void>();
+              return is_connected(status)
+                         ? add_peer_loss_ratio(session, find_peer_status(status, name))
+                         : Result<Json>(tl::in_place, find_peer_status(status, name));
             })
-            .and_then([&] {
-              return session.execute_request({{"command", "status"}});
-            })
-            .map([&](const Json& status) {
-              return diagnose_peer(name, record, find_peer_status(status, name));
-            });
+            .map([&](const Json& peer) { return diagnose_peer(name, record, peer); });
       });
 }
 

@@ -30,13 +30,32 @@ Result<std::vector<int>> repeat_requests(DeviceSession& session,
   return sent_counts;
 }
 
+double round_ratio(double ratio) { return std::max(0.0, std::round(100 * ratio) / 100); }
+
+/// Returns by how much the counter `key` grew over the paths of a peer's status.
+double sum_increases(const Json& before, const Json& after, const char* key) {
+  double sum = 0;
+  for (const Json& path : after.at("paths")) {
+    const Json& earlier_paths = before.at("paths");
+    const auto earlier =
+        std::find_if(earlier_paths.begin(), earlier_paths.end(), [&](const Json& other) {
+          return other.at("link") == path.at("link") && other.at("remote") == path.at("remote") &&
+                 other.at("remote_link") == path.at("remote_link");
+        });
+    const double earlier_count =
+        earlier == earlier_paths.end() ? 0 : earlier->at(key).get<double>();
+    sum += std::max(0.0, path.at(key).get<double>() - earlier_count);
+  }
+  return sum;
+}
+
 /// `link` is from before the probes, and `status` from after them.
 Json compute_loss_ratio(const Json& link, const Json& status, int sent_count) {
   for (const Json& current : status.at("links")) {
     if (current.at("id") == link.at("id") && sent_count > 0) {
       const double returned_count = current.at("returned_probe_count").get<double>() -
                                     link.at("returned_probe_count").get<double>();
-      return std::max(0.0, std::round(100 * (1 - returned_count / sent_count)) / 100);
+      return round_ratio(1 - returned_count / sent_count);
     }
   }
   return nullptr;
@@ -70,9 +89,28 @@ Result<Json> add_loss_ratios(DeviceSession& session, Json links) {
   });
 }
 
-Result<void> send_probe_frames(DeviceSession& session) {
+Json find_peer_status(const Json& status, const std::string& name) {
+  const Json& peers = status.at("peers");
+  const auto peer = std::find_if(peers.begin(), peers.end(),
+                                 [&](const Json& entry) { return entry.at("name") == name; });
+  return peer == peers.end() ? Json() : *peer;
+}
+
+Result<Json> add_peer_loss_ratio(DeviceSession& session, const Json& peer) {
   const Json request{{"command", "send_probe_frame"}};
-  return repeat_requests(session, std::vector(1, request)).map([](const auto& /*sent_counts*/) {});
+  return repeat_requests(session, std::vector(1, request))
+      .and_then([&](const auto& /*sent_counts*/) {
+        return session.execute_request({{"command", "status"}});
+      })
+      .and_then([&](const Json& status) {
+        Json current = find_peer_status(status, peer.at("name"));
+        if (!current.is_null()) {
+          const double packet_count = sum_increases(peer, current, "packets");
+          current["loss_ratio"] = round_ratio(sum_increases(peer, current, "lost_packets") /
+                                              std::max(packet_count, 1.0));
+        }
+        return Result<Json>(tl::in_place, std::move(current));
+      });
 }
 
 }  // namespace roamlink

@@ -8,7 +8,11 @@ namespace roamlink {
 /// trips to a relay that fail, or null without a relay. Takes about 2 s.
 [[nodiscard]] Result<Json> add_loss_ratios(DeviceSession& session, Json links);
 
-/// Sends 2 s of frames on the probe call, from which the Endpoint estimates each path's loss.
-[[nodiscard]] Result<void> send_probe_frames(DeviceSession& session);
+/// Sends 2 s of frames on the probe call. Returns the later status of `peer`, an element of a
+/// status's "peers", with "loss_ratio": the share of lost packets. Returns null if it disconnected.
+[[nodiscard]] Result<Json> add_peer_loss_ratio(DeviceSession& session, const Json& peer);
+
+/// Returns the element of the status's "peers" that has `name`, or null.
+[[nodiscard]] Json find_peer_status(const Json& status, const std::string& name);
 
 }  // namespace roamlink

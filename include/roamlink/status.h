@@ -34,7 +34,10 @@ struct PathStatus {
   PathRole role{};
   bool has_lease = false;
   Duration rtt{};
-  double loss_ratio = 0;
+  double loss_ratio = 0;  ///< Smoothed, and discounted while checks are answered.
+  /// The sent packets with frames whose fate is known, and the lost ones among them.
+  std::uint32_t packet_count = 0;
+  std::uint32_t lost_packet_count = 0;
 };
 
 struct PeerStatus {

@@ -161,6 +161,8 @@ void DelayEstimator::update_queue(const DelaySample& sample) {
 }
 
 void DelayEstimator::add_loss_sample(bool is_lost) {
+  ++packet_count_;
+  lost_packet_count_ += is_lost ? 1 : 0;
   const float sample = is_lost ? 1.F : 0.F;
   loss_ratio_ += (sample - loss_ratio_) / kLossSampleCount;
   recent_loss_ratio_ += (sample - recent_loss_ratio_) / kRecentLossSampleCount;

@@ -84,6 +84,9 @@ class DelayEstimator {
   [[nodiscard]] Duration get_reply_timeout() const;
 
   [[nodiscard]] float get_loss_ratio() const { return loss_ratio_; }
+  /// The totals of `add_loss_sample`, for diagnostics.
+  [[nodiscard]] std::uint32_t get_packet_count() const { return packet_count_; }
+  [[nodiscard]] std::uint32_t get_lost_packet_count() const { return lost_packet_count_; }
   /// Returns whether the recent loss is far above the tolerated loss, as behind a policer.
   [[nodiscard]] bool has_excess_loss() const;
   /// Records that the recent loss does not follow the rate.
@@ -129,6 +132,8 @@ class DelayEstimator {
   Duration level_queue_delay_{};
 
   float queue_gradient_ = 0;
+  std::uint32_t packet_count_ = 0;
+  std::uint32_t lost_packet_count_ = 0;
   float loss_ratio_ = 0;
   float recent_loss_ratio_ = 0;
   float tolerated_loss_ratio_ = 0;

@@ -188,7 +188,9 @@ std::vector<PathStatus> PathManager::get_path_statuses(TimePoint now) const {
                         .role = path.role,
                         .has_lease = path.has_lease(now),
                         .rtt = path.estimate.get_rtt(),
-                        .loss_ratio = path.estimate.get_loss_ratio()});
+                        .loss_ratio = path.estimate.get_loss_ratio(),
+                        .packet_count = path.estimate.get_packet_count(),
+                        .lost_packet_count = path.estimate.get_lost_packet_count()});
   }
   std::ranges::stable_sort(statuses, {}, &PathStatus::role);
   return statuses;

@@ -44,6 +44,8 @@ Json describe_path(const PathStatus& path) {
           {"role", to_string(path.role)},
           {"rtt_ms", round_to_milliseconds(path.rtt)},
           {"loss_ratio", std::round(path.loss_ratio * 1000) / 1000},
+          {"packets", path.packet_count},
+          {"lost_packets", path.lost_packet_count},
           {"has_lease", path.has_lease},
           {"remote_link", path.remote_link},
           {"remote_link_kind", to_string(path.remote.link_kind)}};
