@@ -26,8 +26,8 @@ enum class RedundancyMode : std::uint8_t {
 
 enum class FileCongestionControl : std::uint8_t {
   kDelayTarget,
-  /// Gains up to 4 points of utilization on an unshared link. Off because it adds 70 ms to a call
-  /// there and fills a shared queue; use it where no call shares the links. See
+  /// Allows 50 ms more of queue, which keeps a link busy whose capacity varies. Off because calls
+  /// get that delay too; use it where no call shares the links. See
   /// journal/file-congestion-control.md.
   kDeliveryRate,
 };

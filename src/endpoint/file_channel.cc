@@ -9,6 +9,9 @@
 namespace roamlink {
 namespace {
 
+/// A call that has sent no frame for this long is silent.
+constexpr Duration kMaxFrameInterval = 200ms;
+
 /// Keeps bulk data off the relays, and keeps each pair of links on the path that it already uses.
 Duration get_file_bias(const Path& path, TimePoint now) {
   return (path.is_relayed() ? 400ms : 0ms) -
@@ -19,8 +22,12 @@ bool is_metered(const Path& path) {
   return path.local->config.is_metered || path.remote->is_metered;
 }
 
-bool limits_voice(const LinkBudget& budget, TimePoint now) {
-  return budget.limits_voice(now) && budget.is_congested(now);
+/// Returns whether a queue on `path` is lowering the bitrate that calls may use.
+bool limits_voice(const Path& path, TimePoint now) {
+  const auto is_limiting = [&](const LinkBudget& budget) {
+    return budget.limits_voice(now) && budget.is_congested(now);
+  };
+  return is_limiting(path.budget) || (!path.estimate.is_local() && is_limiting(path.local->budget));
 }
 
 }  // namespace
@@ -49,19 +56,18 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
     const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
     // An IPv4 packet that holds a datagram of `kMaxDatagramSize` bytes has 1,500.
     const std::size_t packet_size = std::min<std::size_t>(path->local->config.mtu, 1500);
-    file_paths_.push_back(
-        {.id = path->id,
-         .local_link = path->local->get_id(),
-         .remote_link = path->remote->link,
-         .is_relayed = path->is_relayed(),
-         .is_metered = is_metered(*path),
-         .rtt = path->estimate.get_rtt(),
-         .overhead_size = overhead_size,
-         .max_payload_size = packet_size - overhead_size,
-         .move_time =
-             std::max(path->budget.get_restart_time(), path->local->budget.get_restart_time()),
-         .limits_voice = limits_voice(path->budget, now) ||
-                         (!path->estimate.is_local() && limits_voice(path->local->budget, now))});
+    const bool has_voice = now - path->local->voice_time < kMaxFrameInterval;
+    file_paths_.push_back({.id = path->id,
+                           .local_link = path->local->get_id(),
+                           .remote_link = path->remote->link,
+                           .is_relayed = path->is_relayed(),
+                           .is_metered = is_metered(*path),
+                           .rtt = path->estimate.get_rtt(),
+                           .overhead_size = overhead_size,
+                           .max_payload_size = packet_size - overhead_size,
+                           .move_time = path->local->budget.get_restart_time(),
+                           .limits_voice = has_voice && limits_voice(*path, now),
+                           .has_voice = has_voice});
   }
   return file_paths_;
 }

@@ -7,11 +7,14 @@
 namespace roamlink {
 namespace {
 
+/// Covers the resolution of timers, and the transmission of a few packets of others.
 constexpr double kMinThreshold = 0.0015;
-/// With a longer queue, no call meets its deadline even between the stalls.
-constexpr double kMaxThreshold = 0.07;
+/// Twice this, with the round trip, stays below the 300 ms that suspend a lease.
+constexpr double kMaxStallMargin = 0.06;
 /// Uniform jitter spans six times `jitter_`, and the queue delay is the least of several samples.
-constexpr double kJitterFactor = 4;
+constexpr double kJitterFactor = 4.5;
+/// Packets that wait for each other all get the longest delay of the jitter.
+constexpr double kDenseJitterFactor = 2;
 constexpr unsigned kJitterSampleCount = 48;
 /// Packets that are closer together wait for each other, which hides the jitter.
 constexpr double kMinJitterInterval = 0.004;
@@ -26,9 +29,13 @@ constexpr double kStallMemory = 4;
 
 }  // namespace
 
-double FileQueueThreshold::get_seconds() const {
-  const double stall_margin = kStallFactor * std::max(stall_wait_ - kMinStallWait, 0.0);
-  return std::min(kMinThreshold + kJitterFactor * jitter_ + stall_margin, kMaxThreshold);
+double FileQueueThreshold::get_jitter_margin() const {
+  return kMinThreshold + kJitterFactor * jitter_;
+}
+
+double FileQueueThreshold::get_stall_margin() const {
+  return std::clamp(kStallFactor * (stall_wait_ - kMinStallWait), 0.0, kMaxStallMargin) +
+         (is_dense_ ? kDenseJitterFactor * jitter_ : 0);
 }
 
 void FileQueueThreshold::add_sample(TimePoint send_time, Duration transit_time,
@@ -40,9 +47,10 @@ void FileQueueThreshold::add_sample(TimePoint send_time, Duration transit_time,
   const double previous_step = std::exchange(step_, step);
   const double stall = std::clamp(step - std::max(previous_step, 0.0), 0.0, kMaxStall);
   stall_wait_ = (stall_wait_ * kStallMemory + stall * stall) / (kStallMemory + spacing);
-  if (packet_interval < kMinJitterInterval) return;
+  is_dense_ = packet_interval < kMinJitterInterval;
+  if (is_dense_) return;
   const double peak = step * previous_step < 0
-                          ? std::min({std::abs(step), std::abs(previous_step), get_seconds()})
+                          ? std::min({std::abs(step), std::abs(previous_step), get_jitter_margin()})
                           : 0;
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterSampleCount);
   jitter_ += (peak - jitter_) / jitter_sample_count_;

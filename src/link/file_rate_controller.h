@@ -19,10 +19,16 @@ struct FileSample {
   std::size_t packet_size = 0;
   double send_rate = 0;  ///< The pacing rate when the packet was sent.
   double delivery_rate = 0;
+  /// The sum of the rates of the connection's paths that leave the local network.
+  double connection_rate = 0;
+  bool has_voice = false;  ///< A call of this device is talking on the local link.
 };
 
 /// Sets the rate of files on one path. The rate rises until a queue appears, and then falls until
-/// the queue is empty. No sender holds a queue, so the queues of many senders do not add up. See
+/// the queue is empty. No sender holds a queue, so the queues of many senders do not add up.
+///
+/// A queue that returns at the same rate is the sender's own, and it stays just below that rate.
+/// Any other queue shows other traffic, for which it leaves *headroom* for several seconds. See
 /// journal/file-congestion-control.md.
 class FileRateController {
  public:
@@ -33,8 +39,10 @@ class FileRateController {
   void handle_sample(const FileSample& sample, const DelayEstimator& estimate, TimePoint now);
   /// Records the fate of a packet that was sent at `send_time`, in the order of sending.
   void handle_packet_result(TimePoint send_time, bool is_lost, TimePoint now);
-  /// Sends only a trickle for a few round trips, and less than before after that. For calls that
-  /// need the path's links before a queue shows it, or that a queue already limits.
+  /// Frees capacity for the calls that began to move onto the path's links at `move_time`, before a
+  /// queue shows them. Has no effect if that move is known.
+  void handle_move(TimePoint move_time);
+  /// Sends only a trickle for a few round trips, because a queue is limiting a call.
   void yield_to_voice(TimePoint now);
   /// Starts low again, because the path answers after an outage or an idle period.
   void restart();
@@ -54,26 +62,48 @@ class FileRateController {
   struct Setting {
     State state = State::kStartup;
     double rate = 0;
+    double queue_rate = 0;        ///< The rate at which a recent queue appeared, or 0.
+    bool is_rate_stable = false;  ///< The last queue appeared near `queue_rate` again.
     TimePoint decrease_time = kDistantPast;
+    TimePoint headroom_end_time = kDistantPast;
   };
 
   /// A period in which the queue delay stays above the threshold.
   struct QueuePeriod {
     TimePoint start_time;
+    TimePoint first_send_time;
     Setting previous_setting;
-    /// The queue delay has stayed near `level_delay` for the packets sent since `level_time`.
-    TimePoint level_time;
-    double level_delay = 0;
-    unsigned level_sample_count = 0;
+    double max_rate = 0;  ///< After the first decrease.
+    double max_delay = 0;
   };
 
-  void increase_rate(const FileSample& sample, double elapsed_time);
+  /// A part of a QueuePeriod in which the queue delay does not change.
+  struct LevelPeriod {
+    TimePoint send_time;
+    double delay = 0;
+    double rate = 0;
+    unsigned sample_count = 0;
+  };
+
+  /// Returns the relative growth of the rate per second, given a packet that met no queue.
+  [[nodiscard]] double get_growth(TimePoint send_time) const;
   void decrease_rate(double available_rate, TimePoint now);
-  void handle_queue(const FileSample& sample, double queue_delay, double gradient, TimePoint now);
-  /// Returns whether the decreases of `queue_` have left `queue_delay` unchanged.
-  [[nodiscard]] bool detect_level_delay(const FileSample& sample, double queue_delay);
+  /// Gives up `ratio` of the rate, and takes it back only slowly.
+  void leave_headroom(double ratio, TimePoint now);
+  void start_queue_period(const FileSample& sample, TimePoint now);
+  /// Leaves headroom unless the queue that appeared at `rate`, which is 0 if unknown, is the
+  /// sender's own. One exception is allowed after a stable rate.
+  void classify_queue(double rate, TimePoint now);
+  void continue_queue_period(const FileSample& sample, double gradient, TimePoint now);
+  /// Returns whether `queue_`, which ends with `sample`, was a stall or jitter.
+  [[nodiscard]] bool is_false_queue(const FileSample& sample) const;
+  /// Returns whether the decreases of `queue_` have left the queue delay unchanged.
+  [[nodiscard]] bool detect_level_delay(const FileSample& sample);
   void update_competition(const FileSample& sample, double elapsed_time, TimePoint now);
   [[nodiscard]] double get_threshold() const;
+  /// Returns how many times faster than on a smooth link the rate must follow the capacity.
+  [[nodiscard]] double get_speedup() const;
+  [[nodiscard]] double get_total_rate() const { return std::max(setting_.rate, connection_rate_); }
   [[nodiscard]] double get_feedback_delay() const;
   [[nodiscard]] double get_initial_rate() const;
 
@@ -81,20 +111,23 @@ class FileRateController {
   double lowest_rtt_;
   double rtt_;
   double queue_delay_ = 0;
+  double mean_delay_ = 0;  ///< Of the last values of `queue_delay_` below the threshold.
   /// The part of the estimated queue delay that no decrease removes.
   double residual_delay_ = 0;
   FileQueueThreshold threshold_;
   PolicerDetector policer_;
   Setting setting_;
   std::optional<QueuePeriod> queue_;
+  LevelPeriod level_;
   double max_delivery_rate_ = 0;  ///< Since the startup began.
   TimePoint sample_time_ = kDistantPast;
-  TimePoint loss_time_ = kDistantPast;  ///< Of the last decrease for loss.
-  /// Since when the RTT has been too long for voice and the rate a trickle; or when competing
-  /// began.
+  TimePoint move_time_ = kDistantPast;
+  TimePoint trickle_end_time_ = kDistantPast;
+  /// Since when the RTT has been too long for voice, and the sender starved or competing.
   TimePoint starvation_time_ = kNever;
   double max_rtt_ = 0;  ///< While competing.
-  TimePoint trickle_end_time_ = kDistantPast;
+  bool has_voice_ = false;
+  double connection_rate_ = 0;
 };
 
 }  // namespace roamlink

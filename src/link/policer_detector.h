@@ -15,7 +15,8 @@ class PolicerDetector {
   [[nodiscard]] std::optional<double> add_packet(bool is_lost) {
     const double burst = !std::exchange(was_lost_, is_lost) && is_lost ? 1 : 0;
     // A cumulative sum test.
-    excess_.burst_count += burst - 2 * std::min(burst_ratio_, kMaxRandomBurstRatio) - kBurstMargin;
+    const double allowance = 3 * std::min(burst_ratio_, kMaxRandomBurstRatio) + kBurstMargin;
+    excess_.burst_count += is_lost ? burst : -allowance;
     excess_.lost_count += is_lost ? 1 : 0;
     ++excess_.packet_count;
     sample_count_ = std::min(sample_count_ + 1, kSampleCount);
@@ -28,16 +29,16 @@ class PolicerDetector {
 
  private:
   struct Excess {
-    double burst_count = 0;  ///< Beyond twice the usual ratio plus `kBurstMargin`.
+    double burst_count = 0;  ///< Beyond three times the usual ratio plus `kBurstMargin`.
     double lost_count = 0;
     double packet_count = 0;
   };
 
   /// No working radio loses more at random.
   static constexpr double kMaxRandomBurstRatio = 0.05;
-  /// With these two, random loss of 1% is detected about once in 100,000 packets.
+  /// These two keep random loss from being detected on a path that usually has none.
   static constexpr double kBurstMargin = 0.01;
-  static constexpr double kMinExcessBurstCount = 4;
+  static constexpr double kMinExcessBurstCount = 4.5;
   static constexpr unsigned kSampleCount = 500;  ///< The time constant of `burst_ratio_`.
 
   Excess excess_;

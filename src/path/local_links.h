@@ -28,6 +28,7 @@ struct LocalLink {
   /// The first version with the link's current addresses, bindings and delay.
   std::uint32_t address_version = 0;
   TimePoint receive_time = kDistantPast;
+  TimePoint voice_time = kDistantPast;  ///< When the link last sent a frame.
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;

@@ -74,7 +74,8 @@ void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
   link.overload.record_late_packet(now);
 }
 
-TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class, TimePoint now) {
+TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class,
+                                        TimePoint now) {
   const bool is_limited = is_overloaded(link, now);
   const TimePoint limit_time = control_time_ + (has_voice_ ? KNOB_MS(CV, 500) : KNOB_MS(CS, 4000));
   if (is_limited && now < limit_time) return std::min(limit_time, now + KNOB_MS(CV, 500));
@@ -125,6 +126,7 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
     path.get_lease().record_media(
         now, packet.get_traffic_class() == TrafficClass::kVoice ? voice_kind : file_kind);
   }
+  if (packet.get_traffic_class() == TrafficClass::kVoice) path.local->voice_time = now;
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);
   if (path.is_relayed()) {

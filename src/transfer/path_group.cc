@@ -43,9 +43,13 @@ void PathGroup::advance(TimePoint now) {
 
 /// Whatever stopped `failed` also moves calls to the other links, those of other phones too.
 void PathGroup::handle_path_failure(const PathSender& failed, TimePoint now) {
-  for (PathSender* sender : selected_) {
-    if (sender != &failed) sender->yield_to_voice(now);
-  }
+  const TimePoint failure_time = failed.get_answer_time() + failed.get_rtt() / 2;
+  // A path that fell silent at the same time shares the failed link, and takes over nothing.
+  const auto has_answered = [&](const PathSender* sender) {
+    return sender->get_answer_time() > failure_time;
+  };
+  if (std::ranges::any_of(selected_, has_answered)) move_time_ = now;
+  for (PathSender* sender : selected_) sender->handle_move(move_time_);
 }
 
 void PathGroup::suspend(TimePoint now) {
@@ -90,13 +94,17 @@ void PathGroup::refresh_selection(TimePoint now) {
   for (const PathSender* sender : selected_) previous_paths.push_back(sender->get_path().id);
   selected_.clear();
   for (const FilePath& path : paths) {
-    if (PathSender* sender = find_sender(path.id)) {
-      sender->update_path(path, now);
-      selected_.push_back(sender);
-    }
+    if (PathSender* sender = find_sender(path.id)) selected_.push_back(sender);
   }
   for (const FilePath& path : paths) {
     if (find_sender(path.id) == nullptr) selected_.push_back(create_sender(path, now));
+  }
+  double connection_rate = 0;
+  for (const PathSender* sender : selected_) connection_rate += sender->get_remote_rate(now);
+  for (const FilePath& path : paths) {
+    PathSender& sender = *find_sender(path.id);
+    sender.update_path(path, connection_rate, now);
+    sender.handle_move(move_time_);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
   verify_added_paths(previous_paths, now);

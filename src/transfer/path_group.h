@@ -65,6 +65,7 @@ class PathGroup {
   TimePoint refresh_time_ = kDistantPast;
   /// When a path without a metered link last worked, or when the search for one began.
   TimePoint unmetered_time_;
+  TimePoint move_time_ = kDistantPast;  ///< When a path last failed while another one worked.
   std::size_t message_count_ = 0;
 };
 

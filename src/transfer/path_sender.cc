@@ -50,9 +50,11 @@ bool PathSender::is_blocked() const {
   return is_window_full || !is_usable();
 }
 
-void PathSender::update_path(const FilePath& path, TimePoint now) {
-  if (std::exchange(path_.move_time, path.move_time) < path.move_time || path.limits_voice)
-    yield_to_voice(now);
+void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
+  connection_rate_ = connection_rate;
+  path_.has_voice = path.has_voice;
+  handle_move(path.move_time);
+  if (path.limits_voice) controller_.yield_to_voice(now);
 }
 
 void PathSender::verify_path(TimePoint now) {
@@ -122,7 +124,7 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message, Ti
     auto packet = std::ranges::lower_bound(packets_, range.begin, {}, &SentPacket::number);
     for (; packet != packets_.end() && packet->number < range.end; ++packet) {
       if (packet->is_resolved) continue;
-      resolve_packet(*packet, Outcome::kAcknowledged, now);
+      resolve_packet(*packet, /*is_lost=*/false, now);
       if (packet->number == largest) largest_packet = &*packet;
     }
   }
@@ -138,8 +140,8 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message, Ti
   detect_losses(now);
 }
 
-void PathSender::resolve_packet(SentPacket& packet, Outcome outcome, TimePoint now) {
-  const bool is_lost = outcome != Outcome::kAcknowledged;
+void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now) {
+  packet.is_lost = is_lost;
   packet.is_resolved = true;
   size_in_flight_ -= packet.size;
   if (packet.segment.handle == kProbeHandle) return;
@@ -154,8 +156,6 @@ void PathSender::resolve_packet(SentPacket& packet, Outcome outcome, TimePoint n
     return mtu_.handle_probe_acknowledged(packet.size);
   }
   if (packet.size > MtuSearch::kBaseSize) record_large_packet(packet, is_lost);
-  if (outcome != Outcome::kAbandoned)
-    controller_.handle_packet_result(packet.send_time, is_lost, now);
 }
 
 void PathSender::record_large_packet(const SentPacket& packet, bool is_lost) {
@@ -186,7 +186,9 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
        .transit_time = transit_time,
        .packet_size = packet.size,
        .send_rate = packet.send_rate,
-       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval},
+       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
+       .connection_rate = connection_rate_,
+       .has_voice = path_.has_voice},
       estimate_, now);
 }
 
@@ -196,15 +198,20 @@ TimePoint PathSender::get_loss_time() const {
 }
 
 void PathSender::detect_losses(TimePoint now) {
-  drop_resolved_packets();
+  drop_resolved_packets(now);
   while (now >= get_loss_time()) {
-    resolve_packet(packets_.front(), Outcome::kLost, now);
-    drop_resolved_packets();
+    resolve_packet(packets_.front(), /*is_lost=*/true, now);
+    drop_resolved_packets(now);
   }
 }
 
-void PathSender::drop_resolved_packets() {
-  while (!packets_.empty() && packets_.front().is_resolved) packets_.pop_front();
+void PathSender::drop_resolved_packets(TimePoint now) {
+  for (; !packets_.empty() && packets_.front().is_resolved; packets_.pop_front()) {
+    const SentPacket& packet = packets_.front();
+    // A large probe is lost at any rate.
+    if (!packet.is_mtu_probe)
+      controller_.handle_packet_result(packet.send_time, packet.is_lost, now);
+  }
 }
 
 TimePoint PathSender::get_silence_time() const {
@@ -240,9 +247,9 @@ void PathSender::handle_silence(TimePoint now) {
 
 void PathSender::abandon_packets(TimePoint now) {
   for (SentPacket& packet : packets_) {
-    if (!packet.is_resolved) resolve_packet(packet, Outcome::kAbandoned, now);
+    if (!packet.is_resolved) resolve_packet(packet, /*is_lost=*/true, now);
   }
-  packets_.clear();
+  drop_resolved_packets(now);
   is_verifying_ = false;
 }
 

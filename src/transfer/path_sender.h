@@ -27,6 +27,10 @@ class PathSender {
   [[nodiscard]] const FilePath& get_path() const { return path_; }
   [[nodiscard]] Duration get_rtt() const { return estimate_.get_rtt(); }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
+  /// Returns the pacing rate, or 0 if the path is within one local network or has failed.
+  [[nodiscard]] double get_remote_rate(TimePoint now) const {
+    return is_responsive() && !estimate_.is_local() ? controller_.get_pacing_rate(now) : 0;
+  }
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
@@ -34,9 +38,10 @@ class PathSender {
   [[nodiscard]] bool is_usable() const { return is_responsive() && !is_verifying_; }
   /// Returns when the last acknowledgement arrived.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
-  /// Applies the current state of the same `path`.
-  void update_path(const FilePath& path, TimePoint now);
-  void yield_to_voice(TimePoint now) { controller_.yield_to_voice(now); }
+  /// Applies the current state of the same `path`. For `connection_rate`, see FileSample.
+  void update_path(const FilePath& path, double connection_rate, TimePoint now);
+  /// See FileRateController::handle_move.
+  void handle_move(TimePoint move_time) { controller_.handle_move(move_time); }
   /// Sends a probe, and no file bytes until the next acknowledgement.
   void verify_path(TimePoint now);
 
@@ -59,12 +64,6 @@ class PathSender {
   [[nodiscard]] TimePoint get_send_time() const;
 
  private:
-  enum class Outcome : std::uint8_t {
-    kAcknowledged,
-    kLost,
-    kAbandoned,  ///< Lost in an outage, which is not congestion.
-  };
-
   struct SentPacket {
     std::uint64_t number = 0;
     TimePoint send_time;
@@ -73,6 +72,7 @@ class PathSender {
     bool has_regular_size = false;  ///< Only such a packet gives a delay sample.
     bool is_mtu_probe = false;
     bool is_resolved = false;  ///< Acknowledged or lost.
+    bool is_lost = false;
     double send_rate = 0;
     /// The delivery state when the packet was sent.
     std::uint64_t delivered_size = 0;
@@ -82,13 +82,13 @@ class PathSender {
   [[nodiscard]] static Duration get_packet_interval(const SentPacket& packet);
   [[nodiscard]] std::size_t choose_packet_size(TimePoint now);
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
-  void resolve_packet(SentPacket& packet, Outcome outcome, TimePoint now);
+  void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
   void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message, TimePoint now);
   void detect_losses(TimePoint now);
   void handle_silence(TimePoint now);
   void record_large_packet(const SentPacket& packet, bool is_lost);
   void detect_black_hole();
-  void drop_resolved_packets();
+  void drop_resolved_packets(TimePoint now);
   [[nodiscard]] TimePoint get_loss_time() const;
   [[nodiscard]] TimePoint get_silence_time() const;
   /// Returns whether something other than the pacer prevents sending.
@@ -109,6 +109,7 @@ class PathSender {
   std::uint64_t delivered_size_ = 0;
   TimePoint delivered_time_;
 
+  double connection_rate_ = 0;
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = kSmallPacketSize;
   TimePoint pacing_time_;

@@ -27,10 +27,11 @@ struct FilePath {
   std::size_t overhead_size = 0;
   /// The largest payload that fits the local link's MTU and `kMaxDatagramSize`.
   std::size_t max_payload_size = 0;
-  /// When traffic last moved onto the path or its local link.
+  /// When traffic last moved onto the local link.
   TimePoint move_time = kDistantPast;
   /// Whether a queue has just lowered the bitrate of voice on the path or its local link.
   bool limits_voice = false;
+  bool has_voice = false;  ///< A call is talking on the local link.
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.

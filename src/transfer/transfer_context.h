@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <array>
 #include <deque>
 #include <list>
 #include <map>
@@ -42,8 +41,6 @@ struct TransferContext {
   TransferStorage& storage;
   RandomSource& random;
   std::shared_ptr<TransferStore> store = std::make_shared<TransferStore>(settings.record_directory);
-  /// The number of paths, to all peers, that are sending on each local link.
-  std::array<unsigned, kMaxLinkCount> busy_path_counts{};
 
   std::list<TransferEvent> events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
