@@ -90,6 +90,7 @@ constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
      check_round_trip<decode_registry_reply, encode_registry_reply>,
      check_round_trip<decode_registry_request, encode_registry_request>,
      check_round_trip<decode_relay_message, encode_relay_message, kRelayTagSize>,
+     check_round_trip<decode_route_update, encode_route_update>,
      check_round_trip<decode_transfer_message, encode_transfer_message>,
      check_round_trip<decode_tunnel_datagram, encode_tunnel_datagram, kRelayTagSize>,
      check_round_trip<decode_unsealed_datagram, encode_unsealed_datagram>,

@@ -11,12 +11,12 @@ local TYPE_NAMES = {
   [0x53] = "Retry after", [0x54] = "Registry request", [0x55] = "Urgent registry request",
   [0x56] = "Registry reply", [0x60] = "Replication",
   [0x68] = "Bind request", [0x69] = "Bind response", [0x6a] = "Proof request",
-  [0x6b] = "Unknown binding", [0x6c] = "Certificate request", [0x6d] = "Certificate response",
+  [0x6c] = "Certificate request", [0x6d] = "Certificate response",
   [0x6e] = "Gateway envelope", [0x70] = "Forward to a binding", [0x78] = "Forward to a device",
 }
 local CLASS_NAMES = {
   [0] = "voice", [1] = "feedback", [2] = "check", [3] = "handshake", [4] = "registration",
-  [5] = "file",
+  [5] = "file", [6] = "voice after a recent proof", [7] = "file after a recent proof",
 }
 local FIRST_TYPE, FIRST_FORWARD_TYPE, FIRST_PACKET_TYPE = 0x40, 0x70, 0x80
 local RELAY_TAG_SIZE = 5
@@ -30,6 +30,7 @@ local fields = {
   connection = ProtoField.uint32("roamlink.connection", "Connection id", base.HEX),
   number = ProtoField.uint32("roamlink.number", "Packet number (low bits)"),
   binding = ProtoField.bytes("roamlink.binding", "Binding id"),
+  link = ProtoField.uint8("roamlink.link", "Link id", base.DEC, nil, 0x0f),
   device = ProtoField.bytes("roamlink.device", "Device id"),
   serial = ProtoField.uint32("roamlink.serial", "Sender's serial"),
   server = ProtoField.uint16("roamlink.server", "Server id"),
@@ -39,6 +40,7 @@ protocol.fields = fields
 
 -- The leading fields of each type, with their sizes. With `trailer_size`, another datagram follows.
 local BINDING, DEVICE, SERIAL = {fields.binding, 6}, {fields.device, 8}, {fields.serial, 4}
+local LINK = {fields.link, 1}
 local REGISTRY_REQUEST = {{fields.server, 2}, SERIAL, DEVICE}
 local LAYOUTS = {
   [0x41] = {{fields.connection, 4}},
@@ -46,7 +48,7 @@ local LAYOUTS = {
   [0x43] = {DEVICE, trailer_size = 0},
   [0x54] = REGISTRY_REQUEST,
   [0x55] = REGISTRY_REQUEST,
-  [0x68] = {BINDING}, [0x69] = {BINDING}, [0x6a] = {BINDING}, [0x6b] = {BINDING},
+  [0x68] = {DEVICE, LINK, SERIAL}, [0x69] = {LINK}, [0x6a] = {LINK},
   [0x6c] = {DEVICE, SERIAL},
   [0x6e] = {{fields.channel, 2}, trailer_size = 0},
   [0x70] = {BINDING, SERIAL, trailer_size = RELAY_TAG_SIZE},

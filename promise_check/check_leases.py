@@ -9,6 +9,7 @@ UNANSWERED_LIMIT_MS = 300
 LEASE_LIMIT_MS = 5000
 PATH_DELAY_SPREAD_MS = 25
 """The limits apply at the sender, and the capture is behind one of its links, Wi-Fi or LTE."""
+RELAY_MEDIA_AGE_MS = 80
 PAUSE_END_S = 0.05
 """A relay has emptied its socket buffer this long after a pause."""
 
@@ -31,7 +32,7 @@ def check_leases(history: History, verdict: Verdict) -> None:
 def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) -> None:
     first, last = packets[0], packets[-1]
     change_time = history.takeover_times[first.destination]
-    # What a paused relay has in its socket buffer is in flight, and no sender can recall it.
+    # What a paused relay has in its socket buffer is in flight, up to its age limit for media.
     relay = history.servers_by_address.get(first.source, "")
     pauses = history.find_faults([relay], last.time - PAUSE_END_S, last.time, FaultKind.PAUSE)
     for check, start_time, limit_ms in (
@@ -52,5 +53,6 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
                 f"{len(packets)} media packets of connection {first.connection_id.hex()} from "
                 f"{first.source} to {first.destination} for {duration_ms:.0f} ms",
                 excess_ms=excess_ms,
-                stall_ms=pause_ms + history.get_path_stall_ms(devices, last.time, last.time),
+                stall_ms=min(pause_ms, RELAY_MEDIA_AGE_MS)
+                + history.get_path_stall_ms(devices, last.time, last.time),
             )

@@ -39,6 +39,8 @@ std::string_view describe_close_reason(CloseReason reason) {
       return "lost the call with '{}': its Endpoint restarted; call again";
     case CloseReason::kRevoked:
       return "the call with '{}' ended because a certificate was revoked; ask the fleet operator";
+    case CloseReason::kUnsupportedVersion:
+      return "peer '{}' has no wire version in common with this device: upgrade the older one";
     case CloseReason::kDeclined:
       return "peer '{}' declined the call: check that it runs 'roamlink up' and that its "
              "--allow-caller includes this device";

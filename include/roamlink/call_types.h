@@ -96,7 +96,8 @@ enum class CloseReason : std::uint8_t {
   kHoldExpired,      ///< No path returned within the hold.
   kPeerRestarted,
   kRevoked,
-  kDeclined,  ///< The callee declined the call. Both ends report it.
+  kDeclined,            ///< The callee declined the call. Both ends report it.
+  kUnsupportedVersion,  ///< The two devices have no wire version in common.
 };
 
 /// Returns the snake_case name of `reason`, such as "hold_expired".

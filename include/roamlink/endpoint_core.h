@@ -98,6 +98,8 @@ class EndpointCore {
   [[nodiscard]] const PoolMap& get_pool_map() const;
   /// Returns `EndpointStatus::pool_error`, in constant time.
   [[nodiscard]] std::string_view get_pool_error() const;
+  /// Returns `EndpointStatus::peer_version_error`, in constant time.
+  [[nodiscard]] std::string_view get_peer_version_error() const;
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;

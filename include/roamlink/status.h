@@ -83,6 +83,8 @@ struct EndpointStatus {
   /// Why the device cannot use the pool or its newest map until an operator acts: it is revoked, or
   /// needs an upgrade. Empty otherwise.
   std::string pool_error;
+  /// Names the last peer, caller or callee, that has no wire version in common with this device.
+  std::string peer_version_error;
 };
 
 }  // namespace roamlink

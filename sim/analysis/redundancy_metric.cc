@@ -3,11 +3,19 @@
 namespace roamlink::sim {
 namespace {
 
+struct Sightings {
+  std::span<const PathSighting> packets;
+  std::span<const PathSighting> proofs;
+};
+
 /// Returns the earliest time at which the sender can have a lease that covers `path`: when the
-/// answer to the first packet that arrived over it can be back. A relay lease covers every link of
-/// the sender.
-RunTime estimate_lease_time(const TruePath& path, std::span<const PathSighting> sightings) {
-  for (const PathSighting& sighting : sightings) {
+/// answer to the first packet that arrived over it can be back, or when a relay has the proof of
+/// the receiver's address. A relay lease covers every link of the sender.
+RunTime estimate_lease_time(const TruePath& path, const Sightings& sightings) {
+  const auto proof =
+      std::ranges::find(sightings.proofs, path.receiver, &PathSighting::receiver_end);
+  if (path.kind != PathKind::kLocal && proof != sightings.proofs.end()) return proof->time;
+  for (const PathSighting& sighting : sightings.packets) {
     const bool is_same_kind =
         (sighting.kind == PathKind::kLocal) == (path.kind == PathKind::kLocal);
     if (is_same_kind && sighting.receiver_end == path.receiver &&
@@ -19,8 +27,7 @@ RunTime estimate_lease_time(const TruePath& path, std::span<const PathSighting> 
 }
 
 /// Returns nothing if no two of `paths` are link-disjoint.
-std::optional<RunTime> find_redundancy_time(const PathList& paths,
-                                            std::span<const PathSighting> sightings) {
+std::optional<RunTime> find_redundancy_time(const PathList& paths, const Sightings& sightings) {
   std::optional<RunTime> earliest;
   for (std::size_t first = 0; first < paths.size(); ++first) {
     for (std::size_t second = 0; second < first; ++second) {
@@ -38,8 +45,9 @@ std::optional<RunTime> find_redundancy_time(const PathList& paths,
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history) {
   const Call& call = context.world.calls[history.get_stream() / 2];
   const Interval call_interval{call.start, std::min(call.end, context.world.scenario.duration)};
-  const auto sightings =
-      context.connections.get_sightings(history.get_sender(), history.get_receiver());
+  const Sightings sightings{
+      context.connections.get_sightings(history.get_sender(), history.get_receiver()),
+      context.connections.get_sightings(kNoIndex, history.get_receiver())};
   Distribution& distribution = context.summary.distributions["redundancy_ms"];
 
   bool was_redundant = false;

@@ -137,6 +137,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
                           queue_delay);
   const bool is_forward_request = datagram.origin.path_kind == PathKind::kRelayed;
   const bool is_forwarded = drain_relay(is_forward_request ? &datagram : nullptr, idle_time);
+  if (pool_.forwards_without_proof) forward_without_proof(datagram, is_forwarded);
   // A packet for a device may go to some bindings now and to others after their next proof.
   if (!is_forward_request || (is_forwarded && !datagram.origin.is_addressed_to_device)) return;
 
@@ -146,6 +147,19 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
                    [&](const auto& entry) { return now_ - entry.second.send_time > kMaxHoldTime; });
   }
   held_origins_[get_request_key(datagram)] = datagram.origin;
+}
+
+void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_forwarded) {
+  const std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
+  if (!message || is_forwarded) return;
+  if (const auto* request = std::get_if<BindRequest>(&*message)) {
+    unproven_addresses_[make_binding_id(request->device, request->link)] = datagram.source;
+  } else if (datagram.origin.has_media) {
+    const auto& forward = std::get<ForwardRequest>(*message);
+    const auto address = unproven_addresses_.find(std::get<BindingId>(forward.destination));
+    if (address == unproven_addresses_.end()) return;
+    send_datagram(ServerPort::kRelay, address->second, datagram.origin, forward.packet, now_);
+  }
 }
 
 bool ServerPartition::drain_relay(const Datagram* request, RunTime send_time) {

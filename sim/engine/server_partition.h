@@ -45,6 +45,8 @@ class ServerPartition final : public Partition {
   void schedule_timer();
 
   /// Sends the relay's output. Returns whether it included the packet of `request`.
+  /// Acts as a relay that takes the source of any bind request for proven.
+  void forward_without_proof(const Datagram& datagram, bool is_forwarded);
   bool drain_relay(const Datagram* request, RunTime send_time);
   void send_datagram(ServerPort port, const SocketAddress& remote, const DatagramOrigin& origin,
                      ByteView payload, RunTime send_time);
@@ -70,6 +72,8 @@ class ServerPartition final : public Partition {
   RunTime registry_idle_time_{};
 
   std::optional<RelayServer> relay_;
+  /// For `forward_without_proof`: the source of the last bind request of each binding.
+  absl::flat_hash_map<BindingId, SocketAddress> unproven_addresses_;
   std::deque<QueuedDatagram> relay_queue_;  ///< Only fills while the process is paused.
   std::vector<RunTime> relay_idle_times_;
   /// The origins of packets that the relay may forward later, by the last bytes of the packet.

@@ -58,7 +58,16 @@ void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
   if (cookie == cookies_.end()) return;
   std::vector<Proof>& proofs = proofs_[cookie->second.flow_key];
   if (std::ranges::count(proofs, datagram.origin.phone, &Proof::phone) == 0) {
-    proofs.push_back({datagram.origin.phone, now});
+    const DatagramOrigin& origin = datagram.origin;
+    const Link& link = world_.phones[origin.phone].links[to_underlying(origin.path_end.link)];
+    const Duration delay = origin.is_for_gateway ? Duration{} : link.get_epoch(now).core_delay;
+    proofs.push_back({origin.phone, now + delay});
+    if (!origin.is_for_gateway) {
+      record_.phones[origin.phone].sightings.push_back({.time = now + delay,
+                                                        .sender = kNoIndex,
+                                                        .kind = PathKind::kRelayed,
+                                                        .receiver_end = origin.path_end});
+    }
   }
 }
 
@@ -85,7 +94,7 @@ void LeaseChecker::check_proof(const Datagram& datagram, RunTime now) {
       return outage.kind == PhoneFaultKind::kPowerOff && outage.interval.start > connection_time &&
              outage.interval.start <= proof.time;
     };
-    return PhoneRandom::is_chosen_by(connection, proof.phone) &&
+    return PhoneRandom::is_chosen_by(connection, proof.phone) && proof.time <= now &&
            std::ranges::none_of(world_.phones[proof.phone].outages, precedes_proof);
   };
   if (std::ranges::none_of(proofs_[get_flow_key(datagram)], is_by_receiver)) {

@@ -41,7 +41,7 @@ class LeaseChecker {
     std::uint64_t flow_key = 0;
     RunTime time{};
   };
-  /// The first proof of an address by one phone.
+  /// The first proof of an address by one phone, and when it can have reached the relay.
   struct Proof {
     Index phone = kNoIndex;
     RunTime time{};

@@ -81,7 +81,8 @@ struct Registration {
   std::uint64_t version = 0;
 };
 
-/// The first arrival of a connection's packets, or of its media, over one path.
+/// The first arrival of a connection's packets, or of its media, over one path. With the
+/// sender `kNoIndex`, the first proof of the receiver's address for its routes at a relay.
 struct PathSighting {
   RunTime time{};
   Index sender = 0;

@@ -234,6 +234,7 @@ struct PoolSettings {
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;
+  bool forwards_without_proof = false;  ///< A planted defect, for the test of the P1 checker.
   bool votes_before_fsync = false;
   bool skips_recovery = false;
   Duration relay_datagram_cost = 8300ns;

@@ -15,7 +15,7 @@ constexpr std::array kPathRoleNames{"active", "standby", "other"};
 constexpr std::array kConnectionStateNames{"connecting", "connected", "held"};
 constexpr std::array kCloseReasonNames{"local_close",      "peer_close",   "unknown_peer",
                                        "peer_unreachable", "hold_expired", "peer_restarted",
-                                       "revoked",          "declined"};
+                                       "revoked",          "declined",     "unsupported_version"};
 constexpr std::array kCallPriorityNames{"low", "normal", "high", "emergency"};
 constexpr std::array kMemberStateNames{"connecting", "connected", "held", "disconnected", "left"};
 

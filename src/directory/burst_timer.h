@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/random.h"
 #include "base/time_util.h"
 
@@ -23,6 +25,9 @@ class BurstTimer {
 
   void set_has_sessions(bool has_sessions) { has_sessions_ = has_sessions; }
 
+  /// Shortens the idle interval for a NAT that drops its mappings sooner.
+  void set_idle_limit(Duration limit) { idle_limit_ = std::max(limit, kSessionInterval); }
+
   /// Returns true once per interval.
   bool poll_burst(TimePoint now) {
     if (now < get_next_timeout()) return false;
@@ -31,7 +36,7 @@ class BurstTimer {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return burst_time_ + (has_sessions_ ? kSessionInterval : idle_interval_);
+    return burst_time_ + (has_sessions_ ? kSessionInterval : std::min(idle_interval_, idle_limit_));
   }
 
  private:
@@ -45,6 +50,7 @@ class BurstTimer {
   bool has_sessions_ = false;
   TimePoint burst_time_;
   Duration idle_interval_{};
+  Duration idle_limit_ = kMaxIdleInterval;
 };
 
 }  // namespace roamlink

@@ -39,6 +39,7 @@ class DirectoryClient::Implementation {
       case DatagramProtocol::kRelay:
         is_from_relay = relays_.handle_datagram(route, datagram, now);
         report_link_health(route.link, now);
+        burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
         registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
         break;
       case DatagramProtocol::kLocal:

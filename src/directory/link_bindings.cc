@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "crypto/relay_authentication.h"
 #include "directory/server_address.h"
@@ -172,6 +173,7 @@ void LinkBindings::restart_bindings(TimePoint now) {
   const AddressFamily family = select_initial_family(config_);
   family_ = preferred_family_ = find_local_address(family) ? family : get_other_family(family);
   slots_.clear();
+  mapping_lifetime_ = {};
   probed_address_.reset();
   probe_count_ = 0;
   reachability_.server_rtt.reset();
@@ -358,6 +360,9 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
       old_address && old_address->get_family() == response.observed_address.get_family() &&
       old_address != response.observed_address;
   if (has_new_mapping) probed_address_.reset();
+  // After an outage, a new mapping says nothing about the NAT's timeout.
+  const Duration idle_time = request->send_time - std::exchange(slot.answer_time, now);
+  if (!was_unreachable) mapping_lifetime_.record_proof(idle_time, has_new_mapping, now);
   refresh_other_slots(slot, has_new_mapping, was_unreachable, rtt, now);
   update_delays();
   update_reachability();

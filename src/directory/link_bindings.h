@@ -7,6 +7,7 @@
 #include "crypto/pool_key.h"
 #include "directory/binding_state.h"
 #include "directory/directory_context.h"
+#include "directory/mapping_lifetime.h"
 #include "directory/route_registration.h"
 
 namespace roamlink {
@@ -63,6 +64,9 @@ class LinkBindings {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   [[nodiscard]] const LinkReachability& get_reachability() const { return reachability_; }
+  [[nodiscard]] Duration get_keepalive_interval() const {
+    return mapping_lifetime_.get_keepalive_interval();
+  }
   /// Returns whether some relay answered the last request that it was sent on this link.
   [[nodiscard]] bool has_answering_relay() const;
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(ServerId server) const {
@@ -78,6 +82,7 @@ class LinkBindings {
     /// Advertised before its proof, since that will probably succeed.
     bool is_speculative = false;
     std::optional<std::uint16_t> probe_sequence;
+    TimePoint answer_time = kDistantPast;
     BindingState state;
   };
 
@@ -127,6 +132,7 @@ class LinkBindings {
   TimePoint probe_time_ = kDistantPast;
   unsigned probe_count_ = 0;
 
+  MappingLifetime mapping_lifetime_;
   TimePoint burst_time_;
   TokenBucket refresh_budget_;
   LinkReachability reachability_;

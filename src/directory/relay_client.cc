@@ -87,6 +87,14 @@ void RelayClient::send_burst(TimePoint now) {
   }
 }
 
+Duration RelayClient::get_keepalive_interval() const {
+  Duration interval = Duration::max();
+  for (const auto& link : links_) {
+    if (link) interval = std::min(interval, link->get_keepalive_interval());
+  }
+  return interval;
+}
+
 void RelayClient::refresh_bindings(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->refresh_bindings(now);
 }

@@ -24,6 +24,8 @@ class RelayClient {
   void remove_link(LinkId link);
   /// Sends the periodic proofs of all links.
   void send_burst(TimePoint now);
+  /// Returns the longest interval between bursts that keeps the NAT mappings of every link.
+  [[nodiscard]] Duration get_keepalive_interval() const;
   void refresh_bindings(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;

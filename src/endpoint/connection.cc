@@ -197,6 +197,15 @@ bool Connection::handle_response(ByteView noise_message, std::optional<Route> di
                                  TimePoint now) {
   std::optional<CompletedHandshake> handshake =
       initiator_ ? initiator_->handle_response(noise_message) : std::nullopt;
+  if (initiator_ && initiator_->get_unsupported_versions()) {
+    context_.version_error =
+        describe_version_mismatch("device", peer_name_, *initiator_->get_unsupported_versions());
+    calls_.close_calls(CloseReason::kUnsupportedVersion);
+    // Transfers stay queued for the upgrade.
+    release_transfers(CloseReason::kPeerUnreachable, now);
+    drop_keys();
+    return true;
+  }
   if (!handshake) return false;
   handshake->direct_route = direct_route;
   context_.paths.directory.add_route(handshake->local_id, handshake->route_secret, now);

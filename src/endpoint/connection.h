@@ -24,6 +24,7 @@ struct ConnectionContext {
   EventQueue& events;
   DropCounters& drops;
   CrewGateway& gateway;
+  std::string& version_error;  ///< See `EndpointStatus::peer_version_error`.
 };
 
 /// Everything between this device and one peer: its sessions, and the handshake or the Channel

@@ -13,7 +13,8 @@ namespace roamlink {
 class DatagramDispatcher {
  public:
   explicit DatagramDispatcher(const ConnectionContext& context)
-      : context_(context), responder_(context.paths, context.keys, context.drops) {}
+      : context_(context),
+        responder_(context.paths, context.keys, context.drops, context.version_error) {}
 
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   void advance(TimePoint now) { responder_.advance(now); }

@@ -221,7 +221,8 @@ std::optional<Event> Device::poll_event() {
 EndpointStatus Device::get_status(TimePoint now) const {
   EndpointStatus status{.name = keys_.get_identity().certificate.name,
                         .dropped_datagrams = drops_,
-                        .pool_error = std::string(get_pool_error())};
+                        .pool_error = std::string(get_pool_error()),
+                        .peer_version_error = peer_version_error_};
   for (const LocalLink* link : links_.get_links()) {
     status.links.push_back(
         {.id = link->get_id(),

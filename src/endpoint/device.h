@@ -26,6 +26,7 @@ class Device : private PeerConnector, private GatewayHost {
   }
   [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
   [[nodiscard]] std::string_view get_pool_error() const { return directory_.get_pool_error(); }
+  [[nodiscard]] std::string_view get_peer_version_error() const { return peer_version_error_; }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   /// Refuses a `name` that is invalid or the device's own.
   [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const;
@@ -66,6 +67,7 @@ class Device : private PeerConnector, private GatewayHost {
   InjectedDefects defects_;
   HandshakeKeys keys_;
   DropCounters drops_;
+  std::string peer_version_error_;
   EventQueue events_;
   EventQueue call_events_;  ///< They reach `events_` through `groups_`.
   CrewGateway gateway_;
@@ -76,8 +78,8 @@ class Device : private PeerConnector, private GatewayHost {
   PeerDirectory peers_;
   ConnectionTable connections_;
   TransferManager transfers_;
-  ConnectionContext context_{path_context_, keys_,        peers_, connections_,
-                             transfers_,    call_events_, drops_, gateway_};
+  ConnectionContext context_{path_context_, keys_,  peers_,   connections_,       transfers_,
+                             call_events_,  drops_, gateway_, peer_version_error_};
   DatagramDispatcher dispatcher_{context_};
   GroupTable groups_{context_, events_};
   bool has_link_change_ = false;

@@ -253,6 +253,10 @@ Result<void> EndpointCore::send_mtu_probe(LinkId link, std::uint16_t packet_size
 TransferManager& EndpointCore::get_transfers() { return implementation_->get_transfers(); }
 const PoolMap& EndpointCore::get_pool_map() const { return implementation_->get_pool_map(); }
 std::string_view EndpointCore::get_pool_error() const { return implementation_->get_pool_error(); }
+
+std::string_view EndpointCore::get_peer_version_error() const {
+  return implementation_->get_peer_version_error();
+}
 EndpointStatus EndpointCore::get_status(TimePoint now) const {
   return implementation_->get_status(now);
 }

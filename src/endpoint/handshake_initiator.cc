@@ -42,9 +42,9 @@ void HandshakeInitiator::restart_attempts(TimePoint now) {
 void HandshakeInitiator::create_initiation(TimePoint now) {
   const DeviceIdentity& identity = keys_.get_identity();
   const CandidateSet& candidates = context_.links.get_candidate_set();
-  const Bytes payload =
-      encode_handshake_payload({local_id_, keys_.compute_reset_token(local_id_), candidates,
-                                encode_certificate(identity.certificate)});
+  const Bytes payload = encode_handshake_payload(
+      {kSupportedVersions, local_id_, encode_certificate(identity.certificate),
+       keys_.compute_reset_token(local_id_), candidates});
   noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
                                            kPeerPrologue, payload, context_.random);
   if (!noise_) return;
@@ -94,11 +94,14 @@ void HandshakeInitiator::advance(TimePoint now) {
       now + kAttemptIntervals.at(std::min(attempt_count_++, kAttemptIntervals.size() - 1));
 }
 
-std::optional<CompletedHandshake> HandshakeInitiator::handle_response(
-    ByteView noise_message) const {
+std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView noise_message) {
   const auto completion = noise_ ? noise_->read_response(noise_message) : std::nullopt;
   auto payload = completion ? decode_handshake_payload(completion->payload) : std::nullopt;
   if (!payload) return std::nullopt;
+  if (!payload->versions.overlaps(kSupportedVersions)) {
+    unsupported_versions_ = payload->versions;
+    return std::nullopt;
+  }
   return CompletedHandshake{
       .peer_certificate = *certificate_,
       .local_id = local_id_,

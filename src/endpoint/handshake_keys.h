@@ -9,13 +9,12 @@
 #include "crypto/packet_protector.h"
 #include "crypto/route_key.h"
 #include "path/path_manager.h"
-#include "wire/datagram_type.h"
 #include "wire/peer_datagram.h"
 
 namespace roamlink {
 
 /// The Noise prologue of handshakes between devices.
-inline constexpr std::array<std::uint8_t, 5> kPeerPrologue{'p', 'e', 'e', 'r', kWireVersion};
+inline constexpr std::array<std::uint8_t, 5> kPeerPrologue{'p', 'e', 'e', 'r', kHandshakeFormat};
 
 /// The secrets with which a device handshakes and resets.
 class HandshakeKeys {

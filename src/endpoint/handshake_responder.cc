@@ -27,7 +27,7 @@ void HandshakeResponder::handle_initiation(const Route& route,
                      ? known->second
                      : accept_initiation(initiation.noise_message, services, now);
   if (entry == nullptr) return;
-  if (entry->handshake == nullptr || entry->response_count >= kMaxResponsesPerInitiation) {
+  if (entry->response.empty() || entry->response_count >= kMaxResponsesPerInitiation) {
     ++drops_.replayed_count;
     return;
   }
@@ -56,17 +56,26 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
     return nullptr;
   }
   const DeviceId peer = compute_device_id(certificate->name);
-  if (services.has_precedence(peer)) return nullptr;
+  const bool has_common_version = payload->versions.overlaps(kSupportedVersions);
+  if (!has_common_version) {
+    version_error_ = describe_version_mismatch("device", certificate->name, payload->versions);
+  } else if (services.has_precedence(peer)) {
+    return nullptr;
+  }
 
+  const HomeServers homes = context_.directory.get_pool_map().get_home_servers(peer);
+  const HomeOrder home_order = rank_home_servers(homes, payload->candidates);
   const ConnectionId local_id = services.allocate_connection_id();
   const CandidateSet& candidates = context_.links.get_candidate_set();
   const NoiseResponder::Completion completion = noise->write_response(
-      encode_handshake_payload({local_id, keys_.compute_reset_token(local_id), candidates}),
+      encode_handshake_payload(
+          {kSupportedVersions, local_id, {}, keys_.compute_reset_token(local_id), candidates}),
       context_.random);
   if (entries_.size() == kMaxEntryCount) remove_oldest_entry();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{
       .ephemeral_key = noise->get_remote_ephemeral_key(),
       .peer = peer,
+      .home_order = home_order,
       .expiry_time = now + kConnectTimeout,
       .handshake = std::make_unique<CompletedHandshake>(
           CompletedHandshake{.peer_certificate = std::move(*certificate),
@@ -79,6 +88,10 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
           encode_peer_datagram(HandshakeResponse{payload->connection_id, completion.response})}));
   entry.response_times.fill(kDistantPast);
   entries_by_key_[entry.ephemeral_key] = &entry;
+  if (!has_common_version) {
+    entry.handshake.reset();  // The response only tells the initiator this device's versions.
+    return &entry;
+  }
   half_open_entries_[local_id] = &entry;
   // The initiator's first frames follow the response at once.
   context_.directory.add_route(local_id, entry.handshake->route_secret, now);
@@ -89,7 +102,7 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
   const bool is_relayed = context_.directory.find_relay(route.remote).has_value();
   TimePoint& response_time = entry.response_times.at(to_underlying(route.link));
   if (is_relayed && now - response_time < kMinResponseInterval) return;
-  const std::size_t home_index = entry.response_count++;
+  const std::size_t home_index = entry.home_order.at(entry.response_count++ % kHomeServerCount);
   if (is_relayed) {
     response_time = now;
     context_.directory.send_to_device(route.link, entry.peer, home_index, TrafficClass::kHandshake,

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "base/token_bucket.h"
 #include "endpoint/handshake_keys.h"
@@ -23,8 +24,9 @@ class HandshakeResponder {
     absl::FunctionRef<bool(DeviceId)> has_precedence;
   };
 
-  HandshakeResponder(const PathContext& context, const HandshakeKeys& keys, DropCounters& drops)
-      : context_(context), keys_(keys), drops_(drops) {}
+  HandshakeResponder(const PathContext& context, const HandshakeKeys& keys, DropCounters& drops,
+                     std::string& version_error)
+      : context_(context), keys_(keys), drops_(drops), version_error_(version_error) {}
 
   void handle_initiation(const Route& route, const HandshakeInitiation& initiation,
                          const Services& services, TimePoint now);
@@ -42,10 +44,11 @@ class HandshakeResponder {
   struct Entry {
     PublicKey ephemeral_key{};
     DeviceId peer{};
+    HomeOrder home_order{};
     TimePoint expiry_time;
-    /// Null once confirmed or discarded. The entry then only suppresses copies of its initiation.
+    /// Null unless half-open. The entry still suppresses copies of its initiation.
     std::unique_ptr<CompletedHandshake> handshake;
-    Bytes response;
+    Bytes response;  ///< Empty once confirmed or discarded.
     std::size_t response_count = 0;
     std::array<TimePoint, kMaxLinkCount> response_times;  ///< By link.
   };
@@ -58,6 +61,7 @@ class HandshakeResponder {
   const PathContext& context_;
   const HandshakeKeys& keys_;
   DropCounters& drops_;
+  std::string& version_error_;
   /// A handshake takes about 0.3 ms, so this keeps most of the thread free for media.
   TokenBucket budget_{1000, 200};
   std::deque<std::unique_ptr<Entry>> entries_;  ///< Oldest first.

@@ -1,5 +1,7 @@
 #include "path/packet_sender.h"
 
+#include <algorithm>
+
 #include "path/clock_offset.h"
 #include "wire/peer_datagram.h"
 
@@ -15,6 +17,21 @@ TrafficClass classify_payload(const RealtimePayload& payload) {
 }
 
 }  // namespace
+
+HomeOrder rank_home_servers(const HomeServers& servers, const CandidateSet& candidates) {
+  HomeOrder order{0, 1, 2};
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) {
+    Duration delay = Duration::max();
+    for (const LinkCandidates& link : candidates.links) {
+      for (const RelayBinding& binding : link.bindings) {
+        if (index < servers.size() && binding.server == servers[index])
+          delay = std::min<Duration>(delay, binding.extra_delay);
+      }
+    }
+    return delay;
+  });
+  return order;
+}
 
 std::size_t get_packet_overhead(const Path& path, PacketSpace space) {
   const std::size_t protection_size = get_packet_header_size(space) + kAeadTagSize;
@@ -101,6 +118,12 @@ std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace
   return send_on_path(path, packet, now);
 }
 
+void PacketSender::restart_home_rotation(const CandidateSet& candidates) {
+  home_order_ =
+      rank_home_servers(context_.directory.get_pool_map().get_home_servers(peer_), candidates);
+  addressed_count_ = 0;
+}
+
 void PacketSender::send_addressed_realtime(const LocalLink& link, RealtimePayload& payload,
                                            TimePoint now) {
   Packet packet(link, payload, now);
@@ -147,7 +170,8 @@ void PacketSender::send_addressed(const LocalLink& link, Packet& packet, TimePoi
   if (packet.has_media() || packet.get_writer().get_size() > kMaxRealtimePayloadSize) return;
   const Bytes datagram =
       encode_peer_datagram(AddressedPacket{context_.own_id, packet.seal(protector_, now)});
-  context_.directory.send_to_device(link.get_id(), peer_, addressed_count_++,
+  context_.directory.send_to_device(link.get_id(), peer_,
+                                    home_order_.at(addressed_count_++ % kHomeServerCount),
                                     packet.get_traffic_class(), datagram, now);
 }
 

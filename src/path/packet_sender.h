@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -30,6 +31,12 @@ struct PathContext {
 /// Returns the bytes that IP, UDP, the relay and packet protection add to a payload on `path`.
 [[nodiscard]] std::size_t get_packet_overhead(const Path& path, PacketSpace space);
 
+/// The indexes of a peer's home servers, in the order in which to try them.
+using HomeOrder = std::array<std::uint8_t, kHomeServerCount>;
+/// Puts the relays that `candidates` lists first, and among them the nearest.
+[[nodiscard]] HomeOrder rank_home_servers(const HomeServers& servers,
+                                          const CandidateSet& candidates);
+
 /// Seals and sends the packets of one connection. All media passes one check of its lease here.
 /// The methods that take a RealtimePayload set its `sender_link` and `timestamp`.
 class PacketSender {
@@ -52,7 +59,8 @@ class PacketSender {
   void record_round_trip(const Path& path, Duration rtt, TimePoint now);
   void record_late_frame(LocalLink& link, TimePoint now);
   /// Admits one control packet on `link` and returns `now`, or returns when to try again.
-  [[nodiscard]] TimePoint reserve_control(LocalLink& link, ControlClass control_class, TimePoint now);
+  [[nodiscard]] TimePoint reserve_control(LocalLink& link, ControlClass control_class,
+                                          TimePoint now);
 
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);
@@ -65,6 +73,8 @@ class PacketSender {
   /// one each time. Precondition: `payload` has no frames.
   void send_addressed_realtime(const LocalLink& link, RealtimePayload& payload, TimePoint now);
   void send_addressed_transfer_control(const LocalLink& link, ByteView payload, TimePoint now);
+  /// Makes them start again with the best relay of `candidates`.
+  void restart_home_rotation(const CandidateSet& candidates);
 
  private:
   class Packet;
@@ -81,6 +91,7 @@ class PacketSender {
   OverloadDetector overload_;
   TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
   bool has_voice_ = false;
+  HomeOrder home_order_{0, 1, 2};
   std::uint8_t addressed_count_ = 0;
   bool has_long_deadline_ = false;
 };

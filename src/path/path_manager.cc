@@ -28,6 +28,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
       replies_(table_, selector_, challenges_, announcer_, sender_),
       evidence_time_(now) {
   table_.set_remote_candidates(std::move(handshake.peer_candidates), now);
+  sender_.restart_home_rotation(table_.get_remote_set());
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
 }
 
@@ -40,6 +41,7 @@ void PathManager::handle_candidate_change(CandidateChange change, TimePoint now)
   announcer_.handle_candidate_change(change, now);
   if (change != CandidateChange::kReachability) return;
   checker_.handle_new_link(now);
+  sender_.restart_home_rotation(table_.get_remote_set());
   if (selector_.is_recovering() || selector_.get_active() == nullptr)
     table_.resume_route(peer_link_, now);
 }

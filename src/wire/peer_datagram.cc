@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 #include "roamlink/environment.h"
-#include "wire/datagram_type.h"
+#include "wire/extension_fields.h"
 
 namespace roamlink {
 namespace {
@@ -20,7 +20,7 @@ Bytes encode_to_bytes(const Encoder& encode_fields) {
 std::optional<PeerDatagram> decode_fields(ByteReader& reader) {
   switch (reader.read<PeerType>()) {
     case PeerType::kInitiation:
-      if (reader.read<std::uint8_t>() != kWireVersion) return std::nullopt;
+      if (reader.read<std::uint8_t>() != kHandshakeFormat) return std::nullopt;
       return HandshakeInitiation{reader.read<std::uint64_t>(), reader.read_remaining()};
     case PeerType::kResponse:
       return HandshakeResponse{reader.read<ConnectionId>(), reader.read_remaining()};
@@ -40,7 +40,7 @@ Bytes encode_peer_datagram(const PeerDatagram& datagram) {
   return encode_to_bytes([&](ByteWriter& writer) {
     std::visit(Overloaded{[&](const HandshakeInitiation& initiation) {
                             writer.write(PeerType::kInitiation);
-                            writer.write(kWireVersion);
+                            writer.write(kHandshakeFormat);
                             writer.write(initiation.fleet_tag);
                             writer.write_bytes(initiation.noise_message);
                           },
@@ -76,23 +76,27 @@ std::optional<PeerDatagram> decode_peer_datagram(ByteView encoded) {
 
 Bytes encode_handshake_payload(const HandshakePayload& payload) {
   return encode_to_bytes([&](ByteWriter& writer) {
+    write_version_range(payload.versions, writer);
     writer.write(payload.connection_id);
+    writer.write_sized_bytes(payload.certificate);
     writer.write_bytes(payload.reset_token);
     writer.write_sized_bytes(encode_candidate_set(payload.candidates));
-    writer.write_bytes(payload.certificate);
   });
 }
 
 std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
   ByteReader reader(encoded);
-  const auto connection_id = reader.read<ConnectionId>();
-  const ResetToken reset_token = reader.read_array<sizeof(ResetToken)>();
+  HandshakePayload payload{read_version_range(reader), reader.read<ConnectionId>()};
+  const ByteView certificate = reader.read_sized_bytes(kMaxDatagramSize);
+  payload.certificate.assign(certificate.begin(), certificate.end());
+  if (reader.is_valid() && !payload.versions.overlaps(kSupportedVersions)) return payload;
+  payload.reset_token = reader.read_array<sizeof(ResetToken)>();
   std::optional<CandidateSet> candidates =
       decode_candidate_set(reader.read_sized_bytes(kMaxCandidateSetSize));
-  if (!candidates) return std::nullopt;
-  const ByteView certificate = reader.read_remaining();
-  return HandshakePayload{connection_id, reset_token, std::move(*candidates),
-                          Bytes(certificate.begin(), certificate.end())};
+  skip_extension_fields(reader);
+  if (!candidates || !reader.is_valid()) return std::nullopt;
+  payload.candidates = std::move(*candidates);
+  return payload;
 }
 
 }  // namespace roamlink

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "wire/byte_io.h"
 #include "wire/candidate_set.h"
+#include "wire/version_range.h"
 
 // The datagrams of DatagramProtocol::kPeer. Views point into the datagram.
 
@@ -16,6 +17,10 @@ namespace roamlink {
 
 /// Proves that a reset comes from the device that chose the connection id.
 using ResetToken = std::array<std::uint8_t, 12>;
+
+/// The layout of an initiation and of its Noise prologue. It stays when the wire version changes,
+/// so that devices without a common version can still name each other.
+inline constexpr std::uint8_t kHandshakeFormat = 2;
 
 struct HandshakeInitiation {
   /// A tag of `noise_message` under a key of the fleet, checked before any public-key operation.
@@ -54,12 +59,14 @@ using PeerDatagram =
 [[nodiscard]] Bytes encode_peer_datagram(const PeerDatagram& datagram);
 [[nodiscard]] std::optional<PeerDatagram> decode_peer_datagram(ByteView encoded);
 
-/// The payload of both Noise messages.
+/// The payload of both Noise messages. The first three fields are the same in every wire version;
+/// the others are decoded only if `versions` overlaps `kSupportedVersions`.
 struct HandshakePayload {
+  VersionRange versions;
   ConnectionId connection_id{};  ///< For packets to the sender.
+  Bytes certificate;             ///< Encoded. Empty in a response.
   ResetToken reset_token{};
   CandidateSet candidates;
-  Bytes certificate;  ///< Encoded. Empty in a response.
 };
 
 [[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);

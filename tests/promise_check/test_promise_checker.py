@@ -312,6 +312,13 @@ def test_pause_explains_late_media_only_from_that_relay(history, paused_server, 
     assert bool(get_violated_checks(history)) == is_violation
 
 
+def test_pause_explains_no_media_beyond_the_relays_age_limit(history):
+    history.servers_by_address = {"198.18.0.2": "server1"}
+    history.add_fault(Fault(FaultKind.PAUSE, "server1", 20.2, 20.99))
+    history.stray_packets.append(make_stray_packet(21.0))
+    assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
+
+
 def test_pause_that_begins_at_the_end_of_stray_media_explains_none_of_it(history):
     history.servers_by_address = {"198.18.0.2": "server1"}
     history.add_fault(Fault(FaultKind.PAUSE, "server1", 21.49, 24))

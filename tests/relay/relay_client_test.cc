@@ -96,6 +96,8 @@ class RelayClientTest : public ::testing::Test {
 
   void transmit_datagrams() {
     for (const RecordedDatagram& datagram : sink_.take_datagrams()) {
+      if (now_ - std::exchange(last_send_time_, now_) > mapping_timeout_)
+        public_address_ = public_address_.with_port(public_address_.get_port() + 1);
       send_times_.push_back(now_);
       sent_byte_count_ += kIpv4HeaderSize + datagram.payload.size();
       if (is_blocked(datagram.route.remote)) continue;
@@ -119,6 +121,7 @@ class RelayClientTest : public ::testing::Test {
         in_flight_.extract(in_flight_.begin()).mapped()();
       }
       client_.advance(now_);
+      burst_timer_.set_idle_limit(client_.get_keepalive_interval());
       if (burst_timer_.poll_burst(now_)) client_.send_burst(now_);
     }
   }
@@ -183,6 +186,8 @@ class RelayClientTest : public ::testing::Test {
   std::map<ServerId, Duration> extra_delays_;
   std::vector<SocketAddress> local_addresses_{parse_address("10.0.0.2:4000")};
   SocketAddress public_address_ = parse_address("198.51.100.1:5000");
+  Duration mapping_timeout_ = 30s;
+  TimePoint last_send_time_ = now_;
   bool has_symmetric_nat_ = false;
   bool is_link_down_ = false;
   bool is_ipv4_blocked_ = false;
@@ -257,6 +262,24 @@ TEST_F(RelayClientTest, IdleDeviceSendsOneBurstPerTwentySecondsAndProvesOnReques
   run_for(60ms);
   EXPECT_EQ(received_packet_count_, 3);
 }
+
+class MappingTimeoutTest : public RelayClientTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(MappingTimeoutTest, IdleDeviceKeepsItsMappingAfter50Seconds) {
+  mapping_timeout_ = std::chrono::seconds(GetParam());
+  burst_timer_.set_has_sessions(false);
+  add_link();
+  run_for(50s);
+  const SocketAddress address = public_address_;
+  run_for(600s);
+  EXPECT_EQ(public_address_, address);
+  EXPECT_GE(client_.get_keepalive_interval(), mapping_timeout_ / 2 - 100ms);
+  mapping_timeout_ = 30s;
+  run_for(2h);
+  EXPECT_EQ(client_.get_keepalive_interval(), BurstTimer::kMaxIdleInterval);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, MappingTimeoutTest, ::testing::Values(5, 10, 15, 30));
 
 TEST_F(RelayClientTest, RoutesFollowANatRebindInThreeOneWayDelays) {
   add_link();

@@ -61,6 +61,16 @@ TEST(CheckerTest, P1FiresIfTheProductSkipsLeases) {
   EXPECT_GT(run.summary.violations.get_count(Check::kMediaWithoutLease), 0U);
 }
 
+TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
+  for (const bool is_planted : {false, true}) {
+    const TestRun run(
+        {std::string("pool.forwards_without_proof=") + (is_planted ? "true" : "false"),
+         "populations.phone.links=['lte']", "links.lte.nat={port_restricted=0, symmetric=1}",
+         make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
+    EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
+  }
+}
+
 TEST(CheckerTest, P1LimitsMediaToAnAddressThatChangedOwner) {
   const World world = build_pair_world({"populations.phone.count=3"});
   RunRecord record(world);

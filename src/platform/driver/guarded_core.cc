@@ -41,10 +41,13 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
     }
     events_.push_event(std::move(*event));
   }
-  if (core.get_pool_error() != logged_pool_error_) {
-    logged_pool_error_ = core.get_pool_error();
-    if (!logged_pool_error_.empty()) log_(LogLevel::kWarning, logged_pool_error_);
-  }
+  const auto log_new_error = [this](std::string_view error, std::string& logged_error) {
+    if (error == logged_error) return;
+    logged_error = error;
+    if (!error.empty()) log_(LogLevel::kWarning, logged_error);
+  };
+  log_new_error(core.get_pool_error(), logged_pool_error_);
+  log_new_error(core.get_peer_version_error(), logged_peer_version_error_);
   timer_.set_deadline(std::min(retry_time, core.get_next_timeout()));
 }
 

@@ -73,6 +73,7 @@ class GuardedCore {
   std::condition_variable_any has_call_activity_;
   LogFunction log_;
   std::string logged_pool_error_;
+  std::string logged_peer_version_error_;
   LinkTable links_;
   EventFilter event_filter_;
   std::optional<EndpointCore> core_;

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include "crypto/noise.h"
+#include "endpoint/handshake_keys.h"
+#include "local_network.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr VersionRange kLaterVersions{3, 4};
+
+/// The test answers for bob, as a later release would.
+class WireVersionTest : public testing::Test {
+ protected:
+  /// Returns the first datagram of type `Message` that was delivered to bob.
+  template <typename Message>
+  Message find_message() {
+    for (const LocalNetwork::Transit& transit : network_.history) {
+      const auto decoded = decode_peer_datagram(transit.datagram.payload);
+      if (transit.receiver == &bob_ && decoded && std::holds_alternative<Message>(*decoded))
+        return std::get<Message>(*decoded);
+    }
+    throw std::runtime_error("bob received no such message");
+  }
+
+  void send_to_alice(const PeerDatagram& message) {
+    const auto transit =
+        std::ranges::find(network_.history, &alice_, &LocalNetwork::Transit::receiver);
+    Bytes datagram = encode_peer_datagram(message);
+    alice_.core->handle_datagram(transit->datagram.route, datagram, network_.now);
+  }
+
+  void expect_mismatch() {
+    EXPECT_THAT(std::string(alice_.core->get_peer_version_error()),
+                AllOf(HasSubstr("device 'bob'"), HasSubstr("versions 3 to 4")));
+  }
+
+  SeededRandom random_{3};
+  LocalNetwork network_;
+  Phone& alice_ = network_.add_phone("alice");
+  Phone& bob_ = network_.add_phone("bob");
+};
+
+TEST_F(WireVersionTest, CallerNamesTheCalleeAndClosesTheCall) {
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  const auto is_initiation = [](const LocalNetwork::Transit& transit) {
+    return transit.datagram.payload.front() == 0x40;
+  };
+  for (int count = 0; count < 2000 && std::ranges::none_of(network_.history, is_initiation);
+       ++count)
+    network_.run_for(1ms);
+  const auto noise =
+      NoiseResponder::read_initiation(bob_.identity->get_key_pair(), kPeerPrologue,
+                                      find_message<HandshakeInitiation>().noise_message);
+  const HandshakePayload payload = decode_handshake_payload(noise.value().get_payload()).value();
+  EXPECT_EQ(payload.versions, kSupportedVersions);
+  const Bytes response =
+      noise->write_response(encode_handshake_payload({kLaterVersions}), random_).response;
+  send_to_alice(HandshakeResponse{payload.connection_id, response});
+  network_.run_for(1ms);
+
+  expect_mismatch();
+  EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
+}
+
+TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
+  network_.run_for(2s);
+  const auto noise = NoiseInitiator::start_handshake(
+      bob_.identity->get_key_pair(), alice_.identity->certificate.public_key, kPeerPrologue,
+      encode_handshake_payload(
+          {kLaterVersions, ConnectionId{5}, encode_certificate(bob_.identity->certificate)}),
+      random_);
+  const ByteView message = noise.value().get_initiation();
+  send_to_alice(
+      HandshakeInitiation{HandshakeKeys(bob_.identity).compute_fleet_tag(message), message});
+  network_.run_for(100ms);
+
+  expect_mismatch();
+  const auto completion = noise->read_response(find_message<HandshakeResponse>().noise_message);
+  EXPECT_EQ(decode_handshake_payload(completion.value().payload).value().versions,
+            kSupportedVersions);
+}
+
+}  // namespace
+}  // namespace roamlink::test
