@@ -1,5 +1,7 @@
 # Bindings: who picks the id, and what a proof costs
 
+Routes have since replaced the random ids and the spare binding; see [relay-routes.md](relay-routes.md).
+
 ## Problem
 
 A phone on a new address is unreachable until a relay has proven that address, and `reattach_ms` has

@@ -32,10 +32,15 @@ struct Binding {
   LinkId link{};
   /// The device has sent from another address since, so `flow` may belong to somebody else.
   bool has_moved = false;
+  /// The last route found since the proof. It saves a talkspurt's packets three cache misses each.
+  mutable std::optional<ConnectionId> last_route;
 
   [[nodiscard]] BoundAddress get_address() const { return {device, serial, link, flow}; }
   [[nodiscard]] bool covers_route(ConnectionId connection) const {
-    return routes != nullptr && routes->has_route(connection, route_revision);
+    if (last_route == connection) return true;
+    if (routes == nullptr || !routes->has_route(connection, route_revision)) return false;
+    last_route = connection;
+    return true;
   }
 };
 

@@ -21,9 +21,9 @@ constexpr std::size_t kMaxCachedKeyCount = 500'000;
 bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_proof,
                     TimePoint now) {
   if (binding.has_moved) return false;
-  if (!is_media_packet(packet)) return true;
   const std::optional<PacketHeader> header = decode_packet_header(packet);
-  return header && binding.covers_route(header->connection_id) &&
+  if (!header || !header->has_media) return true;
+  return binding.covers_route(header->connection_id) &&
          now - binding.proof_time < (needs_recent_proof ? kRecentProofAge : kMediaLeaseDuration);
 }
 

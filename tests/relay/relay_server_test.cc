@@ -305,6 +305,7 @@ TEST_F(RelayServerTest, ForwardsARouteOnlyToLinksWhoseProofIncludesIt) {
 
 TEST_F(RelayServerTest, StopsARemovedRoute) {
   bind_member(bob_);
+  ASSERT_THAT(get_recipients(bob_.get_binding_id(), media_), SizeIs(1));
   update_routes(bob_, {.removed = {kConnection}});
   send_bind_request(bob_);
   EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());

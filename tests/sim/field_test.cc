@@ -102,7 +102,16 @@ TEST(FieldTest, RelayedCallMovesToTheThirdServerWhenTwoDieInARow) {
                               "links.lte.nat={port_restricted=0, symmetric=1}",
                               "faults.a={type='server_crash', indexes=[0], start_s=10}",
                               "faults.b={type='server_crash', indexes=[1], start_s=[10, 11]}"}),
-            2s);
+            kMaxGap);
+}
+
+TEST(FieldTest, RelayedCallUsesTheOnlyHomeServerThatMeetsTheDeadline) {
+  for (const std::string delays : {"[1, 35, 35]", "[35, 1, 35]", "[35, 35, 1]"}) {
+    const FieldRun run({"populations.phone.links=['lte']",
+                        "links.lte.nat={port_restricted=0, symmetric=1}",
+                        "pool.server_delays_ms=" + delays});
+    EXPECT_EQ(run.find_longest_gap({2s, 19s}), 0ms) << delays;
+  }
 }
 
 TEST(FieldTest, BudgetKeepsChecksOf36PairsFarBelowCheckingAll) {
