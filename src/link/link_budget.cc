@@ -84,18 +84,13 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
   const TimePoint send_time = estimate.get_sample_send_time();
   const float share = budgets.get_share(now);
   const bool is_empty = estimate.get_queue_delay() <= estimate.get_queue_threshold();
-  if (estimate.poll_false_queue() && KNOB(UNDO1, 1) > 0) {
+  // A queue that ends before the decrease can reach it was jitter or a short burst.
+  const bool has_ended_early = is_empty && send_time + KNOB_MS(UNDO2, 0) < budgets.path.get_decrease_time() && !estimate.has_excess_loss();
+  if (estimate.poll_false_queue() || has_ended_early) {
     budgets.path.undo_decreases();
     if (budgets.local != nullptr) budgets.local->undo_decreases();
   }
   if (estimate.has_queue()) {
-    // Files, also those of other phones, yield to a short queue within a round trip or two.
-    const Duration extra =
-        KNOB(QLIM, 0) > 0 && share < KNOB(QLIM, 0) ? Duration{} : KNOB_MS(QEXTRA, 2);
-    if (estimate.get_queue_delay() < estimate.get_queue_threshold() + extra &&
-        estimate.get_queue_duration() < KNOB_MS(QWAIT, 100)) {
-      return;
-    }
     const bool is_draining = estimate.get_queue_gradient() < -KNOB(GDRAIN, 0.03);
     const float lower_share = is_draining ? share : share * get_decrease_factor(estimate);
     const float carried_share = std::max(lower_share, kMinimumBitrateShare);

@@ -92,7 +92,7 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
     if (response.delay == Duration{})
       sender_.record_round_trip(*path, path->estimate.get_latest_rtt(), now);
     // Checks are too sparse to show a short queue.
-    if (!path->estimate.has_queue()) update_budgets(*path, now);
+    if (!path->estimate.has_queue() || (demand_.is_talking && path->local->overload.is_overloaded(now))) update_budgets(*path, now);
     evidence_time_ = now;
     selector_.record_answer(now);
     selector_.invalidate_selection();

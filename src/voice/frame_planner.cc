@@ -52,7 +52,10 @@ FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallb
   const bool is_recovering = selector_.has_failed() || is_active_suspect;
   Result result{.paths = select_paths(time_left, is_recovering, now)};
   PathSelector::Paths& paths = result.paths;
-  if (paths.empty()) return result;
+  if (paths.empty()) {
+    ++frames_since_request_;
+    return result;
+  }
   send_time_ = now;
   const Path& primary = *paths.front();
   const bool is_confirmed = now - primary.answered_send_time <=

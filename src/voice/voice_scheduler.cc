@@ -46,7 +46,7 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   // Over the same radios, a copy guards only against a failed relay or NAT, and needs room.
   const bool has_room = has_other_radio ? !conditions.paths[1].is_full : primary.has_spare_budget;
   const bool is_dense = has_room && index < kFullRecoveryFrameCount;
-  const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : static_cast<int>(KNOB(RP, 2)));
+  const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : static_cast<int>(KNOB(RP, 3)));
   if (index % period != 0) return;
   // One answer per path confirms it, and a second follows a burst of loss.
   const bool requests_feedback = !is_dense || index % static_cast<int>(KNOB(RREQ, 2)) == 0;
@@ -70,7 +70,7 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
 
 void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePlan& plan) {
   const std::uint32_t index = conditions.phase_frame_count;
-  plan.copies.front().requests_feedback = index % 3 == 0;
+  plan.copies.front().requests_feedback = index == 0 || conditions.frames_since_request >= 2;
   plan.copies.front().is_urgent = index == 0;
   if (conditions.standby_count == 0 || tuning.redundancy_mode == RedundancyMode::kSinglePath ||
       tuning.redundancy_mode == RedundancyMode::kRepeatPrevious) {
@@ -107,7 +107,7 @@ std::optional<FrameCopy> plan_precaution(const FrameConditions& conditions, cons
   const bool is_unreliable = is_lossy || has_stalls;
   const bool is_small = conditions.has_fallback_payload && mode == RedundancyMode::kAdaptive;
   const std::int64_t max_gap_frames =
-      is_small ? static_cast<int>(KNOB(SMALLGAP, 1)) : tuning.max_gap_frames;
+      is_small ? static_cast<int>(KNOB(SMALLGAP, 2)) : tuning.max_gap_frames;
   if (!is_unreliable &&
       predict_gap_frames(primary, standby, conditions.time_left) <= max_gap_frames) {
     return std::nullopt;
