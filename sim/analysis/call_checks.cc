@@ -13,6 +13,8 @@ constexpr Duration kHoldTime = 30s;
 constexpr Duration kMinPathReturn = 2s;
 /// The deadline is exact while the two directions of a path differ by at most this much.
 constexpr Duration kMaxExactAsymmetry = 30ms;
+/// A challenge or its response over IPv4. They are the smallest packets that measure the offset.
+constexpr std::size_t kCheckPacketSize = 91;
 constexpr std::size_t kMinLivenessFrameCount = 50;
 /// The share of lost frames at which a call is stuck, with and without `checks_resume`.
 constexpr double kMaxMildLossRatio = 0.1;
@@ -31,7 +33,9 @@ class CallChecker {
   void check_deadlines() {
     const Duration limit =
         scenario_.voice.deadline +
-        std::max(conditions_.find_max_asymmetry() - kMaxExactAsymmetry, Duration::zero()) / 2;
+        std::max(conditions_.find_max_asymmetry(kCheckPacketSize) - kMaxExactAsymmetry,
+                 Duration::zero()) /
+            2;
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= limit) continue;
       const RunTime time = history_.get_delivery_time(frame);

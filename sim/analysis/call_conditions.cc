@@ -82,24 +82,10 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
     const Link& link = context_.world.phones[phone].links[to_underlying(end.link)];
     return context_.world.get_profile(link.get_epoch(interval.start)).jitter;
   };
-  const auto get_transmission_time = [&](Index phone, const PathEnd& end, Direction direction,
-                                         const TruePath& path) {
-    const World& world = context_.world;
-    const LinkConditions link(world, phone, end.link, direction, interval.start);
-    double rate = link.get_line_bits_per_second();
-    const Index shared_link =
-        world.phones[phone].links[to_underlying(end.link)].get_epoch(interval.start).shared_link;
-    if (path.kind != PathKind::kLocal && shared_link != kNoIndex) {
-      rate = std::min(
-          rate, world.shared_links[shared_link].get_bits_per_second(direction, interval.start));
-    }
-    const std::size_t size = get_srtp_size(scenario_.voice.min_frame_size, AddressFamily::kIpv4);
-    return scale_duration(1s, 8 * static_cast<double>(size) / rate);
-  };
   remove_paths("gaps_beyond_clock_margin", [&](const TruePath& path) {
     const Duration transmission_time =
-        get_transmission_time(history_.get_sender(), path.sender, Direction::kUplink, path) +
-        get_transmission_time(history_.get_receiver(), path.receiver, Direction::kDownlink, path);
+        get_transmission_time(path, Direction::kUplink, interval.start,
+                              get_srtp_size(scenario_.voice.min_frame_size, AddressFamily::kIpv4));
     return path.delay + std::max(transmission_time - kTransmissionAllowance, Duration::zero()) +
                get_jitter(history_.get_sender(), path.sender) +
                get_jitter(history_.get_receiver(), path.receiver) >
@@ -108,11 +94,34 @@ PathList CallConditions::select_usable_paths(PathList paths, const Interval& int
   return paths;
 }
 
-Duration CallConditions::find_max_asymmetry() const {
+Duration CallConditions::get_transmission_time(const TruePath& path, Direction sender_direction,
+                                               RunTime time, std::size_t size) const {
+  const World& world = context_.world;
+  const auto get_link_time = [&](Index phone, const PathEnd& end, Direction direction) {
+    double rate =
+        LinkConditions(world, phone, end.link, direction, time).get_line_bits_per_second();
+    const Index shared_link =
+        world.phones[phone].links[to_underlying(end.link)].get_epoch(time).shared_link;
+    if (path.kind != PathKind::kLocal && shared_link != kNoIndex)
+      rate = std::min(rate, world.shared_links[shared_link].get_bits_per_second(direction, time));
+    return scale_duration(1s, 8 * static_cast<double>(size) / rate);
+  };
+  const Direction receiver_direction =
+      sender_direction == Direction::kUplink ? Direction::kDownlink : Direction::kUplink;
+  return get_link_time(history_.get_sender(), path.sender, sender_direction) +
+         get_link_time(history_.get_receiver(), path.receiver, receiver_direction);
+}
+
+Duration CallConditions::find_max_asymmetry(std::size_t packet_size) const {
   Duration asymmetry{};
   for (const PathPeriod& period : history_.get_periods()) {
-    for (const TruePath& path : period.paths)
-      asymmetry = std::max(asymmetry, std::chrono::abs(path.delay - path.return_delay));
+    const RunTime time = period.interval.start;
+    for (const TruePath& path : period.paths) {
+      const Duration difference =
+          path.delay + get_transmission_time(path, Direction::kUplink, time, packet_size) -
+          path.return_delay - get_transmission_time(path, Direction::kDownlink, time, packet_size);
+      asymmetry = std::max(asymmetry, std::chrono::abs(difference));
+    }
   }
   return asymmetry;
 }
@@ -120,7 +129,7 @@ Duration CallConditions::find_max_asymmetry() const {
 Duration CallConditions::get_delay_budget() const {
   if (!delay_budget_) {
     delay_budget_ = scenario_.voice.deadline - kClockMargin -
-                    std::max(find_max_asymmetry(), find_max_gateway_asymmetry()) / 2;
+                    std::max(find_max_asymmetry(0), find_max_gateway_asymmetry()) / 2;
   }
   return *delay_budget_;
 }

@@ -37,7 +37,9 @@ class CallConditions {
   [[nodiscard]] PathList select_usable_paths(PathList paths, const Interval& interval,
                                              bool counts_exemption = true) const;
 
-  [[nodiscard]] Duration find_max_asymmetry() const;
+  /// Returns the largest difference between the two directions of a path, for a packet of
+  /// `packet_size` bytes on idle links.
+  [[nodiscard]] Duration find_max_asymmetry(std::size_t packet_size) const;
   /// Returns the longest delay at which the receiver can tell a frame from a late one. An
   /// asymmetric path shifts the clock offset by half of its asymmetry, and the receiver also
   /// subtracts a margin.
@@ -54,6 +56,10 @@ class CallConditions {
   [[nodiscard]] bool has_gateway_capacity(RunTime time) const;
 
  private:
+  /// Returns the transmission time of `size` bytes on both links of `path`. They cross the sender's
+  /// link in `sender_direction`.
+  [[nodiscard]] Duration get_transmission_time(const TruePath& path, Direction sender_direction,
+                                               RunTime time, std::size_t size) const;
   [[nodiscard]] std::set<Index> list_ends_and_neighbors() const;
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const;

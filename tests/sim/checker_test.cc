@@ -186,6 +186,18 @@ TEST(CheckerTest, P2DeadlineIsExactDespiteJitterAnd25MsOfAsymmetry) {
   EXPECT_EQ(count_violations(run.world, run.record, Check::kLateFrame), 1U);
 }
 
+TEST(CheckerTest, P2CountsTransmissionTimeAsAsymmetry) {
+  // A check takes 44 ms longer from phone 0, over its uplink of 20 kbit/s, than back.
+  TestRun run(Overrides{});
+  const World world = build_pair_world(
+      {"links.thin={like='lte', uplink_rate_mbit_s=0.02, uplink_extra_delay_ms=7.7}",
+       make_fault("a", "link_change", "indexes=[0], links=['lte'], profile='thin', start_s=5")});
+  for (const auto& [delay, expected_count] : {std::pair{116800us, 0U}, std::pair{117200us, 1U}}) {
+    run.record.call_ends[1].deliveries.back().delay = delay;
+    EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), expected_count);
+  }
+}
+
 TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
   TestRun run(Overrides{});
   run.record.call_ends[1].deliveries.back().delay = 111ms;
@@ -320,7 +332,7 @@ TEST(CheckerTest, P4FiresOnAnUnderstatedAgeAndAForeignAddress) {
 }
 
 TEST(CheckerTest, P5FiresIfTheHoldIsTooShort) {
-  // A clock that jumps by 15 s makes the product hold for only 21 s.
+  // A clock that jumps by 15 s makes the product hold for only 24 s.
   const TestRun run({"duration_s=45", make_fault("a", "link_failure", "start_s=10, duration_s=29"),
                      make_fault("b", "clock_step", "start_s=15, duration_s=15")});
   EXPECT_EQ(run.summary.violations.get_count(Check::kEarlyClose), 2U);
