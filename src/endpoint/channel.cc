@@ -109,12 +109,15 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
                              calls_.get_peer_version()};
   }
   if (!payload->frames.empty()) record_voice_activity(now);
-  const Arrival arrival = paths_.record_arrival(packet.link, packet.source, payload->sender_link);
+  const Arrival arrival =
+      paths_.record_arrival(packet.link, packet.source, packet.relay, payload->sender_link);
   arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival, now);
   if (payload->is_urgent) paths_.record_urgent_arrival(arrival, now);
   paths_.handle_answers(*payload, send_time, now);
   if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
   update_selection(now);
+  Path* const active = paths_.get_selector().get_active();
+  if (active != nullptr && !paths_.get_clock().is_bounded()) paths_.request_check(*active, now);
   frame_receiver_.handle_payload(*payload, arrival, send_time, reply, now);
   paths_.send_reply(arrival, *payload, reply, now);
   return PacketResult::kAccepted;

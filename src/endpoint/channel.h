@@ -16,6 +16,7 @@ struct IncomingPacket {
   std::optional<SocketAddress> source;  ///< Absent if the packet came through a relay.
   PacketHeader header;
   OpenedPacket content;
+  std::optional<ServerId> relay;
 };
 
 /// The part of a connection that lasts as long as the keys of one handshake: composes paths, voice

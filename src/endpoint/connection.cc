@@ -8,8 +8,10 @@
 namespace roamlink {
 namespace {
 
-// The promised 30 s, one renewal interval, and time to recover.
-constexpr Duration kHoldDuration = 36s;
+// The promised 30 s, and time to recover. An outage can start 7 s after the last answer: one
+// renewal interval, and the search for the last relay that works. An outage of 40 s must close the
+// call.
+constexpr Duration kHoldDuration = 39s;
 // A connection without sessions keeps its keys this long. Timestamps wrap after twice this time.
 constexpr Duration kIdleDuration = 120s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
@@ -265,7 +267,7 @@ void Connection::prepare_paths(TimePoint now) {
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
-  return paths.get_hold_start_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
+  return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
 }
 
 TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {

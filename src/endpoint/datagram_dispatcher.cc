@@ -13,7 +13,7 @@ void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView dat
     return;
   }
   DirectoryClient& directory = context_.paths.directory;
-  const Source source{*link, route, directory.find_relay(route.remote).has_value()};
+  const Source source{*link, route, directory.find_relay(route.remote)};
   switch (classify_datagram(datagram.front())) {
     case DatagramProtocol::kConnection:
       return handle_packet(source, datagram, now);
@@ -76,7 +76,7 @@ void DatagramDispatcher::handle_response(const Source& source, const HandshakeRe
     ++context_.drops.replayed_count;
     return;
   }
-  const auto direct_route = source.is_relayed ? std::nullopt : std::optional(source.route);
+  const auto direct_route = source.relay ? std::nullopt : std::optional(source.route);
   if (connection == nullptr ||
       !connection->handle_response(response.noise_message, direct_route, now)) {
     ++context_.drops.unauthenticated_count;
@@ -133,8 +133,8 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
   context_.paths.links.record_reception(source.link, now);
   // Transfers ask for an advance themselves, when a packet changes a path.
   if (header->space == PacketSpace::kRealtime) context_.table.request_advance(*connection);
-  const auto direct_source = source.is_relayed ? std::nullopt : std::optional(source.route.remote);
-  connection->handle_packet({source.link, direct_source, *header, *opened}, now);
+  const auto direct_source = source.relay ? std::nullopt : std::optional(source.route.remote);
+  connection->handle_packet({source.link, direct_source, *header, *opened, source.relay}, now);
 }
 
 Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now) {
@@ -154,10 +154,10 @@ Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now
 void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimePoint now) {
   // A peer that has not yet received the revocation would report a reset as a restart.
   if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
-  if ((source.is_relayed && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
+  if ((source.relay && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
   const Bytes reset =
       encode_peer_datagram(StatelessReset{id, context_.keys.compute_reset_token(id)});
-  if (source.is_relayed) {
+  if (source.relay) {
     const auto home_index = generate_random<std::uint8_t>(context_.paths.random);
     context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender, home_index,
                                             TrafficClass::kCheck, reset, now);

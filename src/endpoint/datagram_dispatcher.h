@@ -26,7 +26,7 @@ class DatagramDispatcher {
   struct Source {
     LocalLink& link;
     Route route;
-    bool is_relayed = false;
+    std::optional<ServerId> relay;
     /// The device that an AddressedPacket names as its sender.
     std::optional<DeviceId> claimed_sender;
   };

@@ -79,12 +79,24 @@ std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path_id, Packe
   Path* path = paths_.get_table().find_path(path_id);
   if (path == nullptr) return std::nullopt;
   const bool was_unused = now - std::exchange(path->file_time, now) >= kFileUseDuration;
+  check_relayed_packets(now);
   const auto number = paths_.get_sender().send_transfer(*path, space, header, data, now);
+  if (number && path->is_relayed()) relayed_packets_.push_back({path_id, now});
   if (was_unused || !number) {
     paths_.invalidate_selection();
     owner_.prepare_paths(now);
   }
   return number;
+}
+
+void FileChannel::check_relayed_packets(TimePoint now) {
+  for (; !relayed_packets_.empty(); relayed_packets_.pop_front()) {
+    const auto [path_id, send_time] = relayed_packets_.front();
+    Path* path = paths_.get_table().find_path(path_id);
+    if (path == nullptr || path->answered_send_time >= send_time) continue;
+    if (now - send_time < kUnansweredMediaLimit) return;
+    path->record_unanswered_media(send_time);
+  }
 }
 
 void FileChannel::send_transfer_control(std::optional<PathId> path_id, ByteView payload,
@@ -111,6 +123,7 @@ void FileChannel::record_file_acknowledgement(PathId path_id, TimePoint send_tim
   if (path == nullptr) return;
   const bool was_overdue = path->is_overdue();
   paths_.record_answer(*path, send_time, now);
+  check_relayed_packets(now);
   if (was_overdue) owner_.prepare_paths(now);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <string>
 #include <vector>
 
@@ -37,11 +38,17 @@ class FileChannel final : public PeerChannel {
   void report_path_timeout(PathId path_id, TimePoint now) override;
 
  private:
+  /// All local links share the lease of a relay route, so an answered packet may have overtaken an
+  /// unanswered one. Ends that lease when the latter reaches the limit for unanswered media.
+  void check_relayed_packets(TimePoint now);
+
   const std::string& peer_name_;
   PathManager& paths_;
   const LocalLinks& links_;
   Owner& owner_;
   std::vector<FilePath> file_paths_;
+  /// The paths and send times of the file packets that `check_relayed_packets` has yet to judge.
+  std::list<std::pair<PathId, TimePoint>> relayed_packets_;
   std::size_t healthy_path_hash_ = 0;
 };
 

@@ -29,13 +29,18 @@ constexpr Duration kMaxFloorInterval = 300ms;
 constexpr std::int64_t kPlateauDivisor = 100;
 // Limits the round trips for frames that a queue has made late, since they add to that queue.
 constexpr Duration kMinRoundTripInterval = 1s;
+// Exceeds every deadline.
+constexpr Duration kUnboundedMargin = 1h;
+
+bool matches_pool_delay(Duration rtt, const PathBaseline& baseline) {
+  return baseline.pool_delay && std::chrono::abs(rtt / 2 - *baseline.pool_delay) <= kJitter;
+}
 
 /// Returns the one-way delay without queues of a round trip that took `rtt`.
 Duration get_base_delay(Duration rtt, const PathBaseline& baseline) {
   const Duration delay = std::min(rtt / 2, baseline.pool_delay.value_or(rtt));
   // The lowest RTT may be that of an answer over a faster path.
-  if (baseline.pool_delay && std::chrono::abs(rtt / 2 - *baseline.pool_delay) <= kJitter)
-    return delay;
+  if (matches_pool_delay(rtt, baseline)) return delay;
   return std::min(delay, baseline.lowest_rtt.value_or(rtt) / 2);
 }
 
@@ -94,9 +99,10 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
   floor_duration_ = {};
   floor_time_ = *update_time_;
   step_time_ = send_time;
-  suspects_step_ = true;
-  // A path that became slower at the same time hides a part of the step.
+  suspects_step_ = is_shifted_ = true;
+  // A queue or a slower path hides a part of the step, so nothing bounds its size.
   needs_restart_ |= is_step;
+  is_bounded_ &= !is_step;
 }
 
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
@@ -109,6 +115,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) lower_bound_ = trusted_offset_ = bound;
   suspects_step_ = false;
+  is_bounded_ = true;
+  if (is_shifted_) verify_shift(trip, baseline);
   // A fast way out with a slow way back raises the estimate, so the floor must be confirmed anew.
   if (bound > lower_bound_ + kRttJitter && baseline.is_mixed) floor_duration_ = {};
   lower_bound_ = std::max(lower_bound_, bound);
@@ -125,9 +133,20 @@ bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baselin
   // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
   // directions would otherwise differ by more than the supported asymmetry.
   const Duration highest_offset = trip.upper_bound - trip.base_delay + kAsymmetryMargin + kJitter;
+  const bool has_no_queue =
+      baseline.lowest_rtt ? std::chrono::abs(trip.get_rtt() - *baseline.lowest_rtt) <= kRttJitter
+                          : matches_pool_delay(trip.get_rtt(), baseline);
   return highest_offset < std::max(lower_bound_, trusted_offset_) && !baseline.is_mixed &&
-         baseline.lowest_rtt &&
-         std::chrono::abs(trip.get_rtt() - *baseline.lowest_rtt) <= kRttJitter;
+         has_no_queue;
+}
+
+void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {
+  is_shifted_ = trip.lower_bound + kJitter < lower_bound_;
+  if (!is_shifted_ || baseline.is_mixed || (!baseline.pool_delay && !baseline.lowest_rtt)) return;
+  // Unlike the middle of `trip`, this does not fall with a stall of the outbound packet.
+  const Duration highest_offset = trip.upper_bound - trip.base_delay;
+  trusted_offset_ = std::min(trusted_offset_, highest_offset);
+  lower_bound_ = std::min(lower_bound_, highest_offset - kAsymmetryMargin);
 }
 
 bool ClockOffset::is_at_floor() const { return inbound_bound_ <= upper_bound_ + kRttJitter; }
@@ -195,6 +214,7 @@ void ClockOffset::update_trusted_offset() {
 
 Duration ClockOffset::get_deadline_margin() const {
   if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
+  if (!is_bounded_) return kUnboundedMargin;
   const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - kAsymmetryMargin);
   return get_estimate() - lowest_offset + kDeliveryMargin;
 }

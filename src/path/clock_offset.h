@@ -22,7 +22,8 @@ struct PeerTime {
 struct PathBaseline {
   std::optional<Duration> pool_delay;  ///< One way, from what both links measured to the pool.
   std::optional<Duration> lowest_rtt;
-  bool is_mixed = false;  ///< The answer used other links, so it says nothing of symmetry.
+  /// The answer used other links or a more distant relay, so it says nothing of symmetry.
+  bool is_mixed = false;
 };
 
 /// Estimates and bounds the offset from the peer's clock to the local one.
@@ -55,6 +56,9 @@ class ClockOffset {
   /// Returns what a receiver subtracts from a deadline: the most by which `to_local_time` can be
   /// too late, and the time to hand over a frame. Without queues, that is at most 16 ms.
   [[nodiscard]] Duration get_deadline_margin() const;
+  /// Returns false from a packet that proves a forward step of the peer's clock until the next
+  /// round trip. The margin then exceeds every deadline.
+  [[nodiscard]] bool is_bounded() const { return is_bounded_; }
   /// Returns the margin that a sender expects its peer to subtract. An inbound queue says nothing
   /// about that, and the peer enforces its own margin.
   [[nodiscard]] Duration get_peer_margin() const;
@@ -88,6 +92,8 @@ class ClockOffset {
   void lower_upper_bound(PeerTime send_time);
   /// Returns whether `trip` cannot be explained without a step of either clock.
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
+  /// Lowers the shifted bounds to what the answer of `trip` allows, unless `trip` confirms them.
+  void verify_shift(const RoundTrip& trip, const PathBaseline& baseline);
   /// Returns whether the last packet was as fast as any, apart from jitter.
   [[nodiscard]] bool is_at_floor() const;
   [[nodiscard]] bool is_on_stable_plateau(const RoundTrip& trip) const;
@@ -115,7 +121,10 @@ class ClockOffset {
   DelayPlateau inbound_plateau_;  ///< Of the bounds of all inbound packets.
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};
-  bool suspects_step_ = false;     ///< `floor_` has fallen since the last round trip.
+  bool suspects_step_ = false;  ///< `floor_` has fallen since the last round trip.
+  /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
+  bool is_shifted_ = false;
+  bool is_bounded_ = true;
   bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
   bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.
 };

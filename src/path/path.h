@@ -146,6 +146,10 @@ struct Path {
     get_lease().record_answer(send_time, now);
     if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;
   }
+  /// Records that media sent at `send_time` is lost or overdue. See `Lease::record_loss`.
+  void record_unanswered_media(TimePoint send_time) {
+    if (answered_send_time <= send_time) get_lease().record_loss(send_time);
+  }
 
   /// Records that the answer to a packet that was sent at `send_time` is overdue.
   void record_timeout(TimePoint send_time, TimePoint now) {

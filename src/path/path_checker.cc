@@ -199,9 +199,9 @@ void PathChecker::search_for_voice(TimePoint now) {
     if (link->is_silent() && has_heard_link && search_round_count_ % kSilentLinkSearchPeriod != 1)
       continue;
     if (search_round_count_ % 2 == 1 && link->reaches_pool() &&
- sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now) {
- request_challenge(*link, now);
-}
+        sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now) {
+      request_challenge(*link, now);
+    }
     // Later rounds alternate, because the peer has probably lost all its links and will announce
     // itself.
     if (search_round_count_ > 1 && search_round_count_ % 2 == 1 && link->reaches_pool()) continue;
@@ -217,14 +217,15 @@ void PathChecker::search_in_background(TimePoint now) {
   // Late in the hold, every route must be tried before the connection closes.
   const bool is_final = now - selector_.get_recovery_time() > kFinalSearchAge;
   const bool prefers_direct = search_round_count_ % 2 == 1;
+  // The NAT mappings of a link that returns this late have expired, and its proofs have backed off.
+  if (is_final && prefers_direct) probe_links(/*has_voice=*/false, now);
   for (LocalLink* link : context_.links.get_links()) {
     Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
         (!is_final && sender_.reserve_control(*link, ControlClass::kUpkeep, now) > now))
       continue;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct || (is_final && path != nullptr))
-      send_challenge(*path, /*is_urgent=*/false, now);
+    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, /*is_urgent=*/false, now);
     if (!is_direct || is_final) request_challenge(*link, now);
   }
 }

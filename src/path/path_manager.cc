@@ -7,9 +7,6 @@
 namespace roamlink {
 namespace {
 
-// A peer that is heard while its answers are lost, as through a dead relay, still has a path. The
-// limit lets a call that works in only one direction close within 40 s.
-constexpr Duration kMaxOneWayEvidence = 3s;
 // The failure of a local link is known this soon after traffic has left it.
 constexpr Duration kMaxMoveDuration = 1s;
 
@@ -30,10 +27,6 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
   table_.set_remote_candidates(std::move(handshake.peer_candidates), now);
   sender_.restart_home_rotation(table_.get_remote_set());
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
-}
-
-TimePoint PathManager::get_hold_start_time() const {
-  return std::clamp(receive_time_, evidence_time_, evidence_time_ + kMaxOneWayEvidence);
 }
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
@@ -67,9 +60,9 @@ void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {
 }
 
 Arrival PathManager::record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
-                                    LinkId sender_link) {
+                                    std::optional<ServerId> relay, LinkId sender_link) {
   Arrival arrival{link.get_id(), sender_link};
-  table_.set_arrival_links(link.get_id(), sender_link);
+  table_.set_arrival(link.get_id(), sender_link, relay);
   peer_link_ = sender_link;
   if (source) arrival.direct_path = table_.ensure_direct_path(link, *source, sender_link).id;
   return arrival;
@@ -84,7 +77,6 @@ void PathManager::record_urgent_arrival(const Arrival& arrival, TimePoint now) {
 
 void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_time,
                                  TimePoint now) {
-  receive_time_ = now;
   if (payload.acknowledgement) announcer_.handle_acknowledgement(*payload.acknowledgement);
   for (const ChallengeResponse& response : payload.responses) {
     Path* path = challenges_.handle_response(response, send_time, now);
@@ -92,7 +84,9 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
     if (response.delay == Duration{})
       sender_.record_round_trip(*path, path->estimate.get_latest_rtt(), now);
     // Checks are too sparse to show a short queue.
-    if (!path->estimate.has_queue() || (demand_.is_talking && path->local->overload.is_overloaded(now))) update_budgets(*path, now);
+    if (!path->estimate.has_queue() ||
+        (demand_.is_talking && path->local->overload.is_overloaded(now)))
+      update_budgets(*path, now);
     evidence_time_ = now;
     selector_.record_answer(now);
     selector_.invalidate_selection();

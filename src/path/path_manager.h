@@ -37,8 +37,6 @@ class PathManager {
   [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
   /// Returns when the peer last answered anything, or when the sessions started if that is later.
   [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
-  /// Returns the evidence time or, up to a few seconds later, when the peer was last heard.
-  [[nodiscard]] TimePoint get_hold_start_time() const;
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
@@ -51,7 +49,7 @@ class PathManager {
 
   /// Describes the arrival of an authenticated packet. A new direct source becomes a candidate.
   [[nodiscard]] Arrival record_arrival(LocalLink& link, const std::optional<SocketAddress>& source,
-                                       LinkId sender_link);
+                                       std::optional<ServerId> relay, LinkId sender_link);
   /// Records which links still work for a peer that doubts its paths.
   void record_urgent_arrival(const Arrival& arrival, TimePoint now);
   /// Processes the responses and the acknowledgement in `payload`, whose timestamp is `send_time`.
@@ -110,7 +108,6 @@ class PathManager {
   ReplySender replies_;
   PathDemand demand_;
   TimePoint evidence_time_;
-  TimePoint receive_time_ = kDistantPast;
   LinkId peer_link_{};  ///< From which the peer was last heard.
 };
 

@@ -44,7 +44,30 @@ void restart_checks(Path& path) {
   path.is_check_requested = path.was_answered();
 }
 
+/// Returns whether the way back to the local link of `path` through `relay` may be longer than
+/// `path`.
+bool is_detour(const Path& path, ServerId relay) {
+  const auto& bindings = path.local->candidates.bindings;
+  const auto find_binding = [&](ServerId server) {
+    return std::ranges::find(bindings, server, &RelayBinding::server);
+  };
+  const RelayBinding& outbound = path.remote->binding;
+  if (path.is_relayed() && outbound.server == relay) return false;
+  const auto* inbound = find_binding(relay);
+  if (inbound != bindings.end() && inbound->extra_delay > outbound.extra_delay) return true;
+  // Extra delays count from the nearest relay that answers, and a missing one may be nearer.
+  return path.is_relayed() && bindings.size() < kHomeServerCount &&
+         find_binding(outbound.server) == bindings.end();
+}
+
 }  // namespace
+
+PathBaseline PathTable::get_baseline(const Path& path) const {
+  PathBaseline baseline = path.get_baseline();
+  baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link) ||
+                      (arrival_relay_ && is_detour(path, *arrival_relay_));
+  return baseline;
+}
 
 Path* PathTable::find_path(PathId id) const {
   const auto path =

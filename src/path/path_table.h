@@ -26,14 +26,13 @@ class PathTable {
   /// Changes whenever a path is added or removed, or its links change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
-  /// Records the links of the packet that is being processed.
-  void set_arrival_links(LinkId local, LinkId remote) { arrival_links_ = {local, remote}; }
-  /// Returns the baseline of a round trip that left over `path` and that this packet completes.
-  [[nodiscard]] PathBaseline get_baseline(const Path& path) const {
-    PathBaseline baseline = path.get_baseline();
-    baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link);
-    return baseline;
+  /// Records the links and the relay of the packet that is being processed.
+  void set_arrival(LinkId local, LinkId remote, std::optional<ServerId> relay) {
+    arrival_links_ = {local, remote};
+    arrival_relay_ = relay;
   }
+  /// Returns the baseline of a round trip that left over `path` and that this packet completes.
+  [[nodiscard]] PathBaseline get_baseline(const Path& path) const;
 
   /// Replaces the announced candidates with those of `set`.
   void set_remote_candidates(CandidateSet set, TimePoint now);
@@ -72,6 +71,7 @@ class PathTable {
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
   std::pair<LinkId, LinkId> arrival_links_;
+  std::optional<ServerId> arrival_relay_;
   /// The peer's links that lost a relay candidate with unanswered media. A new candidate of such a
   /// link must not lift the suspension by itself.
   std::bitset<kMaxLinkCount> unanswered_links_;

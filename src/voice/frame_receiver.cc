@@ -45,7 +45,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, bo
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
                                      precedes_pair);
-  if (now > expiry_time) paths_.record_late_frame(arrival.link, now);
+  if (now > expiry_time && clock.is_bounded()) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   Path* const active = paths_.get_selector().get_active();
   if (active != nullptr && clock.needs_round_trip(expiry_time - now))
@@ -140,7 +140,8 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
       paths_.probe_link(selector.get_standbys().front()->local->get_id(), now);
   }
   for (Path* path : select_report_paths(now)) {
-    if (paths_.get_sender().reserve_control(*path->local, ControlClass::kUrgent, now) > now) continue;
+    if (paths_.get_sender().reserve_control(*path->local, ControlClass::kUrgent, now) > now)
+      continue;
     RealtimePayload payload{.is_urgent = true, .feedback = arrivals_.make_feedback(now)};
     paths_.get_sender().send_realtime(*path, payload, now);
   }

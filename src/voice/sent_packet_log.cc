@@ -7,6 +7,8 @@ namespace {
 
 // Longer than the longest deadline, so a forgotten packet's frames have expired.
 constexpr Duration kMaxPacketAge = 2500ms;
+// Of a talkspurt that is sent in pairs of frames.
+constexpr Duration kMaxPacketInterval = 40ms;
 // Enough for a working path. The memory that an outage took is freed after it.
 constexpr std::size_t kMaxIdleCapacity = 16;
 
@@ -17,6 +19,12 @@ void SentPacketLog::record_packet(const SentPacket& packet) {
     std::erase_if(packets_, [&](const SentPacket& old_packet) {
       return packet.send_time - old_packet.send_time > kMaxPacketAge;
     });
+  }
+  // A queue delays the detection of a loss, but not the end of the lease.
+  for (const SentPacket& old_packet : packets_) {
+    if (packet.send_time - old_packet.send_time < kUnansweredMediaLimit - kMaxPacketInterval) break;
+    if (Path* path = paths_.get_table().find_path(old_packet.path); path && !old_packet.is_lost)
+      path->record_unanswered_media(old_packet.send_time);
   }
   packets_.push_back(packet);
   timeout_ = std::min(timeout_, packet.feedback_timeout);
@@ -86,8 +94,7 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
     packet.is_lost = has_loss = true;
     packet.feedback_timeout = kNever;
     path->estimate.add_loss_sample(true);
-    if (path->answered_send_time <= packet.send_time)
-      path->get_lease().record_loss(packet.send_time);
+    path->record_unanswered_media(packet.send_time);
     paths_.record_timeout(*path, packet.send_time, now);
   }
   for (Path* path : sampled_paths) paths_.update_budgets(*path, now);

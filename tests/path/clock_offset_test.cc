@@ -223,6 +223,35 @@ TEST(ClockOffsetTest, IgnoresReportWhoseAgeIncludesAStep) {
   EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
 }
 
+TEST(ClockOffsetTest, NoFrameIsTimelyBetweenAProvenStepAndTheNextRoundTrip) {
+  ClockPair pair;
+  pair.exchange_packets(20ms, 20ms);
+  pair.offset += 1s;
+  const PeerTime time =
+      pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 280ms), pair.now);
+  EXPECT_FALSE(pair.clock.is_bounded());
+  EXPECT_GE(pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin(), 280ms);
+  EXPECT_EQ(pair.clock.get_peer_margin(), 16ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 20ms, {.pool_delay = 20ms})), 2ms);
+  EXPECT_LT(pair.clock.get_deadline_margin(), 17ms);
+}
+
+TEST(ClockOffsetTest, MarginCoversStepThatASlowerPathPartlyHides) {
+  ClockPair pair;
+  pair.exchange_packets(55ms, 55ms, {.pool_delay = 55ms});
+  pair.offset += 50ms;
+  const Duration error =
+      pair.exchange_packets(73ms, 85ms, {.pool_delay = 73ms, .lowest_rtt = 146ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+}
+
+TEST(ClockOffsetTest, PoolDelayRevealsStepOnAPathWithoutAnRtt) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms, {.pool_delay = 60ms});
+  pair.offset += 30ms;
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(90ms, 90ms, {.pool_delay = 92ms})), 2ms);
+}
+
 TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotRaiseOffset) {
   const PathBaseline baseline{.lowest_rtt = 120ms};
   ClockPair pair;
