@@ -61,7 +61,7 @@ void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
     const DatagramOrigin& origin = datagram.origin;
     const Link& link = world_.phones[origin.phone].links[to_underlying(origin.path_end.link)];
     const Duration delay = origin.is_for_gateway ? Duration{} : link.get_epoch(now).core_delay;
-    proofs.push_back({origin.phone, now + delay});
+    proofs.push_back({origin.phone, now, now + delay});
     if (!origin.is_for_gateway) {
       record_.phones[origin.phone].sightings.push_back({.time = now + delay,
                                                         .sender = kNoIndex,
@@ -92,9 +92,9 @@ void LeaseChecker::check_proof(const Datagram& datagram, RunTime now) {
   const auto is_by_receiver = [&](const Proof& proof) {
     const auto precedes_proof = [&](const PhoneOutage& outage) {
       return outage.kind == PhoneFaultKind::kPowerOff && outage.interval.start > connection_time &&
-             outage.interval.start <= proof.time;
+             outage.interval.start <= proof.send_time;
     };
-    return PhoneRandom::is_chosen_by(connection, proof.phone) && proof.time <= now &&
+    return PhoneRandom::is_chosen_by(connection, proof.phone) && proof.arrival_time <= now &&
            std::ranges::none_of(world_.phones[proof.phone].outages, precedes_proof);
   };
   if (std::ranges::none_of(proofs_[get_flow_key(datagram)], is_by_receiver)) {

@@ -44,7 +44,8 @@ class LeaseChecker {
   /// The first proof of an address by one phone, and when it can have reached the relay.
   struct Proof {
     Index phone = kNoIndex;
-    RunTime time{};
+    RunTime send_time{};
+    RunTime arrival_time{};
   };
 
   void check_proof(const Datagram& datagram, RunTime now);
