@@ -70,8 +70,9 @@ class Scenario:
         return json.loads((self.state / "expected.json").read_text())
 
     def enroll_devices(self):
-        """Enrolls alice, bob with a key of its own, and carol, who is then revoked."""
-        self.fleet.run_command("enroll", "alice", "carol")
+        """Enrolls alice with an attribute, bob with a key of its own, and carol, then revoked."""
+        self.fleet.run_command("enroll", "--emergency", "alice")
+        self.fleet.run_command("enroll", "carol")
         self.fleet.run_command("revoke", "--no-publish", "carol")
         phone_directory = self.state / "phone"
         keygen = self.bob.run_process(
