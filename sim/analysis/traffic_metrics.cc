@@ -183,6 +183,9 @@ void measure_resources(const AnalysisContext& context) {
   const RunTime end = context.world.scenario.duration;
   const std::size_t connection_count = count_connections(context, {end, end});
   summary.counts["phones"] = context.world.phones.size();
+  for (const PhoneRecord& phone : context.record.phones) {
+    summary.counts["call_holds"] += phone.call_hold_count;
+  }
   summary.counts["connections_at_end"] = connection_count;
   if (context.record.endpoint_heap_bytes > 0) {
     const auto heap_bytes = static_cast<double>(context.record.endpoint_heap_bytes);

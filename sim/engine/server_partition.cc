@@ -248,6 +248,11 @@ void ServerPartition::send_datagram(ServerPort port, const SocketAddress& remote
     record_drop(*datagram, owner ? DropCause::kPartition : DropCause::kNoRoute, now_);
     return;
   }
+  if (pool_.delay_trace) {
+    const Duration offset = index_ * get_world().scenario.measurement.window;
+    release_time_ = std::max(release_time_, now_ + pool_.delay_trace->get_delay(now_ + offset));
+    send_time += release_time_ - now_;
+  }
   send_through_core(std::move(datagram), *owner, send_time + server_.core_delay);
 }
 

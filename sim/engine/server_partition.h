@@ -61,6 +61,7 @@ class ServerPartition final : public Partition {
   SeededRandom random_;
   RunTime now_{};
   RunTime timer_time_ = kEndOfTime;
+  RunTime release_time_{};  ///< Of the last datagram under `pool.delay_trace`.
   bool is_paused_ = false;
 
   MemoryRegistryStorage disk_;

@@ -80,9 +80,11 @@ Result<Json> run_world(RunArguments& arguments, sim::World world) {
   const auto core_count = static_cast<int>(count_usable_cores());
   options.thread_count = arguments.thread_count.value_or(
       std::max(1, is_pool_load ? core_count / 2 : core_count * 3 / 4));
-  if (is_pool_load && !options.report_path.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--report needs a scenario with calls or transfers");
+  if (is_pool_load && (!options.report_path.empty() || !options.delay_trace_directory.empty() ||
+                       options.first_port != 0)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--report, --delay-traces and --first-port need a scenario with calls or transfers");
   }
   if (is_pool_load) return run_pool_load(world, options);
   if (options.ends_with_input) {
@@ -134,6 +136,14 @@ void add_run_command(CLI::App& program, RunArguments& arguments) {
       .add_option("--threads", arguments.thread_count,
                   "Threads for the phones (default: 3/4 of the cores; 1/2 without sessions)")
       ->check(CLI::Range(1, kMaxThreadCount));
+  command
+      .add_option("--first-port", options.first_port,
+                  "Listen on consecutive ports from this one, instead of on any")
+      ->check(CLI::Range(1, UINT16_MAX));
+  command
+      .add_option("--delay-traces", options.delay_trace_directory,
+                  "Write the delays of the control streams there, for roamlink-sim")
+      ->type_name("DIR");
   command.add_flag("--end-with-stdin", options.ends_with_input,
                    "End the scenario early, and report as usual, when the pipe on stdin is closed");
   sim::add_report_option(command, options.report_path);

@@ -124,6 +124,7 @@ struct PhoneRecord {
   std::vector<PathSighting> sightings;
   std::vector<TrafficSample> traffic;  ///< From the steady state to the end of the fault window.
   std::vector<SlowArrival> slow_arrivals;
+  std::uint32_t call_hold_count = 0;
 };
 
 /// Datagrams by DropCause and TrafficClass.

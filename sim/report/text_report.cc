@@ -7,8 +7,8 @@
 namespace roamlink::sim {
 namespace {
 
-constexpr std::array<std::string_view, 4> kPhoneFaultNames = {"suspend", "power off",
-                                                              "reader stall", "clock step"};
+constexpr std::array<std::string_view, 5> kPhoneFaultNames = {
+    "suspend", "power off", "reader stall", "clock step", "stall"};
 constexpr std::array<std::string_view, 4> kServerFaultNames = {"crash", "pause", "slow disk",
                                                                "partition"};
 constexpr std::array<std::string_view, 3> kPathKindNames = {"local", "direct", "relayed"};

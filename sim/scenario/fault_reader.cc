@@ -15,14 +15,16 @@ enum class FaultType : std::uint8_t {
   kPowerOff,
   kReaderStall,
   kClockStep,
+  kStall,
   kServerCrash,
   kServerPause,
   kSlowDisk,
   kPartition,
 };
-constexpr std::array<std::string_view, 12> kFaultTypeNames = {
-    "link_failure", "nat_rebind", "link_change",  "shared_rate_change", "suspend",   "power_off",
-    "reader_stall", "clock_step", "server_crash", "server_pause",       "slow_disk", "partition"};
+constexpr std::array<std::string_view, 13> kFaultTypeNames = {
+    "link_failure", "nat_rebind", "link_change", "shared_rate_change", "suspend",      "power_off",
+    "reader_stall", "clock_step", "stall",       "server_crash",       "server_pause", "slow_disk",
+    "partition"};
 constexpr std::array<std::string_view, 3> kGroupingNames = {"phone", "crew", "region"};
 constexpr std::array<std::string_view, 3> kDirectionNames = {"both", "uplink", "downlink"};
 constexpr std::array<std::string_view, 3> kDiskStateNames = {"kept", "old", "empty"};
@@ -51,6 +53,8 @@ class FaultReader {
       case FaultType::kClockStep:
         reader_.require_key("duration_s");
         return PhoneFault{read_phones(), PhoneFaultKind::kClockStep};
+      case FaultType::kStall:
+        return PhoneFault{read_phones(), PhoneFaultKind::kStall};
       case FaultType::kServerCrash:
         return read_server_fault(ServerFaultKind::kCrash);
       case FaultType::kServerPause:

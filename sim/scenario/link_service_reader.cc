@@ -26,6 +26,10 @@ void read_trace(TableReader& reader, std::string_view key, std::shared_ptr<const
 
 }  // namespace
 
+void read_delay_trace(TableReader& reader, std::shared_ptr<const DelayTrace>& trace) {
+  read_trace(reader, "delay_trace", trace);
+}
+
 void read_link_service(TableReader& reader, LinkProfile& profile) {
   reader.read("rate_mbit_s", profile.rate_mbit_s, kRateBounds);
   reader.read("uplink_rate_mbit_s", profile.uplink_rate_mbit_s, kRateBounds);
@@ -42,7 +46,7 @@ void read_link_service(TableReader& reader, LinkProfile& profile) {
   reader.read_choice("shared_queue", profile.shared_queue, kQueueDisciplineNames);
   read_trace(reader, "uplink_trace", profile.uplink_trace);
   read_trace(reader, "downlink_trace", profile.downlink_trace);
-  read_trace(reader, "delay_trace", profile.delay_trace);
+  read_delay_trace(reader, profile.delay_trace);
   reader.read("trace_offset_s", profile.trace_offset, {0, 86'400});
   reader.read("tail_jitter_ms", profile.tail_jitter, {0, 1000});
   reader.read("tail_jitter_shape", profile.tail_jitter_shape, {0.5, 10});

@@ -195,7 +195,7 @@ struct SharedRateChange {
   Range<double> factor;
 };
 
-enum class PhoneFaultKind : std::uint8_t { kSuspend, kPowerOff, kReaderStall, kClockStep };
+enum class PhoneFaultKind : std::uint8_t { kSuspend, kPowerOff, kReaderStall, kClockStep, kStall };
 
 struct PhoneFault {
   PhoneSelector phones;
@@ -231,6 +231,7 @@ struct PoolSettings {
   std::size_t core_count = 4;
   Duration core_delay = 1ms;
   std::vector<Duration> server_delays;  ///< If not empty, replaces `core_delay`. It repeats.
+  std::shared_ptr<const DelayTrace> delay_trace;  ///< Delays what each server sends, if not null.
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;

@@ -180,6 +180,7 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("core_count", pool.core_count, {2, 256});
   reader.read("core_delay_ms", pool.core_delay, kPathDelayBounds);
   reader.read("server_delays_ms", pool.server_delays, kPathDelayBounds);
+  read_delay_trace(reader, pool.delay_trace);
   reader.read("fsync_ms", pool.fsync_time, kDelayBounds);
   reader.read("has_ipv6", pool.has_ipv6);
   reader.read("is_shedding_enabled", pool.is_shedding_enabled);

@@ -17,6 +17,7 @@ inline constexpr Bounds kRateFactorBounds{kMinRateFactor, kMaxRateFactor};
 /// Reads the rates, queues and traces.
 void read_link_service(TableReader& reader, LinkProfile& profile);
 void read_tuning(TableReader& reader, Tuning& tuning, InjectedDefects& defects);
+void read_delay_trace(TableReader& reader, std::shared_ptr<const DelayTrace>& trace);
 
 /// Scales `count`, but never from a positive value to 0.
 [[nodiscard]] inline std::size_t scale_count(std::size_t count, double scale) {

@@ -90,6 +90,7 @@ void Application::handle_event(const Event& event, const Instant& now) {
                           lookups_.erase(entry);
                         },
                         [&](const CallHeldEvent& held) {
+                          ++context_.record.phones[context_.phone].call_hold_count;
                           calls_.trace_call_event(held.call, now.time, "call held");
                         },
                         [&](const CallResumedEvent& resumed) {

@@ -28,16 +28,27 @@ void PhoneDriver::apply_world(RunTime now) {
   set_time(now);
   const bool is_off = phone_.has_outage(PhoneFaultKind::kPowerOff, now);
   if (is_off && endpoint_) power_off();
-  is_running_ = phone_.is_running(now);
+  is_running_ = phone_.is_scheduled(now);
   next_timeout_ = kEndOfTime;
   if (!is_running_) return;
   if (!endpoint_) power_on();
   report_links();
+  read_queued_datagrams();
+}
+
+// The worst order: the timer or an application's thread runs before the sockets are read.
+void PhoneDriver::read_queued_datagrams() {
   advance();
+  for (Datagram& datagram : std::exchange(queued_datagrams_, {})) {
+    deliver_datagram(datagram, now_.time);
+  }
 }
 
 void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
-  if (!is_running_) return;
+  if (!is_running_) {
+    if (phone_.is_running(now)) queued_datagrams_.push_back(std::move(datagram));
+    return;
+  }
   set_time(now);
   application_.deliver_datagram(datagram, now_);
   advance();
@@ -71,6 +82,7 @@ void PhoneDriver::power_on() {
 
 void PhoneDriver::power_off() {
   endpoint_.reset();
+  queued_datagrams_.clear();
   storage_.discard_tasks();
   storage_.get_file_system().lose_power(generate_random<std::uint64_t>(random_));
   application_.stop(now_.time);

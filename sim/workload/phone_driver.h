@@ -22,7 +22,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   /// Brings the power state and the reported links up to date. Call it at each of
   /// `Phone::list_change_times`.
   void apply_world(RunTime now);
-  /// Ignores the datagram unless the phone is running.
+  /// Queues the datagram during a stall, and ignores it while the phone is suspended or off.
   void deliver_datagram(Datagram& datagram, RunTime now);
   /// Runs due timers and actions. Does nothing before `get_next_timeout()`.
   void handle_timeout(RunTime now);
@@ -38,6 +38,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   void power_on();
   void power_off();
   void report_links();
+  void read_queued_datagrams();
   void advance();
   void trace_paths();
 
@@ -50,6 +51,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   Instant now_;
   RunTime next_timeout_ = kEndOfTime;
   bool is_running_ = false;
+  std::vector<Datagram> queued_datagrams_;
   std::uint32_t overdue_timeout_count_ = 0;
 
   std::shared_ptr<const DeviceIdentity> identity_;

@@ -132,7 +132,7 @@ std::vector<PathPeriod> list_path_periods(const World& world, Index sender, Inde
     const PathList previous_paths = std::exchange(current_paths, {});
     PathPeriod& period = periods.emplace_back();
     period.interval = {time, times[index + 1]};
-    if (!world.phones[sender].is_running(time) || !world.phones[receiver].is_running(time)) {
+    if (!world.phones[sender].is_scheduled(time) || !world.phones[receiver].is_scheduled(time)) {
       continue;
     }
     const std::optional<Duration> relay_detour = find_relay_detour(world, sender, receiver, time);

@@ -60,6 +60,10 @@ bool Phone::is_running(RunTime time) const {
          !has_outage(PhoneFaultKind::kSuspend, time);
 }
 
+bool Phone::is_scheduled(RunTime time) const {
+  return is_running(time) && !has_outage(PhoneFaultKind::kStall, time);
+}
+
 std::vector<RunTime> Phone::list_change_times() const {
   std::set<RunTime> times;
   for (const Link& link : links) {

@@ -131,6 +131,8 @@ struct Phone {
   [[nodiscard]] bool has_outage(PhoneFaultKind kind, RunTime time) const;
   [[nodiscard]] bool has_outage(PhoneFaultKind kind, const Interval& interval) const;
   [[nodiscard]] bool is_running(RunTime time) const;
+  /// Whether the process runs too. During a stall, only the operating system does.
+  [[nodiscard]] bool is_scheduled(RunTime time) const;
   /// Returns the starts of all epochs and the ends of all outages, in ascending order.
   [[nodiscard]] std::vector<RunTime> list_change_times() const;
 };

@@ -37,7 +37,8 @@ Result<void> EndpointWorker::open_sockets(std::span<const sim::Index> phones) {
   return {};
 }
 
-void EndpointWorker::start() {
+void EndpointWorker::start(std::uint32_t thread_index) {
+  sockets_.start_control_streams(thread_index);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_ticks(stop_token); });
 }
 
@@ -57,14 +58,22 @@ void EndpointWorker::run_ticks(const std::stop_token& stop_token) {
 }
 
 void EndpointWorker::run_tick() {
+  // Input passes through the model before the Endpoints run, and their output leaves afterwards.
+  sockets_.receive_datagrams();
+  run_network();
   Duration lag{};
   for (const auto& partition : phones_) {
     lag = std::max(lag, partition->run_in_real_time(read_run_time()));
   }
-  for (const auto& network : networks_) network->run_until(read_run_time());
-  sockets_.receive_datagrams();
-  sockets_.run_until(read_run_time());
+  sockets_.send_control_frames(read_run_time());
+  run_network();
   record_lag(lag, read_run_time());
+}
+
+void EndpointWorker::run_network() {
+  sockets_.run_until(read_run_time());
+  for (const auto& network : networks_) network->run_until(read_run_time());
+  sockets_.run_until(read_run_time());
 }
 
 sim::RunTime EndpointWorker::read_run_time() const {

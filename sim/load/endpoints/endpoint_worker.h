@@ -19,14 +19,15 @@ class EndpointWorker {
   void add_endpoints(std::span<const sim::Index> phones);
   [[nodiscard]] Result<void> open_sockets(std::span<const sim::Index> phones);
 
-  /// Precondition: both contexts are complete.
-  void start();
+  /// Precondition: both contexts are complete. `thread_index` is unique in the whole run.
+  void start(std::uint32_t thread_index);
   /// Ends the thread, completes the RunRecord, and returns what this worker measured about itself.
   [[nodiscard]] GeneratorRecord stop();
 
  private:
   void run_ticks(const std::stop_token& stop_token);
   void run_tick();
+  void run_network();
   [[nodiscard]] sim::RunTime read_run_time() const;
   void record_lag(Duration lag, sim::RunTime now);
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sim/analysis/summary.h"
+#include "sim/load/endpoints/control_streams.h"
 
 namespace roamlink::load {
 
@@ -17,6 +18,8 @@ struct GeneratorRecord {
   std::vector<Duration> direct_lags;
   std::vector<Duration> relay_transit_times;
   std::vector<Duration> clock_errors;
+
+  ControlRecord control;
 
   std::uint64_t socket_count = 0;
   std::uint64_t sent_direct_count = 0;
@@ -32,9 +35,9 @@ struct GeneratorRecord {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(shard_index, lags, direct_lags, relay_transit_times, clock_errors, socket_count,
-            sent_direct_count, received_direct_count, send_failure_count, relayed_packet_counts,
-            relayed_byte_counts);
+    archive(shard_index, lags, direct_lags, relay_transit_times, clock_errors, control,
+            socket_count, sent_direct_count, received_direct_count, send_failure_count,
+            relayed_packet_counts, relayed_byte_counts);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/analysis/analysis.h"
+#include "sim/load/endpoints/control_analysis.h"
 #include "sim/report/json_report.h"
 #include "sim/report/report_file.h"
 
@@ -11,8 +12,6 @@ namespace {
 
 /// The promise P2.
 constexpr double kLongGapMs = 300;
-/// The slack of a frame on the slowest feasible paths.
-constexpr Duration kHarmfulLag = 20ms;
 /// A lag can cause an event if it is at most this long before or after the event's start.
 constexpr Duration kLagRadius = 300ms;
 
@@ -43,20 +42,22 @@ void count_long_gaps(const sim::World& world, const std::vector<ShardAssignment>
     for (const sim::Sample& gap : summary.distributions[name].get_samples()) {
       if (gap.value <= kLongGapMs) continue;
       ++count;
-      if (find_lag(world, shards, record, {gap.sender, gap.receiver}, gap.time) > kHarmfulLag) {
+      if (find_lag(world, shards, record, {gap.sender, gap.receiver}, gap.time) > kFrameSlack) {
         ++lagged_count;
       }
     }
   }
 }
 
-sim::Summary summarize_run(const sim::World& world, const ShardRecord& record) {
+sim::Summary summarize_run(const sim::World& world, const ShardRecord& record,
+                           const ControlAnalysis& control) {
   sim::Summary summary = sim::analyze_run(world, record.run);
   summary.distributions.erase("relay_cores");  // Only modelled servers report these.
   summary.distributions.erase("registry_cores");
   for (const GeneratorRecord& generator : record.generators) {
     generator.add_to_summary(world, summary);
   }
+  control.add_to_summary(summary);
   for (auto& [name, distribution] : summary.distributions) distribution.sort();
   for (const sim::PhoneRecord& phone : record.run.phones) {
     summary.counts["acknowledged_updates"] += phone.registrations.size();
@@ -68,7 +69,13 @@ sim::Summary summarize_run(const sim::World& world, const ShardRecord& record) {
 
 Result<Json> analyze_record(const sim::World& world, const std::vector<ShardAssignment>& shards,
                             const ShardRecord& record, const RunOptions& options) {
-  sim::Summary summary = summarize_run(world, record);
+  ControlAnalysis control(world.scenario);
+  for (const GeneratorRecord& generator : record.generators) control.add_record(generator.control);
+  if (!options.delay_trace_directory.empty()) {
+    const Result<void> written = control.write_delay_traces(options.delay_trace_directory);
+    if (!written) return tl::unexpected(written.error());
+  }
+  sim::Summary summary = summarize_run(world, record, control);
   count_long_gaps(world, shards, record, summary);
   Json lines = Json::array();
   for (sim::Violation violation : summary.violations.get_examples()) {

@@ -54,8 +54,8 @@ void serialize(Archive& archive, sim::LookupRecord& record) {
 
 template <typename Archive>
 void serialize(Archive& archive, sim::PhoneRecord& record) {
-  auto& [registrations, sightings, traffic, slow_arrivals] = record;
-  archive(registrations, sightings, traffic, slow_arrivals);
+  auto& [registrations, sightings, traffic, slow_arrivals, call_hold_count] = record;
+  archive(registrations, sightings, traffic, slow_arrivals, call_hold_count);
 }
 
 template <typename Archive>

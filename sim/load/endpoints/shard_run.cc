@@ -69,8 +69,12 @@ Result<TimePoint> agree_on_start_time(ShardGroup& group, const RunOptions& optio
 }
 
 Result<std::vector<GeneratorRecord>> run_workers(const Workers& workers, TimePoint start_time,
-                                                 Duration duration, Supervisor supervise) {
-  for (const auto& worker : workers) worker->start();
+                                                 Duration duration, const RunOptions& options,
+                                                 Supervisor supervise) {
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    workers[index]->start(
+        static_cast<std::uint32_t>(index * options.shard_count + options.shard_index));
+  }
   Result<void> result;
   while (result && read_clock() - start_time < duration) {
     result = supervise(read_clock() - start_time);
@@ -90,7 +94,8 @@ Result<ShardRecord> run_shard(const sim::World& world, const ShardAssignment& sh
   ShardRecord record{sim::RunRecord(world)};
   const sim::TraceOptions no_trace;
   sim::PartitionContext context{world, record.run, no_trace};
-  SocketContext socket_context{*mirror, group.get_host()};
+  SocketContext socket_context{
+      .mirror = *mirror, .host = group.get_host(), .next_port = options.first_port};
   const Result<Workers> workers =
       create_workers(context, socket_context, assign_threads(world, shard, options.thread_count));
   if (!workers) return tl::unexpected(workers.error());
@@ -105,7 +110,7 @@ Result<ShardRecord> run_shard(const sim::World& world, const ShardAssignment& sh
       .and_then([&](TimePoint start_time) {
         socket_context.start_time = start_time;
         announce_start(options);
-        return run_workers(*workers, start_time, world.scenario.duration, supervise);
+        return run_workers(*workers, start_time, world.scenario.duration, options, supervise);
       })
       .and_then([&](std::vector<GeneratorRecord> generators) {
         record.generators = std::move(generators);

@@ -2,6 +2,7 @@
 
 #include "platform/io/clock.h"
 #include "sim/load/endpoints/datagram_label.h"
+#include "sim/world/sampler.h"
 #include "wire/datagram_type.h"
 #include "wire/relay_messages.h"
 
@@ -15,6 +16,22 @@ constexpr std::size_t kReceiveMessageCount = 64;
 /// One datagram in this many gives a sample of the real network's delay.
 constexpr std::uint64_t kSampleInterval = 64;
 
+/// Half of what a server's StunResponder answers.
+constexpr std::size_t kMaxControlStreamsPerServer = 10;
+constexpr std::uint32_t kDirectControlStreamsPerThread = 2;
+
+/// Skips the ports that are in use.
+Result<UdpSocket> open_next_port(SocketContext& context) {
+  while (context.next_port <= UINT16_MAX) {
+    const auto port = static_cast<std::uint16_t>(context.next_port);
+    Result<UdpSocket> opened = UdpSocket::open(
+        {.address = context.host.with_port(port), .buffer_size = kSocketBufferSize});
+    if (port != 0) ++context.next_port;
+    if (opened || port == 0 || opened.error().code != ErrorCode::kAlreadyExists) return opened;
+  }
+  return make_error(ErrorCode::kLimitExceeded, "too few ports are free from --first-port on");
+}
+
 }  // namespace
 
 SocketPartition::SocketPartition(const sim::PartitionContext& context,
@@ -23,7 +40,8 @@ SocketPartition::SocketPartition(const sim::PartitionContext& context,
       socket_context_(socket_context),
       record_(record),
       server_round_trip_(2 * context.world.scenario.pool.core_delay),
-      batch_(kReceiveMessageCount) {}
+      batch_(kReceiveMessageCount),
+      control_streams_(context.world.scenario, record.control) {}
 
 Result<void> SocketPartition::open_sockets(sim::Index phone) {
   const std::vector<sim::Link>& links = get_world().phones[phone].links;
@@ -47,8 +65,7 @@ Result<void> SocketPartition::open_sockets(sim::Index phone) {
 
 Result<void> SocketPartition::open_socket(SocketHandle& handle) {
   if (handle.partition != nullptr) return {};
-  Result<UdpSocket> opened =
-      UdpSocket::open({.address = socket_context_.host, .buffer_size = kSocketBufferSize});
+  Result<UdpSocket> opened = open_next_port(socket_context_);
   if (!opened) {
     return make_error(opened.error().code,
                       opened.error().message + "; lower --scale or use more shards");
@@ -63,6 +80,36 @@ Result<void> SocketPartition::open_socket(SocketHandle& handle) {
       });
   ++record_.socket_count;
   return {};
+}
+
+void SocketPartition::start_control_streams(std::uint32_t thread_index) {
+  if (sockets_.empty()) return;
+  std::vector<SocketAddress> targets = socket_context_.gateway_sockets;
+  std::erase_if(targets, [](const SocketAddress& address) { return address.get_port() == 0; });
+  for (std::uint32_t count = 0; count < kDirectControlStreamsPerThread && !targets.empty();
+       ++count) {
+    const std::uint32_t index = thread_index * kDirectControlStreamsPerThread + count;
+    control_streams_.add_stream(ControlKind::kDirect, index,
+                                targets[mix_bits(index) % targets.size()]);
+  }
+  const sim::World& world = get_world();
+  std::vector<sim::Index> servers;
+  for (sim::Index server = 0; server < world.servers.size(); ++server) {
+    if (world.servers[server].outages.empty()) servers.push_back(server);
+  }
+  if (thread_index >= servers.size() * kMaxControlStreamsPerServer) return;
+  const sim::Index server = servers[thread_index % servers.size()];
+  const SocketAddress planned =
+      sim::make_public_address({sim::OwnerKind::kServer, server}, AddressFamily::kIpv4,
+                               sim::kServerBasePort + to_underlying(ServerPort::kRelay));
+  control_streams_.add_stream(ControlKind::kServer, thread_index,
+                              socket_context_.mirror.get_real_address(server, planned));
+}
+
+void SocketPartition::send_control_frames(sim::RunTime now) {
+  control_streams_.send_frames(now, [this](const SocketAddress& remote, ByteView payload) {
+    send_datagram(sockets_.front(), remote, payload);
+  });
 }
 
 void SocketPartition::handle_event(sim::SimulationEvent event) {
@@ -92,6 +139,7 @@ void SocketPartition::send_datagram(Socket& socket, const SocketAddress& remote,
 void SocketPartition::receive_datagram(const Socket& socket, const ReceivedDatagram& received) {
   if (received.payload.empty()) return;
   const sim::RunTime now = read_clock() - socket_context_.start_time;
+  if (control_streams_.receive_frame(received.payload, now)) return;
   auto datagram = std::make_unique<sim::Datagram>();
   datagram->payload.assign(received.payload.begin(), received.payload.end());
   const std::optional<PoolMirror::Service> service =

@@ -29,6 +29,8 @@ struct SocketContext {
   Sockets lan_sockets;  ///< By phone and link.
   /// The socket that receives what phones send to each gateway of the World, in any shard.
   std::vector<SocketAddress> gateway_sockets;
+  /// The port that the next socket tries first, or 0 for any.
+  std::uint32_t next_port = 0;
   TimePoint start_time;  ///< The reading of `read_clock()` at time 0 of the run.
 };
 
@@ -47,6 +49,10 @@ class SocketPartition final : public sim::Partition {
   [[nodiscard]] Result<void> open_sockets(sim::Index phone);
   /// Reads the sockets without waiting. `run_until` must follow.
   void receive_datagrams() { loop_.run_ready_callbacks(); }
+  /// Starts the control streams of the thread `thread_index`, which is unique in the whole run.
+  /// Precondition: `socket_context` is complete.
+  void start_control_streams(std::uint32_t thread_index);
+  void send_control_frames(sim::RunTime now);
 
  private:
   struct Socket {
@@ -82,6 +88,7 @@ class SocketPartition final : public sim::Partition {
   EventLoop loop_;
   ReceiveBatch batch_;
   std::deque<Socket> sockets_;
+  ControlStreams control_streams_;
 };
 
 }  // namespace roamlink::load

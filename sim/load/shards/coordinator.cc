@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "crypto/random_sources.h"
 #include "platform/io/clock.h"
+#include "platform/io/file_descriptor.h"
 #include "platform/io/native_address.h"
 #include "sim/load/shards/archive.h"
 
@@ -24,14 +25,18 @@ Result<std::unique_ptr<Coordinator>> Coordinator::start(const SocketAddress& hos
   auto coordinator = std::make_unique<Coordinator>(shard_count);
   httplib::Server& server = *coordinator->server_;
   int listener = -1;
-  server.set_socket_options([&listener](int descriptor) { listener = descriptor; });
-  const int port = server.bind_to_any_port(format_ip_address(host));
+  server.set_socket_options([&listener](int descriptor) {
+    listener = descriptor;
+    // Connections of the previous run may be in TIME_WAIT.
+    set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+  });
+  const bool is_bound = server.bind_to_port(format_ip_address(host), host.get_port());
   server.set_socket_options(nullptr);
   // All shards connect at the same moment, and the library's backlog is 5.
-  if (port < 0 || listen(listener, SOMAXCONN) != 0) {
-    return make_error(ErrorCode::kIo, fmt::format("cannot listen on {}", format_ip_address(host)));
+  if (!is_bound || listen(listener, SOMAXCONN) != 0) {
+    return make_error(ErrorCode::kIo, fmt::format("cannot listen on {}", host.to_string()));
   }
-  coordinator->address_ = host.with_port(port);
+  coordinator->address_ = read_local_address(listener).value();
   coordinator->thread_ = std::jthread([&server] { server.listen_after_bind(); });
   // `stop` has no effect before this.
   while (!server.is_running()) std::this_thread::yield();

@@ -79,12 +79,13 @@ ShardGroup::~ShardGroup() {
 }
 
 Result<void> ShardGroup::start_coordinator(BlockingRegistryClient& registry) {
-  return Coordinator::start(host_, options_.shard_count).and_then([&](auto coordinator) {
-    coordinator_ = std::move(coordinator);
-    connect_client(coordinator_->get_address(), coordinator_->get_token());
-    return registry.publish_record(
-        as_byte_view(fmt::format("{} {}", coordinator_->get_address().to_string(), token_)));
-  });
+  return Coordinator::start(host_.with_port(options_.first_port), options_.shard_count)
+      .and_then([&](auto coordinator) {
+        coordinator_ = std::move(coordinator);
+        connect_client(coordinator_->get_address(), coordinator_->get_token());
+        return registry.publish_record(
+            as_byte_view(fmt::format("{} {}", coordinator_->get_address().to_string(), token_)));
+      });
 }
 
 Result<void> ShardGroup::find_coordinator(BlockingRegistryClient& registry) {
