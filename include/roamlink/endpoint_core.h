@@ -59,6 +59,10 @@ class EndpointCore {
 
   /// Processes one datagram, unicast or multicast. Decrypts `datagram` in place.
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
+  /// Likewise, for a datagram that has waited in its socket since `arrival_time`. The wait then
+  /// does not count as the network's delay. An `arrival_time` after `now` counts as `now`.
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint arrival_time,
+                       TimePoint now);
   /// Runs due timers and sends everything that earlier input made ready.
   void advance(TimePoint now);
   /// Returns the time of the next required `advance`, or `kNever`. Valid after `advance`.

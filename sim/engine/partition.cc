@@ -37,6 +37,7 @@ Duration Partition::run_in_real_time(RunTime now) {
   std::ranges::stable_partition(
       events, [](const SimulationEvent& event) { return event.kind == EventKind::kWorldChange; });
   for (SimulationEvent& event : events) {
+    if (event.datagram) event.datagram->arrival_time = event.time;
     event.time = now;
     handle_event(std::move(event));
   }

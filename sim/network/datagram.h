@@ -68,6 +68,7 @@ struct Datagram {
   /// Set once the destination is resolved to a phone.
   Index target_phone = kNoIndex;
   PathEnd target_end;
+  RunTime arrival_time = kEndOfTime;  ///< Set if the phone's process reads it late.
   absl::InlinedVector<std::uint8_t, 128> payload;
 
   [[nodiscard]] std::size_t get_ip_size() const {

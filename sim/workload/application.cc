@@ -39,8 +39,9 @@ void Application::deliver_datagram(Datagram& datagram, const Instant& now) {
   if (datagram.origin.has_media && datagram.origin.traffic_class != TrafficClass::kFile) {
     calls_.record_arrival(datagram, now.time);
   }
-  context_.endpoint->handle_datagram({datagram.target_end.link, datagram.source}, datagram.payload,
-                                     now.local);
+  context_.endpoint->handle_datagram(
+      {datagram.target_end.link, datagram.source}, datagram.payload,
+      context_.get_phone().clock.read(std::min(datagram.arrival_time, now.time)), now.local);
 }
 
 void Application::advance(const Instant& now) {

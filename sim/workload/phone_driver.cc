@@ -46,6 +46,7 @@ void PhoneDriver::read_queued_datagrams() {
 
 void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
   if (!is_running_) {
+    datagram.arrival_time = std::min(datagram.arrival_time, now);
     if (phone_.is_running(now)) queued_datagrams_.push_back(std::move(datagram));
     return;
   }

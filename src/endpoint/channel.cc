@@ -95,7 +95,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   }
   if (payload->closes_connection) return PacketResult::kClosesConnection;
 
-  const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, now);
+  const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
+  const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, arrival_time);
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
@@ -111,10 +112,11 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (!payload->frames.empty()) record_voice_activity(now);
   const Arrival arrival =
       paths_.record_arrival(packet.link, packet.source, packet.relay, payload->sender_link);
-  arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival, now);
+  arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival,
+                          arrival_time);
   if (payload->is_urgent) paths_.record_urgent_arrival(arrival, now);
-  paths_.handle_answers(*payload, send_time, now);
-  if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, now);
+  paths_.handle_answers(*payload, send_time, arrival_time);
+  if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, arrival_time);
   update_selection(now);
   Path* const active = paths_.get_selector().get_active();
   if (active != nullptr && !paths_.get_clock().is_bounded()) paths_.request_check(*active, now);
@@ -130,7 +132,7 @@ void Channel::announce_calls(TimePoint now) {
 }
 
 void Channel::update_selection(TimePoint now) {
-  if (!paths_.update_selection(get_demand(now), now)) return;
+  if (!paths_.update_selection(get_demand(now), paths_.get_input_clock().get_time(now))) return;
   has_new_selection_ = true;
   frame_sender_.request_reevaluation();
 }
@@ -142,7 +144,7 @@ void Channel::send_frames(TimePoint now) {
 
 bool Channel::advance(TimePoint now) {
   announce_calls(now);
-  frame_sender_.handle_timeouts(now);
+  frame_sender_.handle_timeouts(paths_.get_input_clock().get_time(now));
   update_selection(now);
   if (frame_receiver_.advance(now)) {
     frame_sender_.request_reevaluation();
@@ -187,7 +189,8 @@ TimePoint Channel::get_hold_time() const {
   if (has_confirmed_path()) return kNever;
   const Path* active = selector.get_active();
   const Duration rtt = active == nullptr ? Duration{} : active->estimate.get_base_rtt();
-  return selector.get_recovery_time() + kHoldReportDelay + 2 * rtt;
+  return selector.get_recovery_time() + kHoldReportDelay + 2 * rtt +
+         paths_.get_input_clock().get_stall_duration_since(selector.get_recovery_time());
 }
 
 TimePoint Channel::get_next_timeout() const {

@@ -48,8 +48,8 @@ PeerStatus Connection::get_status(TimePoint now) const {
   status.paths = channel_->get_paths().get_path_statuses(now);
   status.time_since_answer = now - channel_->get_paths().get_evidence_time();
   if (channel_->get_paths().get_selector().has_confirmed_path_before()) {
-    const bool is_held = has_sessions() && now >= hold_time_;
-    status.state = is_held ? ConnectionState::kHeld : ConnectionState::kConnected;
+    const bool is_waiting = has_sessions() && is_held(now);
+    status.state = is_waiting ? ConnectionState::kHeld : ConnectionState::kConnected;
   }
   return status;
 }
@@ -264,6 +264,10 @@ void Connection::prepare_paths(TimePoint now) {
   context_.table.request_advance(*this);
 }
 
+bool Connection::is_held(TimePoint now) const {
+  return context_.paths.links.get_input_clock().get_time(now) >= hold_time_;
+}
+
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
@@ -318,7 +322,7 @@ TimePoint Connection::advance_channel(TimePoint now) {
   }
   if (channel_->advance(now)) context_.transfers.handle_paths_changed(peer_, now);
   // The reported state does not flap with the RTT of the paths that a recovery tries.
-  if (now < hold_time_ || channel_->has_confirmed_path()) {
+  if (!is_held(now) || channel_->has_confirmed_path()) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
   }
   const TimePoint lookup_start_time =
@@ -326,7 +330,7 @@ TimePoint Connection::advance_channel(TimePoint now) {
           ? channel_->get_paths().get_selector().get_recovery_time()
           : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
   return std::min({get_expiry_time(), channel_->get_next_timeout(),
-                   now < hold_time_ ? hold_time_ : kNever,
+                   is_held(now) ? kNever : hold_time_,
                    has_sessions() ? repeat_lookup(lookup_start_time, now) : kNever});
 }
 
@@ -338,6 +342,7 @@ TimePoint Connection::advance(TimePoint now) {
   TimePoint timeout = kNever;
   if (channel_) {
     timeout = advance_channel(now);
+    if (channel_) timeout = context_.paths.links.get_input_clock().defer_timeout(timeout, now);
   } else if (initiator_ && has_sessions()) {
     timeout = advance_handshake(now);
   } else {
@@ -348,7 +353,7 @@ TimePoint Connection::advance(TimePoint now) {
   }
   // A call that closes here changes the call list, which the next advance announces.
   const bool has_confirmed_path = channel_ && channel_->has_confirmed_path();
-  if (calls_.advance(has_confirmed_path, now >= hold_time_, now)) {
+  if (calls_.advance(has_confirmed_path, is_held(now), now)) {
     // Keys over which a call could not even connect may be unknown to the peer by now.
     if (channel_ && !has_confirmed_path && !has_sessions())
       handle_reset(CloseReason::kPeerUnreachable, now);

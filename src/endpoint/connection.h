@@ -100,6 +100,7 @@ class Connection final : private FileChannel::Owner {
   void release_transfers(CloseReason reason, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
+  [[nodiscard]] bool is_held(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time() const;
   [[nodiscard]] TimePoint repeat_lookup(TimePoint start_time, TimePoint now);
 

@@ -162,7 +162,7 @@ bool Device::process_directory_events(TimePoint now) {
 }
 
 void Device::process_candidate_change(TimePoint now) {
-  const CandidateChange change = links_.advance(now);
+  const CandidateChange change = links_.advance(links_.get_input_clock().get_time(now));
   const bool has_link_change = std::exchange(has_link_change_, false);
   if (change == CandidateChange::kNone) return;
   gateway_.request_review();
@@ -179,6 +179,7 @@ void Device::advance_connections(TimePoint now) {
 }
 
 void Device::advance(TimePoint now) {
+  links_.get_input_clock().begin_advance(now);
   directory_.advance(now);
   dispatcher_.advance(now);
   process_directory_events(now);
@@ -197,9 +198,14 @@ void Device::advance(TimePoint now) {
     }
     if (connections_.has_requests()) advance_connections(now);
   } while (process_directory_events(now));
+  links_.get_input_clock().end_advance(find_earliest_timeout(), now);
 }
 
 TimePoint Device::get_next_timeout() const {
+  return links_.get_input_clock().defer_timeout(find_earliest_timeout());
+}
+
+TimePoint Device::find_earliest_timeout() const {
   return std::min({directory_.get_next_timeout(), dispatcher_.get_next_timeout(),
                    links_.get_next_timeout(), connections_.get_next_timeout(),
                    publisher_.get_next_timeout(), transfers_.get_next_timeout(),

@@ -36,10 +36,13 @@ class Device : private PeerConnector, private GatewayHost {
   /// Precondition: `id` and `config` are valid.
   void add_link(LinkId id, const LinkConfig& config, TimePoint now) override;
   void remove_link(LinkId id, TimePoint now) override;
-  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+  void handle_datagram(const Route& route, MutableByteView datagram, TimePoint arrival_time,
+                       TimePoint now) {
+    links_.get_input_clock().begin_datagram(arrival_time, now);
     if (const auto delivery = gateway_.handle_datagram(route, datagram, now)) {
       dispatcher_.handle_datagram(delivery->route, delivery->datagram, now);
     }
+    links_.get_input_clock().end_datagram();
   }
 
   void advance(TimePoint now);
@@ -55,6 +58,7 @@ class Device : private PeerConnector, private GatewayHost {
 
   /// Returns whether the directory client had any event.
   bool process_directory_events(TimePoint now);
+  [[nodiscard]] TimePoint find_earliest_timeout() const;
   void process_candidate_change(TimePoint now);
   void advance_connections(TimePoint now);
   void close_revoked_connections(TimePoint now);

@@ -121,7 +121,12 @@ Result<void> EndpointCore::add_peer_candidate(std::string_view peer, const Socke
 }
 
 void EndpointCore::handle_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
-  implementation_->handle_datagram(route, datagram, now);
+  handle_datagram(route, datagram, now, now);
+}
+
+void EndpointCore::handle_datagram(const Route& route, MutableByteView datagram,
+                                   TimePoint arrival_time, TimePoint now) {
+  implementation_->handle_datagram(route, datagram, arrival_time, now);
 }
 
 void EndpointCore::advance(TimePoint now) { implementation_->advance(now); }

@@ -11,6 +11,7 @@
 #include "link/control_pacer.h"
 #include "link/link_budget.h"
 #include "link/overload_detector.h"
+#include "path/input_clock.h"
 #include "roamlink/link.h"
 #include "wire/candidate_set.h"
 
@@ -56,6 +57,9 @@ enum class CandidateChange : std::uint8_t {
 class LocalLinks {
  public:
   explicit LocalLinks(DirectoryClient& directory) : directory_(directory) {}
+
+  [[nodiscard]] InputClock& get_input_clock() { return input_clock_; }
+  [[nodiscard]] const InputClock& get_input_clock() const { return input_clock_; }
 
   /// Returns the links, newest first.
   [[nodiscard]] const std::vector<LocalLink*>& get_links() const { return links_; }
@@ -115,6 +119,7 @@ class LocalLinks {
   [[nodiscard]] CandidateChange update_candidates(LocalLink& link, TimePoint now);
 
   DirectoryClient& directory_;
+  InputClock input_clock_;
   std::array<std::unique_ptr<LocalLink>, kMaxLinkCount> slots_;
   std::vector<LocalLink*> links_;
   CandidateSet candidate_set_;

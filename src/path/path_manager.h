@@ -79,6 +79,9 @@ class PathManager {
   /// Records that a frame arrived on the local link `id` after its deadline.
   void record_late_frame(LinkId id, TimePoint now);
   /// Polls a relay on the links that could take over from one that has failed.
+  [[nodiscard]] const InputClock& get_input_clock() const {
+    return context_.links.get_input_clock();
+  }
   void probe_spare_links(TimePoint now) { context_.links.probe_spare_links(now); }
   /// Proves the bindings of the local link `id`.
   void probe_link(LinkId id, TimePoint now);

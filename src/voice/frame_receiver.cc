@@ -153,7 +153,7 @@ bool FrameReceiver::advance(TimePoint now) {
       events_.emplace_back(FrameReadyEvent{call.id});
     }
   }
-  const bool is_overdue = now >= get_report_time();
+  const bool is_overdue = paths_.get_input_clock().get_time(now) >= get_report_time();
   if (is_overdue) report_overdue_frame(now);
   if (arrivals_.get_unreported_count() > 0 && now >= feedback_time_) {
     RealtimePayload payload{.feedback = arrivals_.make_feedback(now)};

@@ -90,6 +90,14 @@ def test_calls_and_file_cross_real_relays_through_link_and_server_failure(start_
     assert summary["server_cores"] > 0
 
 
+def test_control_streams_yield_delay_traces(start_load, tmp_path):
+    summary = read_summary(start_load(f"--delay-traces={tmp_path}", "--first-port=12000"))
+    for kind, name in (("direct", "link.txt"), ("server", "server.txt")):
+        frame_count = summary[f"control_{kind}_delay_ms"]["count"]
+        assert frame_count > 0
+        assert len((tmp_path / name).read_text().split()) == 2 * frame_count
+
+
 def test_media_without_lease_is_reported(start_load):
     summary = read_summary(start_load(*SYMMETRIC_NATS, "--set=tuning.skips_leases=true"))
     assert summary["violations_by_check"]["media_without_lease"] > 0

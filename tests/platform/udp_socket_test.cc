@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
+#include "platform/io/clock.h"
 #include "platform/socket_helpers.h"
 #include "support/result_matchers.h"
 
@@ -130,6 +132,25 @@ TEST_P(RejectedOptionTest, ResendsAtOnceWithoutOptionOnThatSocketOnly) {
 
 INSTANTIATE_TEST_SUITE_P(Errors, RejectedOptionTest,
                          testing::Combine(testing::Values(EIO, EINVAL), testing::Bool()));
+
+TEST(ArrivalTimeTest, DatagramThatWaitedHasTheTimeOfItsArrival) {
+  ReceiveBatch batch;
+  UdpSocket socket =
+      UdpSocket::open({.address = SocketAddress::parse("127.0.0.1:1")->with_port(0)}).value();
+  socket.enable_arrival_times();
+  // The kernel starts to take timestamps asynchronously.
+  Duration wait_time{};
+  for (int attempt = 0; attempt < 100 && wait_time < 40ms; ++attempt) {
+    const TimePoint send_time = read_clock();
+    ASSERT_EQ(socket.send_datagram(socket.get_local_address(), Bytes(1)), 0);
+    std::this_thread::sleep_for(50ms);
+    for (const ReceivedDatagram& datagram : socket.receive_batch(batch)) {
+      EXPECT_GE(datagram.arrival_time, send_time - 1ms);
+      wait_time = read_clock() - std::min(datagram.arrival_time, read_clock());
+    }
+  }
+  EXPECT_GE(wait_time, 40ms);
+}
 
 }  // namespace
 }  // namespace roamlink::test

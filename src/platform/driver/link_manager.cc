@@ -114,6 +114,7 @@ void LinkManager::update_receivers() {
         receiver.link = id;
         receiver.uses_nat64 = link.uses_nat64();
         if (receiver.watcher) continue;
+        socket->enable_arrival_times();
         receiver.watcher = std::make_unique<DescriptorWatcher>(
             media_loop_, socket->get_descriptor(), [this, &receiver] { read_socket(receiver); });
       }
@@ -155,7 +156,7 @@ void LinkManager::deliver_datagrams(LinkId link, std::span<const ReceivedDatagra
   core_.update_core([&](EndpointCore& core, TimePoint now) {
     if (core_.get_links().find_link(link) == nullptr) return;
     for (const ReceivedDatagram& datagram : datagrams) {
-      core.handle_datagram({link, datagram.remote}, datagram.payload, now);
+      core.handle_datagram({link, datagram.remote}, datagram.payload, datagram.arrival_time, now);
     }
     const PoolMap& pool_map = core.get_pool_map();
     if (std::exchange(pool_map_epoch_, pool_map.get_epoch()) != pool_map.get_epoch()) {

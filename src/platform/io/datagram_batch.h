@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/socket.h>
+#include <sys/time.h>
 
 #include <array>
 #include <cstddef>
@@ -16,9 +17,12 @@
 
 namespace roamlink {
 
-/// Space for the control messages of one datagram: packet information, segment size and TOS.
+/// Space for the control messages of one datagram: packet information, segment size, and TOS or
+/// timestamp.
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))> bytes;
+  std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
+                               CMSG_SPACE(sizeof(timeval))>
+      bytes;
 };
 
 struct ReceivedDatagram {
@@ -27,6 +31,8 @@ struct ReceivedDatagram {
   /// UdpSocketOptions::reports_local_address.
   SocketAddress local;
   MutableByteView payload;  ///< May be empty, and may exceed `kMaxDatagramSize`.
+  /// The kernel's timestamp on `read_clock()`, or `kNever`. See UdpSocket::enable_arrival_times.
+  TimePoint arrival_time = kNever;
 };
 
 class ReceiveBatch {
@@ -47,6 +53,7 @@ class ReceiveBatch {
     iovec buffer;
   };
 
+  void update_clock_offset();
   void split_message(mmsghdr& header, const SocketAddress& bound_address);
 
   std::unique_ptr<std::uint8_t[]> storage_;  // NOLINT(*-avoid-c-arrays): left uninitialized.
@@ -54,6 +61,10 @@ class ReceiveBatch {
   std::vector<mmsghdr> headers_;
   std::size_t used_message_count_;
   std::vector<ReceivedDatagram> datagrams_;
+  /// CLOCK_REALTIME, which timestamps use, less `read_clock()`.
+  Duration clock_offset_{};
+  /// When `clock_offset_` was last seen to step, which invalidates earlier timestamps.
+  TimePoint clock_step_time_ = kNever;
 };
 
 struct DatagramHeader {

@@ -143,6 +143,10 @@ Result<UdpSocket> UdpSocket::adopt(FileDescriptor descriptor) {
   return socket;
 }
 
+void UdpSocket::enable_arrival_times() {
+  set_socket_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMP, kEnabled);
+}
+
 void UdpSocket::set_receive_buffer_size(int size) {
   set_buffer_size(descriptor_.get(), SO_RCVBUFFORCE, SO_RCVBUF, size);
 }

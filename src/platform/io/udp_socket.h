@@ -70,6 +70,8 @@ class UdpSocket {
   /// Makes datagrams to a group leave through `interface`.
   Result<void> set_multicast_interface(const MulticastInterface& interface);
 
+  /// Fills ReceivedDatagram::arrival_time from now on.
+  void enable_arrival_times();
   /// Datagrams that are already queued stay, even if they exceed `size`.
   void set_receive_buffer_size(int size);
 
