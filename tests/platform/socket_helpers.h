@@ -33,7 +33,7 @@ inline std::vector<CopiedDatagram> receive_datagrams(const UdpSocket& socket, st
   std::vector<CopiedDatagram> datagrams;
   while (
       is_readable(socket.get_descriptor(), datagrams.size() < count ? kWaitTimeout : Duration())) {
-    for (const auto& [remote, local, payload] : socket.receive_batch(batch)) {
+    for (const auto& [remote, local, payload, arrival_time] : socket.receive_batch(batch)) {
       datagrams.push_back({remote, local, Bytes(payload.begin(), payload.end())});
     }
   }
