@@ -102,3 +102,19 @@ not, although each machine then passed about as many packets as in that run, so 
 
 Two of the first three runs in this series lost their summary: the HTTP library listens with a backlog of 5, and one
 of 45 simultaneous connections failed. With the backlog raised, six of six runs completed.
+
+## Control streams, and the simulator at the same delays
+
+`peak_half_capacity`, 501 phones, seed 1, four threads on a machine with a load of 77 on 32 cores. The control
+streams had a delay of 6.9 ms at the median and 55 at p99, no loss, and 0.82 of their frames on time.
+
+| | On time | Talking gap p99, ms | Frame size, steady | Talking streams |
+|---|---|---|---|---|
+| Real sockets | 0.654 | 4,580 | 43 | 18 |
+| Simulator at the same delays | 0.629 | 5,060 | 36 | 32 |
+| Simulator | 0.760 | 4,400 | 48 | 18 |
+
+The replay is pessimistic. It delays both links of a path, for the whole run, and as a delay of the network, which
+`InputClock` cannot discount. The traces also change which streams count as hit.
+
+Slowing every clock was not built: the real servers' leases and cookies would have to slow down too.
