@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/time_util.h"
 #include "platform/io/clock.h"
 #include "platform/socket_helpers.h"
 #include "support/result_matchers.h"
