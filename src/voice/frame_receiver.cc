@@ -45,7 +45,8 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, bo
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
                                      precedes_pair);
-  if (now > expiry_time && clock.is_bounded()) paths_.record_late_frame(arrival.link, now);
+  if (paths_.get_input_clock().get_arrival_time(now) > expiry_time && clock.is_bounded())
+    paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   Path* const active = paths_.get_selector().get_active();
   if (active != nullptr && clock.needs_round_trip(expiry_time - now))
