@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -16,8 +17,9 @@ TEARDOWN_TIMEOUT_S = 120
 pytest_plugins = ["tests.support.loopback_fixtures"]
 
 # A shell starts background jobs with SIGINT ignored, and child processes inherit that. With a
-# handler here, they start with the default action.
-signal.signal(signal.SIGINT, signal.default_int_handler)
+# handler here, they start with the default action. An xdist worker may run in another thread.
+if threading.current_thread() is threading.main_thread():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.hookimpl(hookwrapper=True)
