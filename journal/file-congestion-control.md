@@ -2,6 +2,45 @@
 
 ## Problem
 
+The first controllers (second half of this file, and file-headroom.md) had 80 constants in 1,019 lines,
+and chose their caution from the number of call peers and the time since a link failed. The present
+one has 50 in about 600, and only measures. Peak figures are `peak_instant --scale 0.0125` over two or
+three seeds, where the gap's p99 varies by 100 ms between equivalent variants.
+
+## Options
+
+Each row is one change, measured on the design of that moment, and not a removal from the final one.
+
+| Change | Effect |
+|---|---|
+| A threshold that rises with stalls | Verizon trace in the testbed: 0.57 to 0.76, with faster growth |
+| Count only steps that differ from the previous one as stalls | A link that fell to 300 kbit/s had kept a queue of 141 ms; now 10 |
+| No stall margin while the device talks | On time with stalls 0.951 to 0.985; the file on the Verizon trace 0.12 to 0.02 |
+| Yield when another path fails; when a budget restarts | On time after the fault 0.9685 and 0.9646 to 0.9724 |
+| Headroom after a queue at an unexpected rate | Steady frame size 62 to 73 B (79 without files); ten senders 0.89 to 0.72 |
+| Count headroom that is still free | Smallest share 0.10 to 0.18; frame size 68 to 64 B |
+| Undo a delay that jitter explains | Runs on 8 ms of jitter below 0.85: 6 to 1 of 48; frame size 68 to 63 B |
+| Report losses in sending order | Voice loss behind a 3 ms queue: 30% to under 1% |
+| Slow growth after loss, and timeouts as loss | On time behind a 1 Mbit/s policer: 0.983 to 0.999 |
+
+Wrong guesses:
+
+- A threshold below the jitter matched the peak without files (gap 120 ms, 78 B), because false queues
+  held the files down. A lone file on a jittery link then starved.
+- A cut of 80%, near-zero growth during headroom, small packets and a test on the mean delay gained nothing.
+- A parameter search found only settings that starved on jitter or kept seconds of queue.
+
+## Open
+
+Files still cost the peak's calls. On seeds 11 to 13, the talking gap's p99 is 340 ms in `peak_instant` and 180 in
+`peak_elastic`, against 180 and 40 without files, and the steady frame size is 61 B against 79. Voice reacts to
+5 ms, which is also the least that a slow file can tell from jitter. Files use 0.42, 0.60 and 0.73 of the AT&T,
+Verizon and T-Mobile traces. On 20 ms of jitter, a call of another phone gets up to 136 ms of delay (44 before).
+
+# The first controllers
+
+## Problem
+
 Files must use 85% of two lossy links, and add at most 30 ms to calls that share a queue with them,
 also with ten senders. All figures are from `congestion_bench`, in virtual time, worst seed.
 

@@ -1,5 +1,7 @@
 # Files at the peak
 
+This design was replaced; see file-congestion-control.md.
+
 ## Problem
 
 The controller met its targets on a few phones, and still cost the peak's calls dearly. At
