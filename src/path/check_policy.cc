@@ -66,6 +66,7 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
 }
 
 TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const {
+  if (time == kNever) return kNever;
   const Path* active = selector_.get_active();
   if (!selector_.has_confirmed_path_before() && path.unanswered_challenge_count == 0 &&
       path.get_spare_time() <= now_)

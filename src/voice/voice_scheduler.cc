@@ -44,7 +44,7 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const bool has_standby = conditions.standby_count > 0;
   const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
   // Over the same radios, a copy guards only against a failed relay or NAT, and needs room.
-  const bool has_room = has_other_radio ? !conditions.paths[1].is_full : primary.has_spare_budget;
+  const bool has_room = has_other_radio ? !conditions.paths[1].is_full : primary.has_spare_budget && !primary.is_congested;
   const bool is_dense = has_room && index < kFullRecoveryFrameCount;
   const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : static_cast<int>(KNOB(RP, 3)));
   if (index % period != 0) return;
