@@ -1,7 +1,8 @@
-"""The tower failure demo: three calls and a file survive the loss of a network and a server."""
+"""The tower failure demo: a group call and a file survive the loss of a network and a server."""
 
 import argparse
 import filecmp
+import itertools
 import random
 import shutil
 import sys
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lab.errors import LabError
-from lab.fleet import Call, Fleet, Phone, Server
+from lab.fleet import Fleet, Phone, Server
 from lab.network import Nat
 from lab.process import Process
 from lab.recorder import Recorder, build_stream_lane
@@ -20,6 +21,7 @@ from lab.speech import write_received_audio, write_speech_payloads
 from lab.stream_report import StreamReport
 from lab.testbed import Lab
 from lab.timeline import Figure, Lane, Marker, Section, Span, Timeline, write_timeline
+from lab.voice import Stream
 
 FILE_SIZE_BYTES = 20_000_000
 MAX_GAP_MS = 300
@@ -63,7 +65,8 @@ class Demo:
         self.source_path = self.directory / "inputs" / "survey.bin"
         self.source_path.write_bytes(random.randbytes(FILE_SIZE_BYTES))
         self.recorder = Recorder(self.fleet, list(self.phones.values()))
-        self.calls: dict[tuple[Phone, Phone], Call] = {}
+        self.pairs: list[tuple[Phone, Phone]] = []
+        self.streams: list[Stream] = []
         self.markers: list[Marker] = []
         self.figures: list[Figure] = []
         self.failure_times: dict[str, float] = {}
@@ -75,11 +78,7 @@ class Demo:
         with self.recorder:
             transfer = self._run_scenario()
             end_time = time.monotonic()
-        reports = {
-            stream.name: stream.get_report(end_time=end_time)
-            for call in self.calls.values()
-            for stream in call.streams
-        }
+        reports = {stream.name: stream.get_report(end_time=end_time) for stream in self.streams}
         self.figures = [*self._judge_calls(reports), *self.figures, self._judge_file()]
         for name, report in reports.items():
             file_name = f"{name.replace(' -> ', '-to-')}.wav"
@@ -97,9 +96,9 @@ class Demo:
 
     def _run_scenario(self) -> Process:
         alice, bob, carol, dave, erin = self.phones.values()
-        for caller, callee in ((alice, bob), (carol, dave)):
-            self.calls[caller, callee] = caller.start_call(callee)
-        self._add_marker("alice is talking with bob, and carol with dave")
+        self.streams += alice.start_group_call([bob, carol, dave], speakers=[alice, carol])
+        self.pairs += itertools.combinations([alice, bob, carol, dave], 2)
+        self._add_marker("alice and carol are talking on one channel with bob and dave")
         time.sleep(TALK_BEFORE_TRANSFER_S)
         transfer = carol.start_transfer(dave, self.source_path)
         self._add_marker("carol sends 20 MB to dave")
@@ -114,7 +113,9 @@ class Demo:
         server.process.kill()
 
         call_time = time.monotonic()
-        call = self.calls[erin, alice] = erin.start_call(alice)
+        call = erin.start_call(alice)
+        self.streams += call.streams
+        self.pairs.append((erin, alice))
         setup_ms = (call.forward.wait_for_audio(frame_count=1) - call_time) * 1000
         self._add_marker("a new call from erin to alice has audio")
         self.figures.append(Figure("New call, from command to audio", f"{setup_ms:.0f} ms"))
@@ -131,7 +132,7 @@ class Demo:
     def _record_wifi_use(self) -> None:
         """Check that the network about to fail is the one in use."""
         ratios = []
-        for phone in (phone for pair in self.calls for phone in pair):
+        for phone in {phone for pair in self.pairs for phone in pair}:
             wifi_bytes, lte_bytes = (
                 link.get_counters().sent_bytes for link in phone.links.values()
             )
@@ -166,7 +167,7 @@ class Demo:
         figures += [Figure(name, str(count), "0", count == 0) for name, count in counts.items()]
         handshake_counts = {
             phone.get_peer_status(peer)["handshake_count"]
-            for pair in self.calls
+            for pair in self.pairs
             for phone, peer in (pair, pair[::-1])
         }
         value = ", ".join(map(str, sorted(handshake_counts)))

@@ -4,6 +4,7 @@ import itertools
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -181,6 +182,29 @@ class Phone(Device):
         if is_talking:
             call.start_talking()
         return call
+
+    def start_group_call(self, members: list["Phone"], speakers: list["Phone"]) -> list[Stream]:
+        """Open a group call, start `speakers`, and return their streams to each other member."""
+        bridge_port = next(self._bridge_ports)
+        probes = {self: self.start_probe(bridge_port)} | {m: m.start_probe() for m in members}
+        self.start_command("call", *(m.name for m in members), _format_bridge(bridge_port))
+        for phone, peer in itertools.permutations(probes, 2):
+            wait_until(partial(phone.has_call, peer), f"a call of {phone.name} with {peer.name}")
+        stream_ids = frozenset(probes[speaker].stream_id for speaker in speakers)
+        for speaker in speakers:
+            probes[speaker].start_talking()
+        return [
+            Stream(probes[speaker], probe, stream_ids - {probes[speaker].stream_id})
+            for speaker in speakers
+            for listener, probe in probes.items()
+            if listener is not speaker
+        ]
+
+    def has_call(self, peer: "Phone") -> bool:
+        return any(
+            status["name"] == peer.name and status["state"] == "connected" and status["calls"]
+            for status in self.run_command("status")["peers"]
+        )
 
     def start_transfer(self, peer: "Phone", *paths: Path) -> Process:
         """Start `roamlink send`. The files arrive in `peer.receive_directory`."""

@@ -12,6 +12,7 @@ from lab.sandbox import find_program
 from lab.stream_report import FrameRecord, StreamReport, check_stream
 
 RTP_HEADER_SIZE = 12
+SSRC_BYTES = slice(8, 12)
 PAYLOAD_SIZE = 68
 SETTLE_TIME_S = 0.25
 """A frame younger than this may still be in flight, and is left out of a report."""
@@ -39,12 +40,13 @@ class VoiceProbe:
         stream_id: int | None = None,
     ) -> None:
         self.host = host
+        self.stream_id = stream_id or next(_stream_ids)
         self.process = host.start_process(
             find_program("roamlink-lab-probe"),
             f"--listen-port={listen_port}",
             f"--target-address={target_address}",
             f"--target-port={target_port}",
-            f"--stream-id={stream_id or next(_stream_ids)}",
+            f"--stream-id={self.stream_id}",
             f"--padding={padding_size}",
             *([f"--payloads={payload_path}"] if payload_path else []),
         )
@@ -74,6 +76,8 @@ class Stream:
 
     sender: VoiceProbe
     receiver: VoiceProbe
+    other_stream_ids: frozenset[int] = frozenset()
+    """The other speakers of a group call, whose frames the receiver gets as well."""
 
     @property
     def name(self) -> str:
@@ -86,7 +90,11 @@ class Stream:
         """
         end_time = time.monotonic() if end_time == math.inf else end_time
         time.sleep(max(0, end_time + SETTLE_TIME_S - time.monotonic()))
-        received = self.receiver.get_frames("received")
+        received = [
+            frame
+            for frame in self.receiver.get_frames("received")
+            if int.from_bytes(frame.data[SSRC_BYTES], "big") not in self.other_stream_ids
+        ]
         if self.sender.process.is_running:
             # The sender logs a frame after sending it, so its log may be behind the receiver's.
             self.sender.synchronize_log()

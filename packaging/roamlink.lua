@@ -11,7 +11,7 @@ local TYPE_NAMES = {
   [0x53] = "Retry after", [0x54] = "Registry request", [0x55] = "Urgent registry request",
   [0x56] = "Registry reply", [0x60] = "Replication",
   [0x68] = "Bind request", [0x69] = "Bind response", [0x6a] = "Proof request",
-  [0x6c] = "Certificate request", [0x6d] = "Certificate response",
+  [0x6b] = "Fan-out request", [0x6c] = "Certificate request", [0x6d] = "Certificate response",
   [0x6e] = "Gateway envelope", [0x70] = "Forward to a binding", [0x78] = "Forward to a device",
 }
 local CLASS_NAMES = {
@@ -25,6 +25,7 @@ local fields = {
   type = ProtoField.uint8("roamlink.type", "Type", base.HEX, TYPE_NAMES),
   class = ProtoField.uint8("roamlink.class", "Class", base.DEC, CLASS_NAMES, 0x07),
   media = ProtoField.bool("roamlink.media", "Media", 8, nil, 0x40),
+  shared = ProtoField.bool("roamlink.shared", "Shared with other listeners", 8, nil, 0x10),
   key_phase = ProtoField.uint8("roamlink.key_phase", "Key phase", base.DEC, nil, 0x20),
   space = ProtoField.uint8("roamlink.space", "Packet space", base.DEC, nil, 0x0f),
   connection = ProtoField.uint32("roamlink.connection", "Connection id", base.HEX),
@@ -61,6 +62,7 @@ local function dissect_packet(datagram, tree)
   local number = datagram:range(5, space == 0 and 2 or 4)
   tree:add(fields.media, flags)
   tree:add(fields.key_phase, flags)
+  tree:add(fields.shared, flags)
   tree:add(fields.space, flags)
   tree:add(fields.connection, datagram:range(1, 4))
   tree:add(fields.number, number)

@@ -3,6 +3,16 @@
 from bench.sim.peak_table import RECOVERY_ROWS, REFERENCE_ROWS, Row, list_gap_rows
 
 HARD_CASE_ROWS = (*list_gap_rows(120, 300), Row("on_time_ratio", "", ">= 0.975"))
+ELASTIC_ROWS = (
+    *list_gap_rows(60, 300),
+    Row("impaired_span_talking_ms", "p99", "<= 200"),
+    Row("on_time_ratio", "", ">= 0.985"),
+    Row("mean_frame_size", "", ">= 50"),
+    Row("mean_frame_size_steady", "", ">= 76"),
+    Row("air_byte_ratio", "", "<= 1.6"),
+    Row("air_byte_ratio_steady", "", "<= 1.6"),
+    *RECOVERY_ROWS,
+)
 
 
 def list_overload_rows(link_share: float, usable_ratio: float) -> tuple[Row, ...]:
@@ -24,16 +34,8 @@ CASES: dict[str, tuple[Row, ...]] = {
     "peak_36_pairs_loaded": (*list_gap_rows(140), Row("check_bits_per_s", "", "<= 500")),
     "peak_nat_rebind": (*list_gap_rows(200), Row("reattach_talking_ms", "p99")),
     "peak_asymmetric": list_gap_rows(200),
-    "peak_elastic": (
-        *list_gap_rows(60, 300),
-        Row("impaired_span_talking_ms", "p99", "<= 200"),
-        Row("on_time_ratio", "", ">= 0.985"),
-        Row("mean_frame_size", "", ">= 50"),
-        Row("mean_frame_size_steady", "", ">= 76"),
-        Row("air_byte_ratio", "", "<= 1.6"),
-        Row("air_byte_ratio_steady", "", "<= 1.6"),
-        *RECOVERY_ROWS,
-    ),
+    "peak_elastic": ELASTIC_ROWS,
+    "peak_crew_channel": ELASTIC_ROWS,
     "peak_instant": HARD_CASE_ROWS,
     "peak_small_cells": HARD_CASE_ROWS,
     "peak_half_capacity": (

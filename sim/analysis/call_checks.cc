@@ -91,8 +91,10 @@ class CallChecker {
     const bool uses_gateway = !has_own_path && gateway_delays && scenario_.gateway.uses_neighbors &&
                               scenario_.gateway.forwards_for_neighbors;
     if (call_.start > start || call_.end < interval.end || (!has_own_path && !uses_gateway)) return;
-    if (!conditions_.is_connected({interval.end - 1ns, interval.end})) {
-      report(Check::kCallStuck, start, "the call is not connected at the end");
+    if (const Interval last_moment{interval.end - 1ns, interval.end};
+        !conditions_.is_connected(last_moment)) {
+      if (!lacks_invitation(last_moment))
+        report(Check::kCallStuck, start, "the call is not connected at the end");
       return;
     }
     const std::size_t frame_count = history_.find_frame(interval.end) - history_.find_frame(start);
@@ -117,6 +119,25 @@ class CallChecker {
   void report(Check check, RunTime time, std::string detail) {
     context_.summary.violations.add(
         {check, time, history_.get_sender(), history_.get_receiver(), std::move(detail)});
+  }
+
+  /// Returns whether either of two members of a group call is not connected to its owner, who alone
+  /// invites. That pair has a check of its own.
+  [[nodiscard]] bool lacks_invitation(const Interval& interval) const {
+    if (call_.channel == kNoIndex) return false;
+    const World& world = context_.world;
+    const Index owner = world.calls[call_.channel].source;
+    if (call_.source == owner || call_.target == owner) return false;
+    return std::ranges::any_of(world.phones[owner].calls, [&](Index index) {
+      const Index stream = 2 * index + (world.calls[index].source == owner ? 1 : 0);
+      const Index member = world.get_sender(stream);
+      if (world.calls[index].channel == kNoIndex ||
+          (member != call_.source && member != call_.target)) {
+        return false;
+      }
+      const StreamHistory history(world, context_.record, stream);
+      return !CallConditions(context_, history).is_connected(interval);
+    });
   }
 
   [[nodiscard]] bool has_delivery_on_same_call(RunTime time) const {

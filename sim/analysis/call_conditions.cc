@@ -40,6 +40,12 @@ bool CallConditions::is_undisturbed(const Interval& interval) const {
 }
 
 bool CallConditions::has_outage(PhoneFaultKind kind, const Interval& interval) const {
+  // A group call ends for all members when its owner restarts.
+  if (kind == PhoneFaultKind::kPowerOff && call_.channel != kNoIndex &&
+      context_.world.phones[context_.world.calls[call_.channel].source].has_outage(kind,
+                                                                                   interval)) {
+    return true;
+  }
   return context_.world.phones[call_.source].has_outage(kind, interval) ||
          context_.world.phones[call_.target].has_outage(kind, interval);
 }

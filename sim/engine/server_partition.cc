@@ -20,10 +20,6 @@ void add_cpu_time(std::vector<Duration>& series, RunTime now, Duration cost) {
   series[bucket] += cost;
 }
 
-std::uint64_t get_request_key(const Datagram& request) {
-  return get_packet_key(ByteView(request.payload).first(request.payload.size() - kRelayTagSize));
-}
-
 /// An old disk is a backup from halfway between the start of the run and the crash.
 RunTime get_backup_time(const ServerOutage& crash) { return crash.interval.start / 2; }
 
@@ -118,7 +114,8 @@ void ServerPartition::run_relay() {
   }
   if (relay_->get_next_timeout() <= read_clock()) {
     relay_->advance(read_clock());
-    drain_relay(nullptr, now_);
+    std::vector<RelayedPacket> no_packets;
+    drain_relay(no_packets, now_);
   }
 }
 
@@ -135,18 +132,32 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
 
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);
-  const bool is_forward_request = datagram.origin.path_kind == PathKind::kRelayed;
-  const bool is_forwarded = drain_relay(is_forward_request ? &datagram : nullptr, idle_time);
-  if (pool_.forwards_without_proof) forward_without_proof(datagram, is_forwarded);
+  std::vector<RelayedPacket> packets = list_fan_out_copies(datagram);
+  if (packets.empty() && datagram.origin.path_kind == PathKind::kRelayed)
+    packets.push_back({get_packet_key(find_peer_packet(datagram.payload)), datagram.origin});
+  if (packets.size() > 1) {
+    const Duration copy_cost = static_cast<int>(packets.size() - 1) * pool_.relay_datagram_cost;
+    idle_time += copy_cost;
+    add_cpu_time(record_.relay_cpu, now_, copy_cost);
+  }
   // A packet for a device may go to some bindings now and to others after their next proof.
-  if (!is_forward_request || (is_forwarded && !datagram.origin.is_addressed_to_device)) return;
+  const bool is_request = !packets.empty();
+  if (is_request && datagram.origin.is_addressed_to_device) hold_origin(packets.front());
+  drain_relay(packets, idle_time);
+  if (pool_.forwards_without_proof) forward_without_proof(datagram, is_request && packets.empty());
+  for (const RelayedPacket& packet : packets) {
+    record_drop({datagram.source, datagram.destination, packet.origin}, DropCause::kNotForwarded,
+                now_);
+    hold_origin(packet);
+  }
+}
 
-  if (!is_forwarded) record_drop(datagram, DropCause::kNotForwarded, now_);
+void ServerPartition::hold_origin(const RelayedPacket& packet) {
   if (held_origins_.size() % kMaxHeldOriginCount == kMaxHeldOriginCount - 1) {
     absl::erase_if(held_origins_,
                    [&](const auto& entry) { return now_ - entry.second.send_time > kMaxHoldTime; });
   }
-  held_origins_[get_request_key(datagram)] = datagram.origin;
+  held_origins_[packet.packet_key] = packet.origin;
 }
 
 void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_forwarded) {
@@ -154,7 +165,7 @@ void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_fo
   if (!message || is_forwarded) return;
   if (const auto* request = std::get_if<BindRequest>(&*message)) {
     unproven_addresses_[make_binding_id(request->device, request->link)] = datagram.source;
-  } else if (datagram.origin.has_media) {
+  } else if (datagram.origin.has_media && std::holds_alternative<ForwardRequest>(*message)) {
     const auto& forward = std::get<ForwardRequest>(*message);
     const auto address = unproven_addresses_.find(std::get<BindingId>(forward.destination));
     if (address == unproven_addresses_.end()) return;
@@ -162,21 +173,20 @@ void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_fo
   }
 }
 
-bool ServerPartition::drain_relay(const Datagram* request, RunTime send_time) {
-  bool has_forwarded_request = false;
+void ServerPartition::drain_relay(std::vector<RelayedPacket>& packets, RunTime send_time) {
   while (const std::optional<RelayOutput> output = relay_->poll_datagram(read_clock())) {
     DatagramOrigin origin{.send_time = now_, .traffic_class = output->traffic_class};
-    const std::uint64_t key = get_packet_key(output->payload);
-    if (request != nullptr && key == get_request_key(*request)) {
-      origin = request->origin;
-      has_forwarded_request = true;
+    const std::uint64_t key = get_packet_key(find_peer_packet(output->payload));
+    if (const auto packet = std::ranges::find(packets, key, &RelayedPacket::packet_key);
+        packet != packets.end()) {
+      origin = packet->origin;
+      packets.erase(packet);
     } else if (const auto entry = held_origins_.find(key); entry != held_origins_.end()) {
       origin = entry->second;
     }
     origin.is_for_gateway = output->flow.channel != 0;
     send_datagram(ServerPort::kRelay, output->flow.remote, origin, output->payload, send_time);
   }
-  return has_forwarded_request;
 }
 
 void ServerPartition::run_registry() {

@@ -44,10 +44,11 @@ class ServerPartition final : public Partition {
   void charge_registry(Duration cost);
   void schedule_timer();
 
-  /// Sends the relay's output. Returns whether it included the packet of `request`.
   /// Acts as a relay that takes the source of any bind request for proven.
   void forward_without_proof(const Datagram& datagram, bool is_forwarded);
-  bool drain_relay(const Datagram* request, RunTime send_time);
+  /// Sends the relay's output, and removes from `packets` those that it included.
+  void drain_relay(std::vector<RelayedPacket>& packets, RunTime send_time);
+  void hold_origin(const RelayedPacket& packet);
   void send_datagram(ServerPort port, const SocketAddress& remote, const DatagramOrigin& origin,
                      ByteView payload, RunTime send_time);
   [[nodiscard]] bool is_cut_off(const SocketAddress& remote, Direction direction) const;

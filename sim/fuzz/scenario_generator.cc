@@ -25,12 +25,15 @@ class ScenarioGenerator : private ScenarioWriter {
  public:
   explicit ScenarioGenerator(std::uint64_t seed)
       : ScenarioWriter(derive_seed(seed, SeedPurpose::kFuzz)),
-        phone_count_(choose<std::size_t>({2, 2, 3, 3, 4})),
+        has_channel_(seed >= kFirstSeedWithChannel),
+        phone_count_(has_channel_ ? draw(Range<std::size_t>{3, 6})
+                                  : choose<std::size_t>({2, 2, 3, 3, 4})),
         server_count_(choose<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 5})),
         fault_span_seconds_(choose({0.5, 2.0, 5.0, 12.0})),
         has_harsh_links_(draw_bool(0.35)),
-        has_field_conditions_(seed >= kFirstSeedWithFieldConditions),
-        has_guests_(has_field_conditions_ ? draw_bool(0.3) : seed >= kFirstSeedWithGuests) {}
+        has_field_conditions_(seed >= kFirstSeedWithFieldConditions && !has_channel_),
+        has_guests_(has_field_conditions_ ? draw_bool(0.3)
+                                          : seed >= kFirstSeedWithGuests && !has_channel_) {}
 
   std::string generate() {
     write_pool();
@@ -115,7 +118,8 @@ class ScenarioGenerator : private ScenarioWriter {
     write_link("mesh", "mesh", 0.25);
     write("[links.degraded]\nlike = 'lte'\ndelay_ms = [5, 300]\nrate_mbit_s = {}",
           choose({0.2, 1.0, 10.0}));
-    write("[populations.phone]\ncount = {0}\ncrew_size = [1, {0}]", phone_count_);
+    write("[populations.phone]\ncount = {0}\ncrew_size = [{1}, {0}]", phone_count_,
+          has_channel_ ? phone_count_ : 1);
     write("links = ['lte', 'wifi', 'mesh']\nstart_s = [0, 0.5]");
   }
 
@@ -123,6 +127,7 @@ class ScenarioGenerator : private ScenarioWriter {
     const double fault_end = kFaultStartSeconds + fault_span_seconds_;
     write("[calls.lasting]\nfrom = 'phone'\nstart_s = [0, 2]\ncount = {}",
           phone_count_ == 2 ? 1 : choose({1, 2}));
+    if (has_channel_) write("pairing = 'crew'\nchannel_talk_share = {}", choose({0.3, 0.7, 0.9}));
     if (draw_bool(0.4)) {
       write("[calls.short]\nfrom = 'phone'\nis_new_call = true\nduration_s = [0.05, 4]");
       write("start_s = [{}, {}]\ncount = {}", kFaultStartSeconds, fault_end, choose({1, 2}));
@@ -292,6 +297,7 @@ class ScenarioGenerator : private ScenarioWriter {
       write_fault(first_fault_index + index);
   }
 
+  bool has_channel_;
   std::size_t phone_count_;
   std::size_t server_count_;
   double fault_span_seconds_;

@@ -10,6 +10,8 @@ inline constexpr std::uint64_t kFirstSeedWithGuests = 1'000'000;
 /// From this seed on, three scenarios in ten have such phones, and all draw from field_conditions.h
 /// and registry_schedules.h.
 inline constexpr std::uint64_t kFirstSeedWithFieldConditions = 3'000'000;
+/// From this seed on, a scenario has neither, and its 3 to 6 phones are in one group call.
+inline constexpr std::uint64_t kFirstSeedWithChannel = 4'000'000;
 
 /// Returns the text of a small scenario with a random topology, workload and schedule of faults.
 /// The faults stay within what the promises cover, and they stop before liveness is checked.

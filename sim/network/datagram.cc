@@ -45,6 +45,16 @@ Layers remove_headers(ByteView payload) {
   return layers;
 }
 
+void inspect_header(ByteView packet, std::uint64_t destination_key, DatagramOrigin& origin) {
+  const std::optional<PacketHeader> header = decode_packet_header(packet);
+  if (!header) return;
+  origin.has_media = header->has_media;
+  origin.connection_id = header->connection_id;
+  const std::uint64_t connection_key =
+      (std::uint64_t{origin.phone} << 32) | to_underlying(header->connection_id);
+  origin.lease_key = mix_bits(mix_bits(connection_key) + destination_key);
+}
+
 void inspect_payload(Datagram& datagram) {
   DatagramOrigin& origin = datagram.origin;
   const Layers layers = remove_headers(datagram.payload);
@@ -61,17 +71,32 @@ void inspect_payload(Datagram& datagram) {
     destination_key = std::visit([](auto id) { return to_underlying(id); }, request->destination);
   }
   if (origin.is_from_gateway) return;  // See GatewayTracker.
-  if (classify_datagram(packet.front()) != DatagramProtocol::kConnection) return;
-  const std::optional<PacketHeader> header = decode_packet_header(packet);
-  if (!header) return;
-  origin.has_media = header->has_media;
-  origin.connection_id = header->connection_id;
-  const std::uint64_t connection_key =
-      (std::uint64_t{origin.phone} << 32) | to_underlying(header->connection_id);
-  origin.lease_key = mix_bits(mix_bits(connection_key) + destination_key);
+  inspect_header(packet, destination_key, origin);
+  // Its bytes count as those of the first listener's connection.
+  if (const std::vector<RelayedPacket> copies = list_fan_out_copies(datagram); !copies.empty())
+    origin = copies.front().origin;
 }
 
 }  // namespace
+
+void inspect_shared_packet(ByteView header, DatagramOrigin& origin) {
+  origin.path_kind = PathKind::kRelayed;
+  origin.has_relay_header = true;
+  inspect_header(header, 0, origin);
+}
+
+std::vector<RelayedPacket> list_fan_out_copies(const Datagram& datagram) {
+  if (datagram.origin.traffic_class != TrafficClass::kVoice) return {};
+  const std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
+  const auto* request = message ? std::get_if<FanOutRequest>(&*message) : nullptr;
+  if (request == nullptr) return {};
+  std::vector<RelayedPacket> copies;
+  for (const FanOutEntry& entry : decode_fan_out_entries(*request).value_or(FanOutEntries())) {
+    copies.push_back({get_packet_key(entry.packet.trailer), datagram.origin});
+    inspect_shared_packet(entry.packet.header, copies.back().origin);
+  }
+  return copies;
+}
 
 std::uint64_t pack_address(const SocketAddress& address) {
   std::array<std::uint8_t, 4> suffix{};

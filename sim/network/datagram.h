@@ -85,6 +85,17 @@ using DatagramPointer = std::unique_ptr<Datagram>;
 /// Every packet between phones ends with an authentication tag, which identifies it.
 [[nodiscard]] std::uint64_t get_packet_key(ByteView packet);
 
+/// Sets the fields of `origin` that follow from the header of a shared packet.
+void inspect_shared_packet(ByteView header, DatagramOrigin& origin);
+
+/// A packet that a relay is asked to forward.
+struct RelayedPacket {
+  std::uint64_t packet_key = 0;
+  DatagramOrigin origin;
+};
+/// Returns nothing unless `datagram` is a fan-out request.
+[[nodiscard]] std::vector<RelayedPacket> list_fan_out_copies(const Datagram& datagram);
+
 /// Wraps what a phone's Endpoint sent, and fills the origin from the cleartext headers.
 [[nodiscard]] DatagramPointer make_phone_datagram(const World& world, Index phone,
                                                   const Route& route, TrafficClass traffic_class,

@@ -10,6 +10,10 @@ void ObserverRecord::add_drop(const Datagram& datagram, DropCause cause) {
   if (origin.traffic_class != TrafficClass::kVoice || !origin.connection_id) return;
   restore_first_hop(origin);
   voice_drops.push_back({origin.send_time, origin.phone, *origin.connection_id, cause});
+  for (const RelayedPacket& copy : list_fan_out_copies(datagram)) {
+    if (copy.origin.connection_id != origin.connection_id)
+      voice_drops.push_back({origin.send_time, origin.phone, *copy.origin.connection_id, cause});
+  }
 }
 
 }  // namespace roamlink::sim

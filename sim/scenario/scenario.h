@@ -138,6 +138,9 @@ struct CallGroup : SessionGroup {
   std::optional<double> talk_share;
   bool is_new_call = false;
   double emergency_share = 0;
+  /// If set, a crew with any of the calls has one group call instead, in which one member at a time
+  /// talks for this share of the time.
+  std::optional<double> channel_talk_share;
 };
 
 struct TransferGroup : SessionGroup {

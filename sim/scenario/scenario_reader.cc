@@ -161,6 +161,7 @@ void read_sessions(TableReader& root, Scenario& scenario, double scale) {
     read_session_group(name, reader, scenario, scale, group);
     reader.read("duration_s", group.duration, {0.001, kMaxDurationSeconds});
     reader.read("talk_share", group.talk_share, kShareBounds);
+    reader.read("channel_talk_share", group.channel_talk_share, kShareBounds);
     reader.read("is_new_call", group.is_new_call);
     reader.read("emergency_share", group.emergency_share, kShareBounds);
   });

@@ -19,6 +19,7 @@ EndpointSettings Application::get_endpoint_settings(const World& world) {
 void Application::start(EndpointCore& endpoint, RunTime now) {
   context_.endpoint = &endpoint;
   calls_.start(now);
+  channel_.start(now);
   transfers_.start();
   for (const Index index : context_.get_phone().lookups) {
     const Session& lookup = context_.world.lookups[index];
@@ -70,12 +71,13 @@ void Application::run_action(const Action& action, const Instant& now) {
     transfers_.send_file(action.index, now);
   } else if (action.kind == ActionKind::kStartLookup) {
     start_lookup(action.index, now);
-  } else {
+  } else if (!channel_.run_action(action, now)) {
     calls_.run_action(action, now);
   }
 }
 
 void Application::handle_event(const Event& event, const Instant& now) {
+  if (channel_.handle_event(event, now)) return;
   std::visit(Overloaded{[&](const RegisteredEvent& registered) {
                           context_.add_trace(kNoIndex, now.time, "registered version {}",
                                              registered.version);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/workload/call_workload.h"
+#include "sim/workload/channel_workload.h"
 #include "sim/workload/transfer_workload.h"
 
 namespace roamlink::sim {
@@ -32,6 +32,7 @@ class Application {
 
   ApplicationContext context_;
   CallWorkload calls_;
+  ChannelWorkload channel_{context_, calls_};
   TransferWorkload transfers_;
   std::map<LookupId, Index> lookups_;
 };

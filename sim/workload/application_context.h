@@ -21,6 +21,9 @@ enum class ActionKind : std::uint8_t {
   kEndCall,
   kSubmitFrame,
   kResumeReading,
+  kOpenChannel,
+  kSubmitChannelFrame,
+  kResumeChannelReading,
   kSendFile,
   kStartLookup,
 };

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "sim/workload/frame_checker.h"
-#include "sim/workload/frame_payload.h"
+#include "sim/workload/voice_source.h"
 
 namespace roamlink::sim {
 namespace {
@@ -11,21 +11,8 @@ namespace {
 constexpr Duration kRedialDelay = 1s;
 /// The caller of a new call keeps talking until this long after the call has connected.
 constexpr Duration kMinTalkAfterConnect = 1s;
-/// The bitrate of frames of one byte.
-constexpr std::uint32_t kBitratePerFrameByte = 8 * (1s / kFrameInterval);
 
 bool is_caller(Index stream) { return stream % 2 == 0; }
-
-CallOptions make_call_options(const World& world, Index call) {
-  const VoiceSettings& voice = world.scenario.voice;
-  CallOptions options{.deadline = voice.deadline, .label = std::to_string(call)};
-  if (voice.is_elastic()) {
-    options.min_bitrate = static_cast<std::uint32_t>(voice.min_frame_size) * kBitratePerFrameByte;
-    options.max_bitrate = static_cast<std::uint32_t>(voice.frame_size) * kBitratePerFrameByte;
-  }
-  if (world.calls[call].is_emergency) options.priority = CallPriority::kEmergency;
-  return options;
-}
 
 }  // namespace
 
@@ -33,6 +20,7 @@ CallWorkload::CallWorkload(ApplicationContext& context) : context_(context) {
   const World& world = context.world;
   ends_.reserve(context.get_phone().calls.size());
   for (const Index call : context.get_phone().calls) {
+    if (world.calls[call].channel != kNoIndex) continue;
     const Index stream = 2 * call + (world.calls[call].source == context.phone ? 0 : 1);
     ends_.push_back({.stream = stream,
                      .peer = world.get_receiver(stream),
@@ -184,45 +172,16 @@ void CallWorkload::submit_frame(CallEnd& end, const Instant& now) {
 }
 
 void CallWorkload::send_frame(const CallEnd& end, const Instant& now) {
-  const VoiceSettings& voice = context_.world.scenario.voice;
-  CallEndRecord& record = context_.record.call_ends[end.stream];
-  const FrameStamp stamp{end.stream, static_cast<std::uint32_t>(record.submit_times.size()),
-                         now.time};
-  const std::size_t size = std::clamp<std::size_t>(
-      context_.endpoint->get_target_bitrate(*end.call, now.local).value_or(0) /
-          kBitratePerFrameByte,
-      voice.min_frame_size, voice.frame_size);
-  std::array<std::uint8_t, 2 * kMaxFrameSize> buffer;  // NOLINT: only the filled parts are read.
-  const MutableByteView payload(buffer.data(), size);
-  write_frame_payload(stamp, payload);
-  FrameOptions options{.ends_talkspurt =
-                           voice.marks_talkspurt_end && end.schedule.is_last_of_talkspurt()};
-  if (voice.supplies_fallback && size > voice.min_frame_size) {
-    const MutableByteView fallback_payload(buffer.data() + size, voice.min_frame_size);
-    write_frame_payload(stamp, fallback_payload);
-    options.fallback_payload = fallback_payload;
-  }
-  record.submit_times.push_back(now.time);
-  record.frame_sizes.push_back(static_cast<std::uint16_t>(size));
-  context_.add_trace(end.peer, now.time, "SUBMIT frame {} of {} B{}", stamp.index, size,
-                     options.ends_talkspurt ? " (ends talkspurt)" : "");
-  // A refused frame counts as submitted and lost.
-  std::ignore = context_.endpoint->send_frame(*end.call, payload, options, now.local);
+  submit_stamped_frame(context_, *end.call, {&end.stream, 1}, end.schedule.is_last_of_talkspurt(),
+                       now);
 }
 
 void CallWorkload::receive_frames(CallEnd& end, const Instant& now) {
   if (!end.call) return;
-  for (const PhoneOutage& outage : context_.get_phone().outages) {
-    if (outage.kind == PhoneFaultKind::kReaderStall && outage.interval.contains(now.time)) {
-      schedule_action(end, ActionKind::kResumeReading, outage.interval.end);
-      return;
-    }
-  }
-  while (const auto frame = context_.endpoint->receive_frame(*end.call, now.local)) {
-    const bool is_path_known = last_arrival_sender_ == end.peer;
-    record_frame(context_, end.stream ^ 1U, *frame, is_path_known ? &last_arrival_path_ : nullptr,
-                 now.time);
-  }
+  if (const std::optional<RunTime> resume_time = find_reader_stall_end(context_, now.time))
+    return schedule_action(end, ActionKind::kResumeReading, *resume_time);
+  while (const auto frame = context_.endpoint->receive_frame(*end.call, now.local))
+    record_frame(context_, end.stream ^ 1U, *frame, find_arrival_path(end.peer), now.time);
 }
 
 void CallWorkload::schedule_action(const CallEnd& end, ActionKind kind, RunTime time) {

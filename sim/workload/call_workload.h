@@ -17,6 +17,10 @@ class CallWorkload {
   void run_action(const Action& action, const Instant& now);
   /// Notes the path and delay of a voice datagram that is about to be passed to the Endpoint.
   void record_arrival(const Datagram& datagram, RunTime now);
+  /// Returns the path of the last voice datagram if `sender` sent it, else null.
+  [[nodiscard]] const FramePath* find_arrival_path(Index sender) const {
+    return sender == last_arrival_sender_ ? &last_arrival_path_ : nullptr;
+  }
 
   void handle_event(const IncomingCallEvent& event, const Instant& now);
   void handle_event(const CallConnectedEvent& event, const Instant& now);

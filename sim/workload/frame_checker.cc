@@ -9,6 +9,19 @@ using FrameDelay = decltype(DeliveredFrame::delay);
 
 }  // namespace
 
+Index get_stamped_stream(const World& world, Index stream) {
+  if (world.calls[stream / 2].channel == kNoIndex) return stream;
+  return static_cast<Index>(world.get_stream_count() + world.get_sender(stream));
+}
+
+std::optional<RunTime> find_reader_stall_end(const ApplicationContext& context, RunTime now) {
+  for (const PhoneOutage& outage : context.get_phone().outages) {
+    if (outage.kind == PhoneFaultKind::kReaderStall && outage.interval.contains(now))
+      return outage.interval.end;
+  }
+  return std::nullopt;
+}
+
 void record_frame(const ApplicationContext& context, Index stream, const ReceivedFrame& frame,
                   const FramePath* path, RunTime now) {
   const Index sender = context.world.get_sender(stream);
@@ -18,7 +31,7 @@ void record_frame(const ApplicationContext& context, Index stream, const Receive
                           fmt::format("frame with sequence {}", frame.sequence));
     return;
   }
-  if (stamp->stream != stream) {
+  if (stamp->stream != get_stamped_stream(context.world, stream)) {
     context.add_violation(
         Check::kWrongReceiver, now, sender,
         fmt::format("a frame of stream {} was delivered on stream {}", stamp->stream, stream));

@@ -15,7 +15,9 @@ constexpr double kMaxSilenceSeconds = 1e6;
 
 TalkSchedule::TalkSchedule(const World& world, Index stream)
     : voice_(&world.scenario.voice),
-      talk_share_(world.calls[stream / 2].talk_share),
+      talk_share_(
+          world.scenario.call_groups[world.calls[stream / 2].group].channel_talk_share.value_or(
+              world.calls[stream / 2].talk_share)),
       sampler_(derive_seed(world.seed, SeedPurpose::kTalk, stream)) {
   const Call& call = world.calls[stream / 2];
   if (call.is_new_call && stream % 2 == 0) {
@@ -54,6 +56,7 @@ void TalkSchedule::start_stationary(RunTime time) {
 }
 
 void TalkSchedule::start_talkspurt(RunTime time, Duration length) {
+  ++talkspurt_count_;
   frame_time_ = time;
   talkspurt_end_ = talk_share_ >= 1 ? kEndOfTime : time + length;
 }

@@ -6,7 +6,8 @@
 namespace roamlink::sim {
 
 /// The times of one stream's frames: lognormal talkspurts between exponential silences. The process
-/// starts in its stationary state, and depends only on the seed and the stream.
+/// starts in its stationary state, and depends only on the seed and the stream. For a pair of a
+/// group call, they are the times of all its speakers together.
 class TalkSchedule {
  public:
   TalkSchedule(const World& world, Index stream);
@@ -16,6 +17,8 @@ class TalkSchedule {
   [[nodiscard]] bool is_last_of_talkspurt() const {
     return frame_time_ + kFrameInterval >= talkspurt_end_;
   }
+  [[nodiscard]] bool is_in_radio_check() const { return is_in_radio_check_; }
+  [[nodiscard]] std::uint64_t get_talkspurt_count() const { return talkspurt_count_; }
   void advance_frame();
   void extend_talkspurt(RunTime end) { talkspurt_end_ = std::max(talkspurt_end_, end); }
 
@@ -28,6 +31,7 @@ class TalkSchedule {
   const VoiceSettings* voice_;
   double talk_share_;
   Sampler sampler_;
+  std::uint64_t talkspurt_count_ = 0;
   bool is_in_radio_check_ = false;
   RunTime frame_time_ = kEndOfTime;
   RunTime talkspurt_end_{};

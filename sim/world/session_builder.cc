@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "sim/world/build_steps.h"
 
@@ -86,6 +88,7 @@ class SessionBuilder {
   Result<void> add_all() {
     const Scenario& scenario = world_.scenario;
     add_groups(scenario.call_groups, world_.calls, &Phone::calls);
+    if (const Result<void> added = add_channels(); !added) return added;
     for (const Call& call : world_.calls)
       world_.phones[call.source].allows_emergency |= call.is_emergency;
     add_groups(scenario.transfer_groups, world_.transfers, &Phone::transfers);
@@ -101,6 +104,41 @@ class SessionBuilder {
   }
 
  private:
+  /// Turns the calls of each crew into a group call, and adds the pairs that were not drawn. Only
+  /// the drawn ones have a `talk_share`, so shared links have the capacity that pairs would give.
+  Result<void> add_channels() {
+    std::map<Index, Index> crew_channels;
+    std::set<PhonePair> pairs;
+    for (Index index = 0; index < world_.calls.size(); ++index) {
+      Call& call = world_.calls[index];
+      const CallGroup& group = world_.scenario.call_groups[call.group];
+      if (!group.channel_talk_share) continue;
+      if (group.pairing != Pairing::kCrew || group.duration || group.is_new_call) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          fmt::format("calls.{} has channel_talk_share, which needs pairing = "
+                                      "\"crew\" and excludes duration_s and is_new_call",
+                                      group.name));
+      }
+      call.channel = crew_channels.emplace(world_.phones[call.source].crew, index).first->second;
+      call.start = world_.calls[call.channel].start;
+      call.is_emergency = world_.calls[call.channel].is_emergency;
+      pairs.insert(std::minmax(call.source, call.target));
+    }
+    for (Index phone = 0; phone < world_.phones.size(); ++phone) {
+      const auto channel = crew_channels.find(world_.phones[phone].crew);
+      if (channel == crew_channels.end()) continue;
+      for (Index member = channel->first; member < phone; ++member) {
+        if (pairs.contains({member, phone})) continue;
+        Call call = world_.calls[channel->second];
+        std::tie(call.source, call.target, call.talk_share) = std::tuple(member, phone, 0.0);
+        for (const Index end : {member, phone})
+          world_.phones[end].calls.push_back(static_cast<Index>(world_.calls.size()));
+        world_.calls.push_back(call);
+      }
+    }
+    return {};
+  }
+
   template <typename Group, typename Item>
   void add_groups(const std::vector<Group>& groups, std::vector<Item>& items,
                   std::vector<Index> Phone::*phone_items) {

@@ -199,11 +199,14 @@ struct Session {
   Index group = 0;
 };
 
+/// A call, or two members of a group call. The source of a group call's first pair is its owner.
 struct Call : Session {
   RunTime end = kEndOfTime;
   double talk_share = 0;
   bool is_new_call = false;
   bool is_emergency = false;
+  /// If set, the two phones are members of a group call, and this is that call's first pair.
+  Index channel = kNoIndex;
 };
 
 struct Transfer : Session {

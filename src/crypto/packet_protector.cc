@@ -9,6 +9,7 @@ namespace {
 // length the receiver also tries later ranges; 8 of them cover 36 s at 14,000 packets per second.
 constexpr Duration kSilenceBeforeRangeSearch = 1s;
 constexpr unsigned kMaxSearchedRangeCount = 8;
+constexpr std::string_view kSharedKeyLabel = "roamlink shared packet";
 
 SymmetricKey derive_next_key(const SymmetricKey& key) {
   return derive_key(key, "roamlink key update");
@@ -29,7 +30,9 @@ std::uint64_t expand_packet_number(std::uint32_t truncated, std::uint64_t range,
 PacketProtector::PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id)
     : send_key_(keys.send_key),
       receive_key_(keys.receive_key),
-      peer_connection_id_(peer_connection_id) {}
+      peer_connection_id_(peer_connection_id),
+      shared_send_key_(derive_key(keys.send_key, kSharedKeyLabel)),
+      shared_receive_key_(derive_key(keys.receive_key, kSharedKeyLabel)) {}
 
 std::uint64_t PacketProtector::get_next_packet_number(PacketSpace space) const {
   return get_space(space).next_packet_number;
@@ -61,7 +64,29 @@ tl::expected<OpenedPacket, OpenError> PacketProtector::open_packet(const PacketH
                                                                    TimePoint now) {
   const std::size_t header_size = get_packet_header_size(header.space);
   if (packet.size() < header_size + kAeadTagSize) return tl::unexpected(OpenError::kMalformed);
+  const auto decrypt = [&](std::uint64_t number) {
+    return decrypt_packet(header, number, packet, now);
+  };
+  return accept_packet_number(header, decrypt, now).map([&](std::uint64_t number) {
+    return OpenedPacket{number,
+                        packet.subspan(header_size, packet.size() - header_size - kAeadTagSize)};
+  });
+}
 
+PacketProtector::SharedSlot PacketProtector::reserve_shared_packet() {
+  SharedSlot slot{.packet_number = realtime_space_.next_packet_number++, .key = shared_send_key_};
+  ByteWriter writer(slot.header);
+  encode_packet_header({.has_media = true,
+                        .connection_id = peer_connection_id_,
+                        .truncated_packet_number = static_cast<std::uint32_t>(slot.packet_number),
+                        .is_shared = true},
+                       writer);
+  return slot;
+}
+
+tl::expected<std::uint64_t, OpenError> PacketProtector::accept_packet_number(
+    const PacketHeader& header, absl::FunctionRef<bool(std::uint64_t)> authenticate,
+    TimePoint now) {
   const SpaceState& space = get_space(header.space);
   const std::uint64_t range = std::uint64_t{1} << (8 * get_packet_number_size(header.space));
   const bool may_have_wrapped = header.space == PacketSpace::kRealtime &&
@@ -72,14 +97,11 @@ tl::expected<OpenedPacket, OpenError> PacketProtector::open_packet(const PacketH
 
   for (unsigned range_index = 0; range_index < range_count; ++range_index) {
     const std::uint64_t number = first_number + range_index * range;
-    if (!space.replay_window.is_fresh(number) || !decrypt_packet(header, number, packet, now)) {
-      continue;
-    }
+    if (!space.replay_window.is_fresh(number) || !authenticate(number)) continue;
     SpaceState& updated_space = get_or_create_space(header.space);
     updated_space.replay_window.record_number(number);
     updated_space.last_open_time = now;
-    return OpenedPacket{number,
-                        packet.subspan(header_size, packet.size() - header_size - kAeadTagSize)};
+    return number;
   }
   return tl::unexpected(space.replay_window.is_fresh(first_number) ? OpenError::kUnauthenticated
                                                                    : OpenError::kReplayed);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -51,6 +53,21 @@ class PacketProtector {
                                                                   MutableByteView packet,
                                                                   TimePoint now);
 
+  /// What a shared packet needs of the connection; see shared_packet_protection.h.
+  struct SharedSlot {
+    std::array<std::uint8_t, get_packet_header_size(PacketSpace::kRealtime)> header{};
+    std::uint64_t packet_number = 0;
+    SymmetricKey key{};
+  };
+  /// Takes the next realtime packet number.
+  [[nodiscard]] SharedSlot reserve_shared_packet();
+  [[nodiscard]] const SymmetricKey& get_shared_receive_key() const { return shared_receive_key_; }
+  /// Records and returns the fresh packet number that fits `header` and for which `authenticate`
+  /// returns true.
+  [[nodiscard]] tl::expected<std::uint64_t, OpenError> accept_packet_number(
+      const PacketHeader& header, absl::FunctionRef<bool(std::uint64_t)> authenticate,
+      TimePoint now);
+
   [[nodiscard]] std::uint32_t get_send_generation() const { return send_generation_; }
 
  private:
@@ -77,6 +94,8 @@ class PacketProtector {
   SpaceState realtime_space_;
   std::unique_ptr<TransferSpaces> transfer_spaces_;  ///< Null until one of them is used.
   SymmetricKey previous_receive_key_{};              ///< Valid if `receive_generation_` > 0.
+  SymmetricKey shared_send_key_;
+  SymmetricKey shared_receive_key_;
 };
 
 }  // namespace roamlink

@@ -220,6 +220,10 @@ bool DirectoryClient::forward_packet(LinkId link, ServerId server, const Forward
   return implementation_->relays_.forward_packet(link, server, request);
 }
 
+void DirectoryClient::send_fan_out(LinkId link, const FanOutRequest& request) {
+  implementation_->relays_.send_fan_out(link, request);
+}
+
 bool DirectoryClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                                      TrafficClass traffic_class, ByteView packet,
                                      TimePoint /*now*/) {

@@ -132,6 +132,8 @@ class DirectoryClient {
   /// Sends `request`, whose `sender_serial` it sets, to the relay `server`. Returns false if `link`
   /// cannot reach that server or there is no pool key yet.
   bool forward_packet(LinkId link, ServerId server, const ForwardRequest& request);
+  /// Sends `request` to its relay, and sets its `sender_serial`.
+  void send_fan_out(LinkId link, const FanOutRequest& request);
   /// Sends a packet that carries no media to every binding that `peer` has on its home server
   /// number `home_index`, modulo their count.
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,

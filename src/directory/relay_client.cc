@@ -138,6 +138,11 @@ bool RelayClient::forward_packet(LinkId link, ServerId server, ForwardRequest re
   return send_message(link, server, request.traffic_class, request);
 }
 
+void RelayClient::send_fan_out(LinkId link, FanOutRequest request) {
+  request.sender_serial = context_.get_identity().certificate.serial;
+  send_message(link, request.relay, TrafficClass::kVoice, request);
+}
+
 bool RelayClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                                  TrafficClass traffic_class, ByteView packet) {
   const HomeServers servers = context_.get_pool_map().get_home_servers(peer);

@@ -37,6 +37,7 @@ class RelayClient {
 
   void request_certificate(DeviceId peer, bool uses_gateways);
   bool forward_packet(LinkId link, ServerId server, ForwardRequest request);
+  void send_fan_out(LinkId link, FanOutRequest request);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;

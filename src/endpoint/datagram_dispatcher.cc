@@ -2,6 +2,8 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "crypto/relay_authentication.h"
+#include "voice/shared_packet_opener.h"
 
 namespace roamlink {
 
@@ -118,8 +120,13 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
   } else {
     send_reset(source, header->connection_id, now);
   }
-  const auto opened = protector == nullptr ? tl::unexpected(OpenError::kUnauthenticated)
-                                           : protector->open_packet(*header, packet, now);
+  DatagramBuffer buffer;
+  tl::expected<OpenedPacket, OpenError> opened = tl::unexpected(OpenError::kUnauthenticated);
+  if (protector != nullptr && !header->is_shared) {
+    opened = protector->open_packet(*header, packet, now);
+  } else if (protector != nullptr && connection != nullptr) {
+    opened = open_shared_packet(*header, packet, connection->get_calls(), *protector, buffer, now);
+  }
   if (!opened) {
     const bool is_replay = opened.error() == OpenError::kReplayed;
     // A relay copies an addressed packet to every link, which is no replay.

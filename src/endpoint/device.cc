@@ -32,8 +32,9 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                 directory_, links_, *this},
                now),
       directory_(identity, gateway_, environment.random, environment.cache, defects_, drops_, now),
+      fan_out_(identity->device_id, directory_, environment.random),
       path_context_{identity->device_id, tuning_,    defects_, gateway_,
-                    environment.random,  directory_, links_},
+                    environment.random,  directory_, links_,   fan_out_},
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
@@ -175,6 +176,7 @@ void Device::process_candidate_change(TimePoint now) {
 void Device::advance_connections(TimePoint now) {
   groups_.advance(now);
   connections_.advance(now);
+  fan_out_.flush(now);
   groups_.advance(now);
 }
 

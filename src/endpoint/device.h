@@ -78,6 +78,7 @@ class Device : private PeerConnector, private GatewayHost {
   DirectoryClient directory_;
   LocalLinks links_{directory_};
   CandidatePublisher publisher_{directory_, links_};
+  FanOutSender fan_out_;
   PathContext path_context_;
   PeerDirectory peers_;
   ConnectionTable connections_;

@@ -63,10 +63,8 @@ Result<CallOptions> normalize_options(CallOptions options, const Certificate& ce
 }
 
 Result<OpenCall> find_open_call(ConnectionTable& connections, CallId id) {
-  const std::optional<OpenCall> open = connections.find_call(id);
-  // A call with a member belongs to its group.
-  if (!open || open->call.member) return make_error(ErrorCode::kClosed, "the call is closed");
-  return *open;
+  if (const std::optional<OpenCall> open = connections.find_call(id)) return *open;
+  return make_error(ErrorCode::kClosed, "the call is closed");
 }
 
 Result<GroupSession*> find_open_group(Device& device, CallId id) {
@@ -175,7 +173,14 @@ Result<void> EndpointCore::send_frame(CallId call, ByteView payload, FrameOption
   if (GroupSession* group = implementation_->get_groups().find_group(call))
     return group->send_frame(payload, options, now);
   ConnectionTable& connections = implementation_->get_connections();
-  return find_open_call(connections, call).and_then([&](const OpenCall& open) {
+  return find_open_call(connections, call).and_then([&](const OpenCall& open) -> Result<void> {
+    // PeerStatus shows such ids. A frame of its own would shift its sequence against the group's.
+    if (open.call.member) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("call {} connects a member of a group call; send on the group call",
+                      to_underlying(call)));
+    }
     connections.request_advance(open.connection);
     return open.connection.send_frame(open.call, payload, options, now);
   });

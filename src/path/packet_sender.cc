@@ -109,6 +109,23 @@ std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePay
   return send_on_path(path, packet, now);
 }
 
+std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePayload& payload,
+                                                       const Listener& listener, TimePoint now) {
+  const LinkId link = path.local->get_id();
+  if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload) ||
+      !fan_out_monitor_.admit_packet(listener.is_recovering, path.is_congested(now), now)) {
+    return send_realtime(path, payload, now);
+  }
+  if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;
+  if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
+  payload.timestamp = ClockOffset::make_timestamp(now);
+  return context_.fan_out.add_packet(
+      listener,
+      {link, path.remote->binding.server, make_binding_id(peer_, path.remote->link),
+       path.get_lease().needs_recent_proof()},
+      payload, protector_);
+}
+
 std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace space,
                                                          ByteView header, ByteView data,
                                                          TimePoint now) {
@@ -137,19 +154,23 @@ void PacketSender::send_addressed_transfer_control(const LocalLink& link, ByteVi
   send_addressed(link, packet, now);
 }
 
+bool PacketSender::admit_media(Path& path, TrafficClass traffic_class, TimePoint now) const {
+  if (!path.has_lease(now)) return false;
+  const MediaKind voice_kind =
+      has_long_deadline_ ? MediaKind::kLongDeadlineVoice : MediaKind::kVoice;
+  // A relay lease may have been granted over a slower link than this one.
+  const MediaKind file_kind =
+      path.estimate.get_base_rtt() > kMaxVoiceRtt ? MediaKind::kFile : MediaKind::kVoice;
+  path.get_lease().record_media(now,
+                                traffic_class == TrafficClass::kVoice ? voice_kind : file_kind);
+  if (traffic_class == TrafficClass::kVoice) path.local->voice_time = now;
+  return true;
+}
+
 std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& packet, TimePoint now) {
   if (!packet.get_writer().is_valid()) return std::nullopt;
-  if (packet.has_media()) {
-    if (!path.has_lease(now)) return std::nullopt;
-    const MediaKind voice_kind =
-        has_long_deadline_ ? MediaKind::kLongDeadlineVoice : MediaKind::kVoice;
-    // A relay lease may have been granted over a slower link than this one.
-    const MediaKind file_kind =
-        path.estimate.get_base_rtt() > kMaxVoiceRtt ? MediaKind::kFile : MediaKind::kVoice;
-    path.get_lease().record_media(
-        now, packet.get_traffic_class() == TrafficClass::kVoice ? voice_kind : file_kind);
-  }
-  if (packet.get_traffic_class() == TrafficClass::kVoice) path.local->voice_time = now;
+  if (packet.has_media() && !admit_media(path, packet.get_traffic_class(), now))
+    return std::nullopt;
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);
   if (path.is_relayed()) {

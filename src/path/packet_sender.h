@@ -7,6 +7,8 @@
 #include "base/injected_defects.h"
 #include "crypto/packet_protector.h"
 #include "directory/directory_client.h"
+#include "path/fan_out_monitor.h"
+#include "path/fan_out_sender.h"
 #include "path/path.h"
 #include "roamlink/environment.h"
 #include "roamlink/tuning.h"
@@ -26,6 +28,7 @@ struct PathContext {
   RandomSource& random;
   DirectoryClient& directory;
   LocalLinks& links;
+  FanOutSender& fan_out;
 };
 
 /// Returns the bytes that IP, UDP, the relay and packet protection add to a payload on `path`.
@@ -64,6 +67,10 @@ class PacketSender {
 
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);
+  /// As `send_realtime`, but through a relay it shares a packet with the other listeners.
+  /// Precondition: `payload` has frames, all of the listener's call.
+  std::optional<std::uint64_t> send_shared(Path& path, RealtimePayload& payload,
+                                           const Listener& listener, TimePoint now);
   /// Sends `header` and `data` as one payload. Returns the packet's number, or `std::nullopt` if
   /// the payload is too large, or if `space` carries file bytes and `path` has no lease.
   std::optional<std::uint64_t> send_transfer(Path& path, PacketSpace space, ByteView header,
@@ -82,6 +89,8 @@ class PacketSender {
   [[nodiscard]] bool is_overloaded(const LocalLink& link, TimePoint now) const {
     return overload_.is_overloaded(now) || link.overload.is_overloaded(now);
   }
+  /// Records media of `traffic_class` in the lease of `path`. Returns false if it has none.
+  [[nodiscard]] bool admit_media(Path& path, TrafficClass traffic_class, TimePoint now) const;
   std::optional<std::uint64_t> send_on_path(Path& path, Packet& packet, TimePoint now);
   void send_addressed(const LocalLink& link, Packet& packet, TimePoint now);
 
@@ -89,6 +98,7 @@ class PacketSender {
   DeviceId peer_;
   PacketProtector& protector_;
   OverloadDetector overload_;
+  FanOutMonitor fan_out_monitor_;
   TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
   bool has_voice_ = false;
   HomeOrder home_order_{0, 1, 2};

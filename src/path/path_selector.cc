@@ -31,6 +31,9 @@ constexpr Duration kRelayCost = 14ms;      // Server load, 16 more bytes and one
 constexpr Duration kMixedKindCost = 12ms;  // The path fails with either of two networks.
 constexpr Duration kCellularCost = 2ms;    // Per end, and again if that end is metered.
 constexpr Duration kIpv6Cost = 8ms;        // 20 more bytes.
+// A listener on a direct path costs the speaker's uplink a packet of its own. More than kRelayCost,
+// a usual detour and the hysteresis against drift.
+constexpr Duration kUnsharedCost = 100ms;
 constexpr Duration kCostPerLoss = 400ms;
 constexpr Duration kMaxLossCost = 60ms;
 constexpr Duration kPeerChoiceBonus = 14ms;
@@ -51,16 +54,21 @@ constexpr Duration kPenaltyStep = 5s;
 constexpr Duration kMaxPenaltyDuration = 80s;
 constexpr int kPenaltyTimePerCost = 250;
 
+bool has_mixed_kinds(const Path& path) {
+  const LinkKind local_kind = path.local->config.kind;
+  const LinkKind remote_kind = path.remote->link_kind;
+  return local_kind != remote_kind && local_kind != LinkKind::kWired &&
+         remote_kind != LinkKind::kWired;
+}
+
 Duration get_link_cost(const Path& path) {
   const LinkKind local_kind = path.local->config.kind;
   const LinkKind remote_kind = path.remote->link_kind;
-  const bool is_mixed = local_kind != remote_kind && local_kind != LinkKind::kWired &&
-                        remote_kind != LinkKind::kWired;
   const std::array is_expensive{local_kind == LinkKind::kCellular, path.local->config.is_metered,
                                 remote_kind == LinkKind::kCellular, path.remote->is_metered};
   Duration cost = std::ranges::count(is_expensive, true) * kCellularCost;
   if (path.local->candidates.is_dependent || path.remote->is_link_dependent) cost += kDependentCost;
-  if (is_mixed) cost += kMixedKindCost;
+  if (has_mixed_kinds(path)) cost += kMixedKindCost;
   if (path.is_relayed()) return cost + kRelayCost;
   return path.remote->address.get_family() == AddressFamily::kIpv6 ? cost + kIpv6Cost : cost;
 }
@@ -89,6 +97,13 @@ Path* PathSelector::find_cheapest_eligible_path(TimePoint now, const Predicate& 
   });
 }
 
+Duration PathSelector::get_fan_out_cost(const Path& path) const {
+  if (!demand_.prefers_fan_out) return {};
+  if (!path.is_relayed()) return path.estimate.is_local() ? Duration{} : kUnsharedCost;
+  // The local link then does not depend on the listener's, so all listeners get the same one.
+  return has_mixed_kinds(path) ? -kMixedKindCost : Duration{};
+}
+
 Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   drop_removed_paths();
   const DelayEstimator& estimate = path.estimate;
@@ -99,7 +114,8 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
                              : estimate.get_delay() + estimate.get_jitter();
   const auto loss_cost =
       std::chrono::duration_cast<Duration>(kCostPerLoss * estimate.get_loss_ratio());
-  Duration cost = delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path);
+  Duration cost =
+      delay + std::min(loss_cost, kMaxLossCost) + get_link_cost(path) + get_fan_out_cost(path);
   if (path.penalty_end_time > now) cost += (path.penalty_end_time - now) / kPenaltyTimePerCost;
   if (follows_peer_ && !path.is_relayed() && now - path.peer_challenge_time < kMaxAnswerAge) {
     cost -= kPeerChoiceBonus;
@@ -120,7 +136,8 @@ PathSelector::Paths PathSelector::get_link_pair_paths(TimePoint now,
                                                       Duration (*get_bias)(const Path&,
                                                                            TimePoint)) const {
   const auto get_biased_cost = [&](const Path* path) {
-    return get_cost(*path, now) + (get_bias == nullptr ? Duration{} : get_bias(*path, now));
+    return get_cost(*path, now) - get_fan_out_cost(*path) +
+           (get_bias == nullptr ? Duration{} : get_bias(*path, now));
   };
   Paths paths;
   for (Path& path : table_.get_paths()) {

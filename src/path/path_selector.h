@@ -22,6 +22,8 @@ struct PathDemand {
   bool has_voice = false;
   /// The longest one-way delay with which the frames of every call are delivered.
   Duration delay_limit = 95ms;
+  /// The peer is one of several listeners of a group call, which can share packets through relays.
+  bool prefers_fan_out = false;
 
   [[nodiscard]] bool has_media() const { return has_voice || has_transfers; }
 
@@ -78,7 +80,8 @@ class PathSelector {
   /// first answer.
   [[nodiscard]] bool has_failed() const {
     const Path* active = get_active();
-    return is_recovering() && (has_confirmed_path_before() || active == nullptr || active->is_overdue());
+    return is_recovering() &&
+           (has_confirmed_path_before() || active == nullptr || active->is_overdue());
   }
   /// Returns when the current recovery started, or `kNever`.
   [[nodiscard]] TimePoint get_recovery_time() const {
@@ -128,6 +131,8 @@ class PathSelector {
   template <typename Predicate>
   [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now,
                                                   const Predicate& is_eligible) const;
+  /// Returns the part of the cost that applies only to the frames of a group call.
+  [[nodiscard]] Duration get_fan_out_cost(const Path& path) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
   /// Forgets the selected paths that the table has removed since the last call.
   void drop_removed_paths() const {

@@ -34,11 +34,13 @@ std::int64_t get_report_period_index(TimePoint time) {
 }  // namespace
 
 RelayServer::RelayServer(const ServerIdentity& identity, RandomSource& random,
-                         AddressObserver observe_address)
-    : pool_secret_(identity.pool_secret),
+                         AddressObserver observe_address, ShardDispatcher dispatch_datagram)
+    : server_id_(identity.server_id),
+      pool_secret_(identity.pool_secret),
       pool_map_(identity.pool_map),
       cookies_(random),
-      observe_address_(std::move(observe_address)) {}
+      observe_address_(std::move(observe_address)),
+      dispatch_datagram_(std::move(dispatch_datagram)) {}
 
 void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now) {
   const bool has_same_servers = pool_map->get_servers() == pool_map_->get_servers();
@@ -73,6 +75,7 @@ void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now
   }
   const Input input{flow, datagram, now - queue_delay, now};
   std::visit(Overloaded{[&](const ForwardRequest& request) { handle_request(request, input); },
+                        [&](const FanOutRequest& request) { handle_request(request, input); },
                         [&](const BindRequest& request) { handle_request(request, input); },
                         [&](const CertificateRequest& request) { handle_request(request, input); },
                         [&](const auto& /*response*/) { ++stats_.malformed_count; }},
@@ -123,7 +126,11 @@ const SymmetricKey* RelayServer::authenticate_sender(std::uint32_t serial, ByteV
 }
 
 void RelayServer::handle_request(const ForwardRequest& request, const Input& input) {
-  if (authenticate_sender(request.sender_serial, input.datagram) == nullptr) return;
+  if (authenticate_sender(request.sender_serial, input.datagram) != nullptr)
+    accept_packet(request, input);
+}
+
+void RelayServer::accept_packet(const ForwardRequest& request, const Input& input) {
   if (const auto* device = std::get_if<DeviceId>(&request.destination)) {
     forward_to_device(*device, request, input);
     return;

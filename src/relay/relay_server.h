@@ -13,6 +13,7 @@
 #include "crypto/relay_authentication.h"
 #include "relay/address_cookies.h"
 #include "relay/binding_table.h"
+#include "relay/fan_out_replay_filter.h"
 #include "relay/hold_queue.h"
 #include "relay/relay_types.h"
 #include "relay/send_queue.h"
@@ -31,8 +32,14 @@ class RelayServer {
   /// Is called for each new address, and at least once per minute while it is proven again.
   using AddressObserver = std::function<void(const BoundAddress&)>;
 
+  /// Passes a datagram, with its earliest arrival time, to `handle_datagram` of the instance in
+  /// this process that serves its shard byte.
+  using ShardDispatcher = std::function<void(const UdpFlow&, ByteView, TimePoint)>;
+
+  /// Without `dispatch_datagram`, this instance serves every device.
   RelayServer(const ServerIdentity& identity, RandomSource& random,
-              AddressObserver observe_address = nullptr);
+              AddressObserver observe_address = nullptr,
+              ShardDispatcher dispatch_datagram = nullptr);
 
   /// Applies the revocations of `pool_map`. If its servers differ, every bound device is asked for
   /// a proof, whose answer tells it the new epoch.
@@ -62,9 +69,15 @@ class RelayServer {
   /// Returns the forwarding key of `serial` if that unrevoked member sent `datagram`, else null.
   const SymmetricKey* authenticate_sender(std::uint32_t serial, ByteView datagram);
   void handle_request(const ForwardRequest& request, const Input& input);
+  void handle_request(const FanOutRequest& request, const Input& input);
   void handle_request(const BindRequest& request, const Input& input);
   void handle_request(const CertificateRequest& request, const Input& input);
 
+  /// Sends `request`, which is one copy of a fan-out, to the relay of `server`.
+  void pass_to_relay(ServerId server, const ForwardRequest& request, const SymmetricKey& key,
+                     const Input& input);
+  /// Forwards or holds the packet of an authentic `request`.
+  void accept_packet(const ForwardRequest& request, const Input& input);
   void forward_to_device(DeviceId device, const ForwardRequest& request, const Input& input);
   /// Returns false if the packet must wait for a proof.
   bool forward_to_binding(Binding& binding, const ForwardRequest& request, const Input& input);
@@ -77,10 +90,13 @@ class RelayServer {
                   const Input& input);
   void enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time);
 
+  ServerId server_id_;
   SymmetricKey pool_secret_;
   std::shared_ptr<const PoolMap> pool_map_;
   AddressCookies cookies_;
   AddressObserver observe_address_;
+  ShardDispatcher dispatch_datagram_;
+  FanOutReplayFilter fan_out_filter_;
   PacedRounds<BoundAddress> proof_rounds_;
   /// By serial, for unrevoked members that have sent an authentic datagram.
   absl::flat_hash_map<std::uint32_t, SymmetricKey> forwarding_keys_;

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxCopyCount = 5;
 constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSize);
 // For larger frames, the headers that a pair saves are not worth its delay.
 constexpr std::size_t kMaxPairedFrameSize = 200;
+// Shared frames pair even while the link has room, so they need more margin for its jitter.
+constexpr Duration kSharedPairMargin = 10ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
 // shorter than the receiver's margin, so that the end of a talkspurt is not taken for a failure.
 constexpr Duration kTalkspurtEndMargin = 1500us;
@@ -58,8 +60,12 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
       (paths_.get_selector().has_failed() && !path.limits_voice(now))) {
     return false;
   }
-  return call.rate.needs_pairing(path.get_share(now)) &&
-         can_pair_frames(FramePlanner::take_snapshot(path, path, now), get_time_left(frame, now),
+  // A shared packet has an entry per listener, so all of them pair, and pair the same frames.
+  const bool is_shared = call.member && call.member->prefers_fan_out && path.is_relayed();
+  return (is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
+                    : call.rate.needs_pairing(path.get_share(now))) &&
+         can_pair_frames(FramePlanner::take_snapshot(path, path, now),
+                         get_time_left(frame, now) - (is_shared ? kSharedPairMargin : Duration{}),
                          call.send_cadence.get_interval());
 }
 
@@ -156,7 +162,9 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
 
 void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint now) {
   Path& active = *paths_.get_selector().get_active();
-  if (active.has_lease(now) && active.estimate.has_queue() && active.estimate.get_base_delay() <= get_time_left(frame, now)) return;
+  if (active.has_lease(now) && active.estimate.has_queue() &&
+      active.estimate.get_base_delay() <= get_time_left(frame, now))
+    return;
   paths_.request_check(active, now);
   if (!active.is_healthy(now) || frame.submit_time + kMinFrameDeadline / 2 < now) return;
   const std::uint32_t frame_count = ++calls_.find_call(frame.call)->infeasible_frame_count;
@@ -208,6 +216,19 @@ void FrameSender::schedule_retransmission(PendingFrame& frame, const PeerActivit
   if (!std::ranges::any_of(selector.get_standbys(), try_path)) try_path(active);
 }
 
+std::optional<std::uint64_t> FrameSender::send_payload(Path& path, RealtimePayload& payload,
+                                                       TimePoint now) {
+  const CallNumber number = payload.frames.front().call;
+  const MemberCall* member = calls_.find_call(number)->member.get();
+  if (member == nullptr || !member->prefers_fan_out || !member->cipher ||
+      std::ranges::count(payload.frames, number, &VoiceFrame::call) != std::ssize(payload.frames)) {
+    return paths_.get_sender().send_realtime(path, payload, now);
+  }
+  const Listener listener{member->cipher, member->sequence_offset,
+                          paths_.get_selector().is_recovering()};
+  return paths_.get_sender().send_shared(path, payload, listener, now);
+}
+
 void FrameSender::send_transmission(const Transmission& transmission, const PeerActivity& peer,
                                     TimePoint now) {
   const FrameCopy& copy = transmission.copy;
@@ -227,7 +248,10 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
          .payload = is_fallback ? ByteView(frame->fallback_payload) : frame->payload,
          .is_fallback = is_fallback});
     // The peer must not take the frames that a queue keeps back for a failure.
-    payload.frames.back().ends_talkspurt |= KNOB(PROBE, 50) > 0 && !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) && frame == transmission.frames.back();
+    payload.frames.back().ends_talkspurt |=
+        KNOB(PROBE, 50) > 0 &&
+        !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) &&
+        frame == transmission.frames.back();
     payload.precedes_pair |= frame->precedes_pair && frame == transmission.frames.back();
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }
@@ -235,7 +259,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.attach_renewal(path, payload, now, copy.is_urgent);
   paths_.get_announcer().attach_call_list(payload);
-  const std::optional<std::uint64_t> number = paths_.get_sender().send_realtime(path, payload, now);
+  const std::optional<std::uint64_t> number = send_payload(path, payload, now);
   if (!number) return;
 
   for (PendingFrame* frame : transmission.frames) frame->packet_numbers.push_back(*number);

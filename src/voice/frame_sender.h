@@ -67,6 +67,8 @@ class FrameSender {
                                       const Path& path, TimePoint now) const;
   void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
+  /// Returns the packet's number, or `std::nullopt` if `path` has no lease.
+  std::optional<std::uint64_t> send_payload(Path& path, RealtimePayload& payload, TimePoint now);
   void send_transmission(const Transmission& transmission, const PeerActivity& peer, TimePoint now);
   void end_stopped_talkspurts(TimePoint now);
   void send_talkspurt_end(Path& path, TimePoint now);

@@ -5,16 +5,9 @@
 #include <memory>
 #include <optional>
 
-#include "wire/group_update.h"
+#include "path/fan_out_sender.h"
 
 namespace roamlink {
-
-/// This device's current key in one group call.
-struct GroupCipher {
-  GroupId group{};
-  SenderKey key;
-  std::uint32_t packet_count = 0;  ///< The next packet's nonce.
-};
 
 /// The additional state of a call that connects two members of a group call.
 struct MemberCall {

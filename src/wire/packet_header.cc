@@ -3,17 +3,18 @@
 namespace roamlink {
 namespace {
 
-constexpr unsigned kTypeMask = 0x90;  // The connection bit, and a reserved bit that must be 0.
 constexpr unsigned kConnectionBit = 0x80;
 constexpr unsigned kMediaBit = 0x40;
 constexpr unsigned kKeyPhaseBit = 0x20;
+constexpr unsigned kSharedBit = 0x10;
 constexpr unsigned kSpaceMask = 0x0f;
 
 }  // namespace
 
 void encode_packet_header(const PacketHeader& header, ByteWriter& writer) {
   writer.write(kConnectionBit | (header.has_media ? kMediaBit : 0) |
-                   (header.key_phase ? kKeyPhaseBit : 0) | to_underlying(header.space),
+                   (header.key_phase ? kKeyPhaseBit : 0) | (header.is_shared ? kSharedBit : 0) |
+                   to_underlying(header.space),
                1);
   writer.write(header.connection_id);
   writer.write(header.truncated_packet_number, get_packet_number_size(header.space));
@@ -27,7 +28,10 @@ std::optional<PacketHeader> decode_packet_header(ByteView packet) {
                       .space = static_cast<PacketSpace>(flags & kSpaceMask),
                       .connection_id = reader.read<ConnectionId>()};
   header.truncated_packet_number = reader.read<std::uint32_t>(get_packet_number_size(header.space));
-  if (!reader.is_valid() || (flags & kTypeMask) != kConnectionBit) return std::nullopt;
+  header.is_shared = (flags & kSharedBit) != 0;
+  const bool has_frames = header.has_media && header.space == PacketSpace::kRealtime;
+  if (!reader.is_valid() || (flags & kConnectionBit) == 0 || (header.is_shared && !has_frames))
+    return std::nullopt;
   return header;
 }
 

@@ -25,6 +25,8 @@ struct PacketHeader {
   PacketSpace space{};
   ConnectionId connection_id{};
   std::uint32_t truncated_packet_number = 0;
+  /// A SharedPacket; see wire/fan_out.h. Only with `has_media` in PacketSpace::kRealtime.
+  bool is_shared = false;
 };
 
 [[nodiscard]] constexpr std::size_t get_packet_number_size(PacketSpace space) {

@@ -10,8 +10,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kPrefixSize = 3;
-
 // The presence mask is a varint, so the fields of frequent packets have the low seven bits.
 enum Field : unsigned {
   kFrames = 1 << 0,
@@ -141,7 +139,7 @@ void decode_frames(ByteReader& reader, RealtimePayload& payload) {
 }  // namespace
 
 std::size_t estimate_encoded_size(const RealtimePayload& payload) {
-  std::size_t size = kPrefixSize + 3;
+  std::size_t size = kRealtimePrefixSize + 3;
   if (payload.challenge) size += sizeof(ChallengeToken);
   if (!payload.responses.empty()) size += 1 + payload.responses.size() * 9;
   if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
@@ -155,7 +153,7 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
 void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer) {
   writer.write(to_underlying(payload.sender_link) << kTimestampBits |
                    payload.timestamp % (1 << kTimestampBits),
-               kPrefixSize);
+               kRealtimePrefixSize);
   writer.write_varint(get_presence_mask(payload));
   if (payload.challenge) writer.write(*payload.challenge);
   if (!payload.responses.empty()) writer.write(payload.responses.size(), 1);
@@ -177,7 +175,7 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
 
 std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   ByteReader reader(encoded);
-  const auto prefix = reader.read<std::uint32_t>(kPrefixSize);
+  const auto prefix = reader.read<std::uint32_t>(kRealtimePrefixSize);
   const std::uint64_t mask = reader.read_varint();
   const auto has_field = [mask](Field field) { return (mask & field) != 0; };
 

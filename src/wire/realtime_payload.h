@@ -15,6 +15,8 @@ namespace roamlink {
 
 /// With the largest headers, a payload of this size fits an MTU of 1,124 bytes.
 inline constexpr std::size_t kMaxRealtimePayloadSize = 1024;
+/// The sender's link and the timestamp.
+inline constexpr std::size_t kRealtimePrefixSize = 3;
 /// The unit of timestamps and frame ages.
 using TimestampTicks = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
 inline constexpr Duration kTimestampTick = TimestampTicks(1);

@@ -11,6 +11,7 @@ enum MessageType : std::uint8_t {
   kBindRequest = 0x68,
   kBindResponse = 0x69,
   kProofRequest = 0x6a,
+  kFanOutRequest = 0x6b,
   kCertificateRequest = 0x6c,
   kCertificateResponse = 0x6d,
   kGatewayEnvelope = 0x6e,
@@ -145,6 +146,8 @@ RelayMessage decode_body(ByteReader& reader) {
       return decode_bind_response(reader);
     case kProofRequest:
       return ProofRequest{read_link(reader).link};
+    case kFanOutRequest:
+      return decode_fan_out_request(reader);
     case kCertificateRequest:
       return CertificateRequest{.peer = reader.read<DeviceId>(),
                                 .sender_serial = reader.read<std::uint32_t>(),
@@ -169,6 +172,10 @@ void encode_relay_message(const RelayMessage& message, ByteWriter& writer) {
                  [&](const ProofRequest& request) {
                    writer.write(kProofRequest);
                    write_link({request.link}, writer);
+                 },
+                 [&](const FanOutRequest& request) {
+                   writer.write(kFanOutRequest);
+                   encode_fan_out_request(request, writer);
                  },
                  [&](const CertificateRequest& request) {
                    writer.write(kCertificateRequest);

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "roamlink/environment.h"
 #include "wire/byte_io.h"
+#include "wire/fan_out.h"
 
 // The messages between devices and relays (docs/formats/relay.md). On the wire, each is followed by
 // a tag of `kRelayTagSize` bytes; see crypto/relay_authentication.h. Views point into the datagram.
@@ -86,7 +87,7 @@ struct CertificateResponse {
 };
 
 using RelayMessage = std::variant<ForwardRequest, BindRequest, BindResponse, ProofRequest,
-                                  CertificateRequest, CertificateResponse>;
+                                  CertificateRequest, CertificateResponse, FanOutRequest>;
 
 /// Writes `message` without its tag.
 void encode_relay_message(const RelayMessage& message, ByteWriter& writer);

@@ -1,1 +1,1 @@
-roamlink_add_test(endpoint roamlink_endpoint roamlink_virtual_storage)
+roamlink_add_test(endpoint roamlink_endpoint roamlink_registry roamlink_relay roamlink_virtual_storage)

@@ -65,6 +65,9 @@ TEST_F(GroupCallTest, EveryMemberHearsEverySpeakerOnce) {
   EXPECT_EQ(bob.core->get_call_stats(get_invitation(bob))->delivered_frame_count, 30);
   EXPECT_EQ(alice.core->get_call_stats(call)->submitted_frame_count, 10);
   EXPECT_THAT(*alice.core->list_members(call), Each(Field(&MemberStatus::can_hear, true)));
+  const CallId member_call = alice.core->get_peer_status("carol", network.now)->calls.at(0);
+  EXPECT_EQ(alice.core->get_call_stats(member_call).value().delivered_frame_count, 20);
+  EXPECT_FALSE(alice.core->send_frame(member_call, Bytes(80), {}, network.now));
 }
 
 TEST_F(GroupCallTest, OwnersChangesApplyToAllMembers) {

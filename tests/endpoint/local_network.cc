@@ -35,11 +35,28 @@ void LocalNetwork::restart_phone(Phone& phone) {
 
 void LocalNetwork::revoke_phone(const Phone& phone) {
   ASSERT_TRUE(fleet_.revoke_serials(std::array{phone.identity->certificate.serial}));
+  if (pool_) pool_->set_pool_map(fleet_.get_pool_map(), now);
+}
+
+void LocalNetwork::start_pool() {
+  const auto send = [this](const SocketAddress& source, const SocketAddress& destination,
+                           const Bytes& payload) {
+    const LinkId link{destination.get_ip()[1]};
+    transits_.emplace(
+        now + segments.at(to_underlying(link)).delay,
+        Transit{&phones_.at(destination.get_ip()[3] - 1), {{link, source}, {}, payload}});
+  };
+  pool_.emplace(fleet_, random_, send, now);
 }
 
 void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& datagram) {
   const auto& [link, destination] = datagram.route;
   const Segment& segment = segments.at(to_underlying(link));
+  if (pool_) {
+    if (segment.is_up)
+      pool_->handle_datagram(get_address(sender, link), destination, datagram.payload, now);
+    return;
+  }
   for (Phone& receiver : phones_) {
     const bool is_addressed = destination == get_address(receiver, link) ||
                               destination.get_scope() == AddressScope::kMulticast;
@@ -74,6 +91,7 @@ void LocalNetwork::run_for(Duration duration) {
     for (; !transits_.empty() && transits_.begin()->first <= now;
          transits_.erase(transits_.begin())) {
       Transit& transit = transits_.begin()->second;
+      modify_transit(transit);
       history.push_back(transit);
       transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload,
                                               now);
@@ -83,6 +101,7 @@ void LocalNetwork::run_for(Duration duration) {
       advance_phone(phone);
       next_time = std::min(next_time, phone.core->get_next_timeout());
     }
+    if (pool_) next_time = std::min(next_time, pool_->advance(now));
     if (now == end_time) return;
     if (!transits_.empty()) next_time = std::min(next_time, transits_.begin()->first);
     now = std::max(now, next_time);

@@ -8,6 +8,7 @@
 
 #include "base/time_util.h"
 #include "crypto/random_sources.h"
+#include "endpoint/local_pool.h"
 #include "roamlink/endpoint_core.h"
 #include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
@@ -51,7 +52,7 @@ struct Phone {
   }
 };
 
-/// Runs phones in virtual time on segments that reach no server.
+/// Runs phones in virtual time on segments that reach no server, unless `start_pool` is called.
 class LocalNetwork {
  public:
   struct Transit {
@@ -66,25 +67,43 @@ class LocalNetwork {
   Phone& add_phone(const std::string& name);
   /// Replaces the phone's Endpoint, as after a crash.
   void restart_phone(Phone& phone);
-  /// Only phones that are added later start with the pool map that revokes `phone`.
+  /// From now on, phones reach the servers and no longer each other. The way to a server takes no
+  /// time.
+  void start_pool();
+  /// Without a pool, only phones that are added later get the pool map that revokes `phone`.
   void revoke_phone(const Phone& phone);
   void run_for(Duration duration);
   /// Submits one frame on `call` every 20 ms.
   void talk(Phone& phone, CallId call, int frame_count);
   /// Opens a call and runs until both ends have settled. Returns its id at the caller.
   CallId connect(Phone& caller, const Phone& callee);
+  /// Returns every random value of the size of a key that any phone or server has drawn.
+  [[nodiscard]] const std::vector<SymmetricKey>& get_generated_keys() const { return random_.keys; }
 
+  std::function<void(Transit&)> modify_transit = [](Transit&) {};  ///< Precedes each delivery.
   std::vector<Segment> segments;
   TimePoint now{1000s};
   std::vector<Transit> history;  ///< Every datagram that was delivered.
 
  private:
+  struct RecordingRandom final : RandomSource {
+    void fill_bytes(MutableByteView output) override {
+      source.fill_bytes(output);
+      if (output.size() == sizeof(SymmetricKey))
+        std::ranges::copy(output, keys.emplace_back().begin());
+    }
+
+    SeededRandom source{1};
+    std::vector<SymmetricKey> keys;
+  };
+
   void advance_phone(Phone& phone);
   void route_datagram(const Phone& sender, const RecordedDatagram& datagram);
 
   Tuning tuning_;
-  SeededRandom random_{1};
+  RecordingRandom random_;
   FleetAuthority fleet_ = create_test_fleet(random_);
+  std::optional<LocalPool> pool_;
   std::deque<Phone> phones_;
   std::multimap<TimePoint, Transit> transits_;
 };

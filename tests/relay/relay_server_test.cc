@@ -123,6 +123,24 @@ class RelayServerTest : public ::testing::Test {
     return recipients;
   }
 
+  /// Sends alice's request for a copy to each of `bindings` at `server`.
+  std::vector<SentDatagram> fan_out(const std::vector<BindingId>& bindings, FanOutRequest request,
+                                    ServerId server = {}, ConnectionId connection = kConnection) {
+    Bytes header(get_packet_header_size(PacketSpace::kRealtime));
+    ByteWriter header_writer(header);
+    encode_packet_header({.has_media = true, .connection_id = connection, .is_shared = true},
+                         header_writer);
+    Bytes entries(kMaxDatagramSize);
+    ByteWriter writer(entries);
+    for (const BindingId binding : bindings)
+      encode_fan_out_entry({server, binding, false, {header, {}, Bytes(kSharedTagSize + 1)}},
+                           writer);
+    request.sender_serial = alice_.request.serial;
+    request.body = media_;
+    request.entries = writer.get_written();
+    return exchange_datagram(alice_.address, seal_message(request, alice_.keys.forwarding_key));
+  }
+
   void revoke_member(const Member& member) {
     ASSERT_TRUE(fleet_.revoke_serials({{member.request.serial}}));
     relay_.set_pool_map(fleet_.get_pool_map(), now_);
@@ -141,6 +159,34 @@ class RelayServerTest : public ::testing::Test {
   bool needs_recent_proof_ = false;
   Bytes check_ = make_packet(/*has_media=*/false);
 };
+
+TEST_F(RelayServerTest, FansOutOnceAndOnlyToProvenRoutes) {
+  bind_member(bob_);
+  const std::vector<BindingId> bindings{bob_.get_binding_id(), BindingId{7}};
+  const std::vector<SentDatagram> sent = fan_out(bindings, {});
+  ASSERT_THAT(sent, SizeIs(1));
+  EXPECT_EQ(sent[0].flow.remote, bob_.address);
+  EXPECT_TRUE(std::ranges::equal(decode_shared_packet(sent[0].payload).value().body, media_));
+
+  EXPECT_THAT(fan_out(bindings, {}), IsEmpty());
+  EXPECT_THAT(fan_out(bindings, {.relay = ServerId{1}, .sequence = 1}), IsEmpty());
+  EXPECT_EQ(relay_.get_stats().replayed_count, 2);
+  for (const SentDatagram& each : fan_out(bindings, {.sequence = 2}, {}, kOtherConnection))
+    EXPECT_FALSE(is_media_packet(each.payload));
+  revoke_member(alice_);
+  EXPECT_THAT(fan_out(bindings, {.sequence = 3}), IsEmpty());
+}
+
+TEST_F(RelayServerTest, PassesCopiesToOtherRelaysInTheSendersName) {
+  const std::vector<SentDatagram> sent = fan_out({BindingId{1}, BindingId{2}}, {}, ServerId{1});
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[1].flow.remote, parse_address("192.0.2.2:7401"));
+  EXPECT_EQ(decode_as<ForwardRequest>(sent[1]).sender_serial, alice_.request.serial);
+  EXPECT_TRUE(verify_relay_tag(sent[1].payload, alice_.keys.forwarding_key));
+
+  EXPECT_THAT(fan_out({BindingId{1}, BindingId{1}}, {.sequence = 1}, ServerId{1}), IsEmpty());
+  EXPECT_THAT(fan_out({BindingId{1}}, {.sequence = 2}, ServerId{9}), IsEmpty());
+}
 
 TEST_F(RelayServerTest, RefusesADeviceWithTheBindingIdsOfAnother) {
   bind_member(bob_);

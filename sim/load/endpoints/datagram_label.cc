@@ -1,6 +1,6 @@
 #include "sim/load/endpoints/datagram_label.h"
 
-#include "wire/byte_io.h"
+#include "wire/relay_messages.h"
 
 namespace roamlink::load {
 namespace {
@@ -128,6 +128,24 @@ std::optional<Hop> remove_label(const sim::World& world, sim::Datagram& datagram
   reader.read_bytes(1);
   if (!reader.is_complete()) return std::nullopt;
   payload.erase(payload.end() - label_size, payload.end());
+  return hop;
+}
+
+std::optional<Hop> remove_relay_label(const sim::World& world, sim::Datagram& datagram) {
+  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram.payload);
+  const ByteView packet = envelope ? envelope->datagram : datagram.payload;
+  const std::optional<SharedPacket> shared = decode_shared_packet(packet);
+  if (!shared) return remove_label(world, datagram);
+  sim::Datagram body{.origin = datagram.origin,
+                     .payload = {shared->body.begin(), shared->body.end()}};
+  const std::optional<Hop> hop = remove_label(world, body);
+  datagram.origin = body.origin;
+  sim::inspect_shared_packet(shared->header, datagram.origin);
+  Bytes payload(datagram.payload.begin(), datagram.payload.end());
+  ByteWriter writer(payload);
+  writer.reserve_bytes(payload.size() - packet.size());
+  encode_shared_packet({shared->header, body.payload, shared->trailer}, writer);
+  datagram.payload.assign(writer.get_written().begin(), writer.get_written().end());
   return hop;
 }
 

@@ -27,5 +27,8 @@ void append_label(sim::Datagram& datagram, const Hop& hop);
 /// Removes the label from `datagram.payload` and sets the fields that it has. Returns nothing if
 /// the payload does not end with a label of a phone of `world`.
 [[nodiscard]] std::optional<Hop> remove_label(const sim::World& world, sim::Datagram& datagram);
+/// The same for a datagram from a relay. A shared packet has its label at the end of its body.
+[[nodiscard]] std::optional<Hop> remove_relay_label(const sim::World& world,
+                                                    sim::Datagram& datagram);
 
 }  // namespace roamlink::load

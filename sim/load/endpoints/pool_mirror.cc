@@ -104,6 +104,19 @@ void PoolMirror::label_forward_request(sim::Datagram& datagram, sim::RunTime due
   const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(payload);
   const ByteView sealed = envelope ? envelope->datagram : payload;
   const std::optional<RelayMessage> message = decode_relay_message(sealed);
+  if (const auto* const fan_out = message ? std::get_if<FanOutRequest>(&*message) : nullptr) {
+    // The label joins the body, which every listener gets.
+    sim::Datagram body{.origin = datagram.origin,
+                       .payload = {fan_out->body.begin(), fan_out->body.end()}};
+    append_label(body, {HopKind::kRelay, due_time});
+    FanOutRequest labeled = *fan_out;
+    labeled.body = body.payload;
+    DatagramBuffer buffer;
+    const ByteView resealed = seal_relay_message(
+        labeled, derive_forwarding_key(pool_secret_, labeled.sender_serial), buffer);
+    payload.assign(resealed.begin(), resealed.end());
+    return;
+  }
   const auto* const request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
   if (request == nullptr) return;
   const SymmetricKey key = derive_forwarding_key(pool_secret_, request->sender_serial);

@@ -181,7 +181,7 @@ void SocketPartition::receive_from_server(sim::DatagramPointer datagram, sim::Ru
     origin.send_time = now;
     origin.traffic_class =
         protocol == DatagramProtocol::kRelay ? TrafficClass::kCheck : TrafficClass::kRegistration;
-  } else if (const std::optional<Hop> hop = remove_label(get_world(), *datagram)) {
+  } else if (const std::optional<Hop> hop = remove_relay_label(get_world(), *datagram)) {
     due_time = hop->due_time;
     record_relayed_packet(*datagram, now - (due_time - server_round_trip_), now);
   } else {

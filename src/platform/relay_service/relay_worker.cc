@@ -42,7 +42,10 @@ RandomSource& get_system_random() {
 RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> sockets,
                          const List& workers, RelayServer::AddressObserver observe_address)
     : workers_(workers),
-      server_(identity, get_system_random(), std::move(observe_address)),
+      server_(identity, get_system_random(), std::move(observe_address),
+              [this](const UdpFlow& flow, ByteView payload, TimePoint earliest_time) {
+                dispatch_datagram(flow, payload, earliest_time, read_clock());
+              }),
       input_(kReceiveBatchSize),
       arrival_bound_(read_clock(), kMaxQueuedCount),
       timer_(loop_, [this] { process_datagrams(); }) {
@@ -138,10 +141,11 @@ bool RelayWorker::receive_datagrams() {
   for (Port& port : ports_) has_more |= receive_datagrams(port);
   for (XdpPort& port : xdp_ports_) has_more |= receive_datagrams(*port.socket);
   arrival_bound_.record_reads(start_time, batch_size_ - initial_batch_size, !has_more);
+  // A passed request may have copies for other workers.
+  receive_passed_datagrams();
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (!outboxes_[index].flows.empty()) workers_[index]->take_datagrams(outboxes_[index]);
   }
-  receive_passed_datagrams();
   return has_more;
 }
 

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "crypto/packet_protector.h"
+#include "crypto/shared_packet_protection.h"
+#include "directory/directory_client.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink {
+
+/// This device's current key in one group call.
+struct GroupCipher {
+  GroupId group{};
+  SenderKey key;
+  std::uint32_t packet_count = 0;  ///< The next packet's nonce.
+};
+
+/// A member of a group call that has acknowledged `cipher`.
+struct Listener {
+  const std::shared_ptr<GroupCipher>& cipher;
+  /// The group's sequence number of the frame that is number 0 in the listener's call.
+  std::uint64_t sequence_offset = 0;
+  bool is_recovering = false;
+};
+
+/// Collects the packets that the connections of one device send to relays for a group call, and
+/// sends those with the same frames as one, which the pool copies.
+class FanOutSender {
+ public:
+  struct Destination {
+    LinkId link{};
+    ServerId server{};
+    BindingId binding{};
+    bool needs_recent_proof = false;
+  };
+
+  FanOutSender(DeviceId own_id, DirectoryClient& directory, RandomSource& random)
+      : own_id_(own_id), directory_(directory), random_(random) {}
+
+  /// Returns whether the fields of `payload` beside its frames fit a trailer.
+  [[nodiscard]] static bool can_share(const RealtimePayload& payload);
+  /// Takes the next realtime packet number of `protector` for `payload`, and returns it.
+  /// Preconditions: `can_share(payload)`, and all its frames belong to the listener's call.
+  std::uint64_t add_packet(const Listener& listener, const Destination& destination,
+                           const RealtimePayload& payload, PacketProtector& protector);
+  /// Sends the packets that were added.
+  void flush(TimePoint now);
+
+ private:
+  struct StoredFrame {
+    VoiceFrame frame;  ///< With the group's sequence number, and no payload.
+    absl::InlinedVector<std::uint8_t, 120> payload;
+  };
+
+  struct Packet {
+    std::shared_ptr<GroupCipher> cipher;
+    Destination destination;
+    AddressFamily family{};  ///< In which the link reaches the listener's relay.
+    bool is_recovering = false;
+    bool is_sent = false;
+    std::uint16_t history_size = 0;  ///< How many frames of its call precede `frames`, saturated.
+    std::uint32_t timestamp = 0;
+    absl::InlinedVector<StoredFrame, 2> frames;
+    PacketProtector::SharedSlot slot;
+    absl::InlinedVector<std::uint8_t, kMaxTrailerSize> trailer;
+  };
+
+  /// The relay that copies for the listeners that answer.
+  struct RelayChoice {
+    std::optional<ServerId> relay;
+    TimePoint time = kDistantPast;
+    std::size_t entry_count = 0;  ///< Of its last request.
+    /// The last one with which most listeners stopped answering.
+    std::optional<ServerId> suspect;
+  };
+  using Batch = absl::InlinedVector<Packet*, 8>;
+
+  /// Returns whether the listener of `packet` can take the body of the first packet in `batch`.
+  [[nodiscard]] static bool can_join(const Packet& packet, const Batch& batch);
+  [[nodiscard]] static ByteView encode_body(const Batch& batch, MutableByteView buffer);
+  [[nodiscard]] ServerId select_relay(const Batch& batch, TimePoint now);
+  void send_batch(const Batch& batch, TimePoint now);
+  void send_request(LinkId link, ServerId relay, ByteView body, ByteView entries);
+
+  DeviceId own_id_;
+  DirectoryClient& directory_;
+  RandomSource& random_;
+  std::vector<Packet> packets_;
+  std::array<RelayChoice, kMaxLinkCount> choices_{};  ///< By link.
+  std::size_t recovery_count_ = 0;
+  std::uint16_t stream_ = 0;
+  std::uint32_t sequence_ = 0;
+};
+
+}  // namespace roamlink

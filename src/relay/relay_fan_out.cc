@@ -1,0 +1,56 @@
+// The part of RelayServer that copies one packet of a group call to each of its listeners.
+
+#include "relay/relay_server.h"
+
+namespace roamlink {
+
+void RelayServer::handle_request(const FanOutRequest& request, const Input& input) {
+  const SymmetricKey* cached_key = authenticate_sender(request.sender_serial, input.datagram);
+  if (cached_key == nullptr) return;
+  const SymmetricKey key = *cached_key;
+  const std::optional<FanOutEntries> entries = decode_fan_out_entries(request);
+  if (!entries) {
+    ++stats_.malformed_count;
+    return;
+  }
+  if (request.relay != server_id_ || !fan_out_filter_.accept_request(request)) {
+    ++stats_.replayed_count;
+    return;
+  }
+  // Each copy is a request in the sender's name, so it counts against the sender's share here and
+  // at the listener's relay, which also checks the route.
+  for (const FanOutEntry& entry : *entries) {
+    DatagramBuffer buffer;
+    ByteWriter writer(buffer);
+    encode_shared_packet(entry.packet, writer);
+    pass_to_relay(entry.server,
+                  {TrafficClass::kVoice, entry.binding, request.sender_serial, writer.get_written(),
+                   entry.needs_recent_proof},
+                  key, input);
+  }
+}
+
+void RelayServer::pass_to_relay(ServerId server, const ForwardRequest& request,
+                                const SymmetricKey& key, const Input& input) {
+  if (server == server_id_ && !dispatch_datagram_) return accept_packet(request, input);
+  DatagramBuffer buffer;
+  const ByteView datagram = seal_relay_message(request, key, buffer);
+  if (server == server_id_) return dispatch_datagram_(input.flow, datagram, input.arrival_time);
+
+  const ServerInfo* info = pool_map_->find_server(server);
+  const AddressFamily family = input.flow.local.get_family();
+  const std::optional<SocketAddress> address =
+      info == nullptr ? std::nullopt : info->find_address(family, ServerPort::kRelay);
+  if (!address) {
+    ++stats_.undeliverable_count;
+    return;
+  }
+  // The request may have come over loopback, from a TCP tunnel, so the system selects the source.
+  const std::array<std::uint8_t, 16> zeros{};
+  const SocketAddress source(ByteView(zeros).first(address->get_ip().size()),
+                             input.flow.local.get_port());
+  enqueue_datagram(request.sender_serial, {{*address, source}, TrafficClass::kVoice, datagram},
+                   input.arrival_time);
+}
+
+}  // namespace roamlink

@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "crypto/shared_packet_protection.h"
+#include "endpoint/local_network.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr std::uint8_t kSpeechByte = 0x5a;
+constexpr std::size_t kFrameSize = 80;
+
+/// The phones reach each other only through the pool.
+class FanOutTest : public testing::Test {
+ public:
+  FanOutTest() {
+    network.start_pool();
+    network.run_for(3s);
+    const std::array<std::string, 3> members{"bob", "carol", "dave"};
+    call = alice.core->open_group_call(members, {}, network.now).value();
+    network.run_for(5s);
+  }
+
+  /// Returns the bodies of the shared packets that reach bob.
+  std::vector<Bytes> speak(int frame_count) {
+    network.history.clear();
+    for (int index = 0; index < frame_count; ++index) {
+      EXPECT_TRUE(alice.core->send_frame(call, Bytes(kFrameSize, kSpeechByte), {}, network.now));
+      network.run_for(20ms);
+    }
+    network.run_for(200ms);
+    std::vector<Bytes> bodies;
+    for (const LocalNetwork::Transit& transit : network.history) {
+      const std::optional<SharedPacket> packet = decode_shared_packet(transit.datagram.payload);
+      if (packet && transit.receiver == &bob)
+        bodies.emplace_back(packet->body.begin(), packet->body.end());
+    }
+    return bodies;
+  }
+
+  /// Returns the one of `keys` that decrypts `body`.
+  static std::optional<SenderKey> find_key(const std::vector<SymmetricKey>& keys,
+                                           const Bytes& body) {
+    for (const SymmetricKey& secret : keys) {
+      const SenderKey key{body.front(), secret};
+      Bytes copy = body;
+      if (std::ranges::count(decrypt_body(key, copy), kSpeechByte) >= std::ptrdiff_t{kFrameSize})
+        return key;
+    }
+    return std::nullopt;
+  }
+
+  /// Expects that no key that existed before `exclude_carol` decrypts what alice says after it.
+  void expect_new_key(const std::function<void()>& exclude_carol) {
+    const std::vector<Bytes> earlier_bodies = speak(10);
+    const std::vector<SymmetricKey> earlier_keys = network.get_generated_keys();
+    ASSERT_THAT(earlier_bodies, Not(IsEmpty()));
+    ASSERT_TRUE(find_key(earlier_keys, earlier_bodies.back()));
+
+    exclude_carol();
+    bob.deliveries.clear();
+    carol.deliveries.clear();
+    const std::vector<Bytes> bodies = speak(50);
+
+    EXPECT_EQ(bob.deliveries.size(), 50);
+    EXPECT_THAT(carol.deliveries, IsEmpty());
+    EXPECT_GE(bodies.size(), 20);
+    for (const Bytes& body : bodies) EXPECT_FALSE(find_key(earlier_keys, body));
+  }
+
+  LocalNetwork network{{{LinkKind::kCellular, 15ms}}};
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  Phone& carol = network.add_phone("carol");
+  Phone& dave = network.add_phone("dave");
+  CallId call{};
+};
+
+TEST_F(FanOutTest, ListenersGetTheSameCiphertextAndEveryFrame) {
+  const std::vector<Bytes> bodies = speak(100);
+  EXPECT_GE(bodies.size(), 50);
+  for (const LocalNetwork::Transit& transit : network.history) {
+    if (const std::optional<SharedPacket> packet = decode_shared_packet(transit.datagram.payload))
+      EXPECT_THAT(bodies, Contains(Bytes(packet->body.begin(), packet->body.end())));
+  }
+  for (const Phone* listener : {&bob, &carol, &dave}) EXPECT_EQ(listener->deliveries.size(), 100);
+}
+
+TEST_F(FanOutTest, RemovedMemberDecryptsNoLaterFrame) {
+  expect_new_key([&] { ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now)); });
+}
+
+TEST_F(FanOutTest, RevokedMemberDecryptsNoLaterFrame) {
+  expect_new_key([&] {
+    network.revoke_phone(carol);
+    for (int step = 0; step < 10'000 && alice.core->get_pool_map().get_epoch() == 1; ++step)
+      network.run_for(1ms);
+    EXPECT_EQ(alice.core->list_members(call)->at(1).reason, CloseReason::kRevoked);
+  });
+}
+
+TEST_F(FanOutTest, LateMemberCountsFramesFromZeroAndDecryptsNoEarlierOne) {
+  const std::vector<Bytes> earlier_bodies = speak(11);
+  Phone& erin = network.add_phone("erin");
+  network.run_for(3s);
+  ASSERT_TRUE(alice.core->add_member(call, "erin", network.now));
+  network.run_for(3s);
+  const SenderKey key = find_key(network.get_generated_keys(), speak(20).at(0)).value();
+  ASSERT_EQ(erin.deliveries.size(), 20);
+  EXPECT_EQ(erin.deliveries.back().sequence, 19);
+  EXPECT_EQ(bob.deliveries.back().sequence, 30);
+  EXPECT_FALSE(find_key({key.secret}, earlier_bodies.back()));
+}
+
+TEST_F(FanOutTest, MemberWithTheSenderKeyCannotPassForTheSpeaker) {
+  const SenderKey key = find_key(network.get_generated_keys(), speak(10).at(0)).value();
+  bob.deliveries.clear();
+  std::uint64_t replaced_count = 0;
+  // As carol could with a dishonest relay, this puts a valid body with other speech in its place.
+  network.modify_transit = [&](LocalNetwork::Transit& transit) {
+    Bytes& payload = transit.datagram.payload;
+    const std::optional<SharedPacket> packet = decode_shared_packet(payload);
+    if (!packet || transit.receiver != &bob) return;
+    const MutableByteView body = MutableByteView(payload)
+                                     .first(payload.size() - packet->trailer.size())
+                                     .last(packet->body.size());
+    decrypt_body(key, body);
+    std::ranges::fill(body.last(kFrameSize), 1);
+    seal_body(key, static_cast<std::uint32_t>(1'000'000 + replaced_count++), body);
+  };
+  const auto count_rejections = [&] {
+    return bob.core->get_status(network.now).dropped_datagrams.unauthenticated_count;
+  };
+  const std::uint64_t earlier_count = count_rejections();
+  speak(10);
+  EXPECT_GE(replaced_count, 5);
+  EXPECT_EQ(count_rejections() - earlier_count, replaced_count);
+  EXPECT_THAT(bob.deliveries, IsEmpty());
+}
+
+TEST_F(FanOutTest, MembersThatTalkAtOnceHearEachOther) {
+  for (int index = 0; index < 100; ++index) {
+    for (Phone* phone : {&bob, &carol}) {
+      const CallId own_call = phone->get_events<IncomingCallEvent>().back().call;
+      ASSERT_TRUE(phone->core->send_frame(own_call, Bytes(kMaxFrameSize), {}, network.now));
+    }
+    ASSERT_TRUE(alice.core->send_frame(call, Bytes(kFrameSize), {}, network.now));
+    network.run_for(20ms);
+  }
+  network.run_for(200ms);
+  EXPECT_EQ(dave.deliveries.size(), 300);
+  EXPECT_EQ(alice.deliveries.size(), 200);
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,97 @@
+#include <fmt/format.h>
+
+#include "sim/fuzz/fuzz_case.h"
+#include "sim/fuzz/scenario_generator.h"
+#include "sim/known_failures.h"
+
+namespace roamlink::sim {
+namespace {
+
+using testing::IsEmpty;
+
+/// One crew on separate cellular networks, in which one member talks all the time.
+TestRun run_channel(std::size_t listener_count, Overrides overrides = {}) {
+  overrides.insert(overrides.begin(),
+                   {fmt::format("populations.phone={{count={0}, crew_size={0}, links=['lte']}}",
+                                listener_count + 1),
+                    "calls.pair={from='phone', pairing='crew', start_s=1, channel_talk_share=1}",
+                    "voice.start_s=5", "links.lte.ipv6_share=0"});
+  return TestRun(overrides);
+}
+
+/// Returns the IP bytes per second that the busiest phone sends after `fault_s`.
+double measure_uplink(const TestRun& run) {
+  const MeasurementSettings& measurement = run.world.scenario.measurement;
+  double highest = 0;
+  for (const PhoneRecord& phone : run.record.phones) {
+    double byte_count = 0;
+    for (const TrafficSample& sample : phone.traffic) {
+      if (sample.bucket >= measurement.fault_time / kBucketLength) byte_count += sample.total_bytes;
+    }
+    highest = std::max(highest, byte_count);
+  }
+  return highest / to_seconds(measurement.window);
+}
+
+double get_on_time_ratio(const TestRun& run) {
+  return run.summary.find_ratio("on_time_ratio").value();
+}
+
+TEST(ChannelTest, SixListenersCostTheUplinkLittleMoreThanOne) {
+  const double single_rate = measure_uplink(run_channel(1));
+  const TestRun run = run_channel(6);
+  const double pairwise_rate = measure_uplink(run_channel(6, {"tuning.uses_fan_out=false"}));
+  RecordProperty("single_bytes_per_s", static_cast<int>(single_rate));
+  RecordProperty("fan_out_bytes_per_s", static_cast<int>(measure_uplink(run)));
+  RecordProperty("pairwise_bytes_per_s", static_cast<int>(pairwise_rate));
+  EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty());
+  EXPECT_LE(measure_uplink(run), 1.7 * single_rate);
+  EXPECT_GE(pairwise_rate, 5.5 * single_rate);
+}
+
+TEST(ChannelTest, SixListenersHearASpeakerWithAThinUplink) {
+  // The 21 handshakes take seconds on such uplinks, and a pair of frames takes 23 ms to send.
+  const TestRun run = run_channel(
+      6, {"links.lte.uplink_rate_mbit_s=0.128", "links.lte.delay_ms=15", "voice.start_s=10"});
+  RecordProperty("on_time_ratio", std::to_string(get_on_time_ratio(run)));
+  EXPECT_GE(get_on_time_ratio(run), 0.99);
+}
+
+TEST(ChannelTest, ListenersSurviveTheLossOfAnyRelay) {
+  for (int server = 0; server < 5; ++server) {
+    const TestRun run = run_channel(
+        6, {"pool.server_count=5",
+            fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=10}}", server)});
+    EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty()) << server;
+    EXPECT_GE(get_on_time_ratio(run), 0.98) << server;
+  }
+}
+
+TEST(ChannelTest, ListenersSurviveAPartitionBetweenRelays) {
+  for (int server = 0; server < 5; ++server) {
+    const TestRun run = run_channel(
+        6, {"pool.server_count=5",
+            fmt::format("faults.split={{type='partition', indexes=[{}], start_s=10}}", server)});
+    EXPECT_GE(get_on_time_ratio(run), 0.98) << server;
+  }
+}
+
+TEST(ChannelTest, ListenersSurviveTheLossOfEveryServerOrANetwork) {
+  for (const std::string& fault :
+       {std::string("faults.crash={type='server_crash', count=3, start_s=10}"),
+        make_fault("loss", "link_failure", "links=['wifi'], start_s=10")}) {
+    const TestRun run = run_channel(6, {"populations.phone.links=['wifi', 'lte']", fault});
+    EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty()) << fault;
+    EXPECT_GE(get_on_time_ratio(run), 0.98) << fault;
+  }
+}
+
+TEST(ChannelTest, FixedFuzzSeedsViolateNothing) {
+  for (std::uint64_t seed = kFirstSeedWithChannel; seed < kFirstSeedWithChannel + 50; ++seed) {
+    const FuzzResult result = unwrap(run_fuzz_case(seed));
+    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace roamlink::sim
