@@ -59,7 +59,8 @@ roamlink_status roamlink_open_group_call(roamlink_endpoint* endpoint, const char
   return use_endpoint(endpoint, [&](Endpoint& self) {
     require_pointer(call, "call");
     std::vector<std::string> names;
-    for (const char* member : require_array<const char*>(members, member_count, "members"))
+    for (const char* member :
+         require_array<const char*>(static_cast<const void*>(members), member_count, "members"))
       names.emplace_back(require_pointer(member, "an element of members"));
     return self.open_group_call(names, convert_call_options(require_struct(options, "options")))
         .map([&](const Call& opened) { *call = to_underlying(opened.get_id()); });

@@ -90,6 +90,15 @@ def test_calls_and_file_cross_real_relays_through_link_and_server_failure(start_
     assert summary["server_cores"] > 0
 
 
+def test_group_call_crosses_real_relays(start_load):
+    channel = ["--set=populations.phone.crew_size=6", "--set=calls.pair.channel_talk_share=1"]
+    summary = read_summary(start_load(*SYMMETRIC_NATS, *channel))
+    assert summary["violations_by_check"].keys() <= TIMING_CHECKS
+    assert summary["relayed_media_share"] == 1
+    assert summary["on_time_ratio_steady"] > 0
+    assert summary["air_byte_ratio_steady"] < 1, "a packet per listener would exceed plain SRTP"
+
+
 def test_control_streams_yield_delay_traces(start_load, tmp_path):
     summary = read_summary(start_load(f"--delay-traces={tmp_path}", "--first-port=12000"))
     for kind, name in (("direct", "link.txt"), ("server", "server.txt")):
