@@ -29,6 +29,8 @@ constexpr Duration kMaxFloorInterval = 300ms;
 constexpr std::int64_t kPlateauDivisor = 100;
 // Limits the round trips for frames that a queue has made late, since they add to that queue.
 constexpr Duration kMinRoundTripInterval = 1s;
+// Drift lowers the offset that a round trip supports by 4 ms in this time.
+constexpr Duration kSymmetricTripLifetime = 20s;
 // Exceeds every deadline.
 constexpr Duration kUnboundedMargin = 1h;
 
@@ -99,6 +101,7 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
   floor_duration_ = {};
   floor_time_ = *update_time_;
   step_time_ = send_time;
+  symmetric_trip_time_ = kDistantPast;
   suspects_step_ = is_shifted_ = true;
   // A queue or a slower path hides a part of the step, so nothing bounds its size.
   needs_restart_ |= is_step;
@@ -113,7 +116,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   const RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
-  if (std::exchange(needs_restart_, false) || has_stepped) lower_bound_ = trusted_offset_ = bound;
+  if (std::exchange(needs_restart_, false) || has_stepped) {
+    lower_bound_ = trusted_offset_ = bound;
+    symmetric_trip_time_ = kDistantPast;
+  }
   suspects_step_ = false;
   is_bounded_ = true;
   if (is_shifted_) verify_shift(trip, baseline);
@@ -123,7 +129,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
   if (!baseline.is_mixed) raise_upper_bound(trip);
-  record_last_trip(trip, baseline);
+  if (!baseline.is_mixed && !trip.has_queue()) symmetric_trip_time_ = *update_time_;
+  // A fast way out with a slow way back would raise the offset that a better round trip supports.
+  if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)
+    record_last_trip(trip, baseline);
   update_trusted_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }

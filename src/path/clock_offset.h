@@ -107,6 +107,8 @@ class ClockOffset {
   TimePoint handshake_time_;
   std::optional<TimePoint> update_time_;
   TimePoint round_trip_time_ = kDistantPast;
+  /// Of the last round trip since a suspected step that was not mixed and met no queue.
+  TimePoint symmetric_trip_time_ = kDistantPast;
   TimePoint floor_time_;  ///< When a packet last confirmed `floor_`.
   Duration lower_bound_{};
   Duration upper_bound_{};
