@@ -120,7 +120,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     lower_bound_ = trusted_offset_ = bound;
     symmetric_trip_time_ = kDistantPast;
   }
-  suspects_step_ = false;
+  // Without any baseline, a round trip that misses the bounds may just have met a queue.
+  suspects_step_ &= bound + kJitter < lower_bound_ && !baseline.pool_delay && !baseline.lowest_rtt;
   is_bounded_ = true;
   if (is_shifted_) verify_shift(trip, baseline);
   // A fast way out with a slow way back raises the estimate, so the floor must be confirmed anew.

@@ -123,7 +123,7 @@ class ClockOffset {
   DelayPlateau inbound_plateau_;  ///< Of the bounds of all inbound packets.
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};
-  bool suspects_step_ = false;  ///< `floor_` has fallen since the last round trip.
+  bool suspects_step_ = false;  ///< `floor_` has fallen, and no round trip has shown why.
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;

@@ -254,6 +254,16 @@ TEST(ClockOffsetTest, MarginCoversStepThatASlowerPathPartlyHides) {
   EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
 }
 
+TEST(ClockOffsetTest, SuspectedStepNeedsARoundTripWithABaseline) {
+  ClockPair pair;
+  pair.exchange_packets(12ms, 12ms, {.pool_delay = 12ms});
+  pair.offset += 52ms;
+  pair.exchange_packets(52ms, 52ms);
+  EXPECT_TRUE(pair.clock.needs_round_trip(50ms));
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(52ms, 52ms, {.lowest_rtt = 104ms})), 2ms);
+  EXPECT_FALSE(pair.clock.needs_round_trip(50ms));
+}
+
 TEST(ClockOffsetTest, PoolDelayRevealsStepOnAPathWithoutAnRtt) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms, {.pool_delay = 60ms});
