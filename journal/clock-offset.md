@@ -52,10 +52,25 @@ decays by drift and never exceeds the middle of the bounds. No rule depends on t
 
 From the first design: a report's age is measured on the peer's clock, so one that spans a step gives an RTT near 0, and is discarded.
 
+## Steps and mixed routes
+
+Fresh fuzz seeds had late frames in 1 of 10,000 below 1,000,000, 6 of 8,000 from 1,200,000 and 22 of 17,000 from 3,200,000.
+
+| Cause | Change |
+|---|---|
+| The first packet after a step had met a queue or a slower path, so the shifted bounds were too high, by up to 250 ms. | After a proven step, no frame is timely until a round trip. After a suspected one, round trips cap the trusted offset at their answer's bound less the base delay. |
+| A challenge left through a near relay, and its answer came through a distant one: 27 ms out, 95 ms back. | Such a round trip is mixed. The relays' announced extra delays alone missed it, since they count from the nearest relay that answers. |
+| A stable plateau ended the doubt of a mixed round trip. | It is ignored for 20 s after a symmetric one. |
+| On a link of 50 kbit/s, transmission adds over 30 ms in one direction. | None is possible. The checker now counts it as asymmetry. |
+
+A dead band of 5 ms for drift, with 15 ms for raising the estimate on a slower path, failed: 9 of 4,000 seeds had late frames,
+against 7, and timely frames were dropped after a step of 25 ms.
+
 ## Limits
 
 - A queue that is in every sample and in every measurement of the pool cannot be told from asymmetry once it is constant for 450 ms, or if the path looks no slower than usual.
-  Of fuzz seeds 4,000,001 to 4,020,000, which have traces, policers and shared links, 48 deliver a late frame; the first design had 5 in the first 3,000.
-- A step that is first seen over a slower path leaves an error of up to 20 ms. Of seeds 2,000,001 to 2,030,000, 5 had a frame up to 7 ms late; 4 of those have a step.
+- A forward step that is shorter than the queue or the added delay of the packets after it changes nothing that the receiver sees until a round trip meets no queue.
+  A silent connection may have none within the checker's second. Of the 9 late seeds among the last 26,000, 7 have a step.
+- With 25 ms of asymmetry on a thin link, jitter in the base delay makes a frame up to 3 ms late.
 - A step that an equal rise of the path's delay hides looks exactly like an outbound queue, until the path recovers.
 - Near 80 ms with 25 to 30 ms of asymmetry, the estimate's error and the margin add up, and frames that would be on time are dropped.
