@@ -172,7 +172,8 @@ TEST(ClockOffsetTest, MixedRoundTripsDoNotRaiseAnOffsetThatASymmetricOneSupports
   ClockPair pair;
   pair.repeat_exchange(1s, 112ms, {.pool_delay = 112ms});
   for (int round = 0; round < 20; ++round) {
-    const Duration error = pair.exchange_packets(48ms, 112ms, {.pool_delay = 82ms, .is_mixed = true});
+    const Duration error =
+        pair.exchange_packets(48ms, 112ms, {.pool_delay = 82ms, .is_mixed = true});
     EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{}) << round;
   }
 }
