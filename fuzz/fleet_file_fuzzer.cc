@@ -26,7 +26,7 @@ class FleetFiles {
     check_success(create_state_directory(root / "device", device));
     check_success(create_state_directory(root / "server", fleet.get_server_identity({})));
     check_success(store_root_secret(root, fleet.get_root_secret()));
-    check_success(store_certificates(root, {{"alice", device.certificate}}));
+    check_success(store_certificates(root, {.newest = {{"alice", device.certificate}}}));
     for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
       if (entry.is_regular_file()) files_[entry] = read_file(entry, kMaxPoolMapSize).value();
     }
