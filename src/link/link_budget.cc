@@ -38,7 +38,8 @@ bool LinkBudget::is_congested(TimePoint now) const {
 TimePoint LinkBudget::get_settled_time() const { return restart_time_ + KNOB_MS(SETTLE, 4000); }
 
 TimePoint LinkBudget::get_spare_time() const {
-  return std::max(state_.decrease_time, restart_time_) + KNOB_MS(SPARE, 8000);
+  const bool is_mild = state_.share > KNOB(ISO, 2);
+  return std::max(state_.decrease_time + (is_mild ? KNOB_MS(SPARE1, 0) : KNOB_MS(SPARE, 8000)), restart_time_ + KNOB_MS(SPARE, 8000));
 }
 
 void LinkBudget::restart(TimePoint move_time, TimePoint now) {
