@@ -12,6 +12,9 @@ namespace {
 /// A call that has sent no frame for this long is silent.
 constexpr Duration kMaxFrameInterval = 200ms;
 
+// Longer than most pauses between the talkspurts of a device that is in use.
+constexpr Duration kCallMemory = 60s;
+
 /// Keeps bulk data off the relays, and keeps each pair of links on the path that it already uses.
 Duration get_file_bias(const Path& path, TimePoint now) {
   return (path.is_relayed() ? 400ms : 0ms) -
@@ -51,6 +54,9 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
       std::ranges::none_of(paths, [](const Path* path) {
         return !path->uses_neighbor() && !is_metered(*path) && !path->has_silent_link();
       });
+  const bool serves_calls = std::ranges::any_of(links_.get_links(), [now](const LocalLink* link) {
+    return now - link->voice_time < kCallMemory;
+  });
   for (const Path* path : paths) {
     if (!path->is_healthy(now) || (path->uses_neighbor() && !needs_neighbor)) continue;
     const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
@@ -67,7 +73,8 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
                            .max_payload_size = packet_size - overhead_size,
                            .move_time = path->local->budget.get_restart_time(),
                            .limits_voice = has_voice && limits_voice(*path, now),
-                           .has_voice = has_voice});
+                           .has_voice = has_voice,
+                           .serves_calls = serves_calls});
   }
   return file_paths_;
 }

@@ -23,7 +23,8 @@ TimePoint ControlPacer::reserve_packet(ControlClass control_class, const LinkBud
                                        TimePoint now) {
   if (control_class == ControlClass::kUrgent) return now;
   if (now < budget.get_settled_time()) return budget.get_settled_time();
-  const double reserve = control_class == ControlClass::kExploration ? bucket_.get_capacity() / 2 : 0;
+  const double reserve =
+      control_class == ControlClass::kExploration ? bucket_.get_capacity() / 2 : 0;
   const TimePoint time = bucket_.get_available_time(1 + reserve, now);
   if (time <= now) bucket_.consume(1, now);
   return time;

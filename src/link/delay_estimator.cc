@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "link/knob.h"
-
 namespace roamlink {
 namespace {
 
@@ -69,8 +67,7 @@ Duration DelayEstimator::get_base_rtt() const {
 Duration DelayEstimator::get_reply_timeout() const {
   const Duration rtt = std::max(get_rtt(), latest_rtt_);
   // A queue may keep growing, in both directions.
-  const Duration growth =
-      has_queue() ? std::chrono::duration_cast<Duration>(KNOB(GROW, 0.6) * rtt) : Duration{};
+  const Duration growth = has_queue() ? rtt * 3 / 5 : Duration{};
   return rtt + growth + std::max(4 * rtt_.get_deviation(), kMinJitterMargin);
 }
 
@@ -108,11 +105,19 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
 
 void DelayEstimator::update_base(const DelaySample& sample) {
   if (!is_measured()) base_transit_time_ = sample.transit_time;
+  if (!is_measured() && sample.rtt && get_pool_delay()) {
+    // The first packet of a relay path may meet a queue that its links did not meet to the pool.
+    const Duration excess =
+        std::min(*sample.rtt - 2 * initial_delay_, sample.delay - initial_delay_);
+    if (excess > kMinClockStep) base_transit_time_ -= excess - kMinJitterMargin;
+  }
   base_transit_time_ = std::min(
       sample.transit_time, base_transit_time_ + (sample.send_time - send_time_) / kBaseRiseDivisor);
   if (!sample.rtt) return;
   // A queue lengthens the round trip too. Without that, one of the clocks has stepped.
-  const Duration least_base = sample.transit_time - (latest_rtt_ - lowest_rtt_);
+  const Duration least_base =
+      sample.transit_time -
+      (latest_rtt_ - std::min(lowest_rtt_, 2 * get_pool_delay().value_or(lowest_rtt_)));
   if (least_base > base_transit_time_ + kMinClockStep) base_transit_time_ = least_base;
 }
 

@@ -63,6 +63,8 @@ constexpr double kMaxRateChange = 0.1;
 /// The headroom after other traffic's queue, and after a move, which leaves over half of the rate.
 constexpr double kHeadroomRatio = 0.5;
 constexpr double kMoveHeadroomRatio = 0.4;
+/// The headroom after each such queue while calls are about, which then lasts twice as long.
+constexpr double kCallHeadroomRatio = 0.7;
 /// Voice needs this long to return to its full bitrate and its copies after a queue.
 constexpr double kHeadroomTime = 10;
 /// Moving calls need this many feedback delays to arrive, and their queue to show.
@@ -104,6 +106,7 @@ void FileRateController::handle_sample(const FileSample& sample, const DelayEsti
   queue_delay_ = to_seconds(estimate.get_queue_delay()) - residual_delay_;
   connection_rate_ = sample.connection_rate;
   has_voice_ = sample.has_voice;
+  serves_calls_ = sample.serves_calls;
   threshold_.add_sample(sample.send_time, sample.transit_time, get_packet_interval(sample));
   max_delivery_rate_ = std::max(max_delivery_rate_, sample.delivery_rate);
   // The rate grows only while it is used, and a pause of the acknowledgements proves nothing.
@@ -131,7 +134,7 @@ double FileRateController::get_growth(TimePoint send_time) const {
   const double scale = std::sqrt(std::min(get_total_rate() / kSharedRate, 1.0));
   double overshoot =
       std::max(get_threshold() * 2 / 3, kOvershootDelay) * std::min(scale * get_speedup(), 1.0);
-  if (send_time < setting_.headroom_end_time) overshoot *= kHeadroomOvershootRatio;
+  if (send_time < setting_.headroom_end_time || serves_calls_) overshoot *= kHeadroomOvershootRatio;
   overshoot += std::max(lowest_rtt_ - kMaxVoiceRtt, 0.0) / 2;
   // A growth of g past the capacity builds a queue of g * t^2 / 2 in the time t.
   const double max_growth = std::min(2 * overshoot / (delay * delay), std::numbers::ln2 / delay);
@@ -141,7 +144,9 @@ double FileRateController::get_growth(TimePoint send_time) const {
   const double round_count = std::max(to_seconds(send_time - quiet_time) / delay, 0.0);
   const double growth = kProbingGrowth + kProbingSlope / std::max(setting_.rate, kMaxStarvedRate) +
                         scale * kAcceleration * round_count / delay;
-  return std::min(get_speedup() * growth, max_growth);
+  const bool is_restrained = send_time < setting_.headroom_end_time && serves_calls_;
+  return std::min(get_speedup() * growth * (is_restrained ? kHeadroomOvershootRatio : 1),
+                  max_growth);
 }
 
 void FileRateController::decrease_rate(double available_rate, TimePoint now) {
@@ -155,7 +160,8 @@ void FileRateController::leave_headroom(double ratio, TimePoint now) {
   const double weight = std::min(kSharedRate / get_total_rate(), 1.0) / get_speedup();
   setting_.rate = std::max(setting_.rate * (1 - weight * ratio), kMinRate);
   setting_.headroom_end_time =
-      std::max(setting_.headroom_end_time, now + to_duration(weight * kHeadroomTime));
+      std::max(setting_.headroom_end_time,
+               now + to_duration(weight * (serves_calls_ ? 2 * kHeadroomTime : kHeadroomTime)));
 }
 
 void FileRateController::start_queue_period(const FileSample& sample, TimePoint now) {
@@ -183,7 +189,8 @@ void FileRateController::classify_queue(double rate, TimePoint now) {
     setting_.queue_rate = rate;
     // Headroom that is still free counts, or one sender's frequent queues would starve the others.
     const double free_time = std::max(to_seconds(setting_.headroom_end_time - now), 0.0);
-    leave_headroom(kHeadroomRatio * (1 - free_time / kHeadroomTime), now);
+    leave_headroom(
+        serves_calls_ ? kCallHeadroomRatio : kHeadroomRatio * (1 - free_time / kHeadroomTime), now);
   }
 }
 

@@ -22,6 +22,8 @@ struct FileSample {
   /// The sum of the rates of the connection's paths that leave the local network.
   double connection_rate = 0;
   bool has_voice = false;  ///< A call of this device is talking on the local link.
+  /// This device has talked within the last minute, so other phones' calls are likely too.
+  bool serves_calls = false;
 };
 
 /// Sets the rate of files on one path. The rate rises until a queue appears, and then falls until
@@ -122,6 +124,7 @@ class FileRateController {
   double max_delivery_rate_ = 0;  ///< Since the startup began.
   TimePoint sample_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
+  bool serves_calls_ = false;
   TimePoint trickle_end_time_ = kDistantPast;
   /// Since when the RTT has been too long for voice, and the sender starved or competing.
   TimePoint starvation_time_ = kNever;

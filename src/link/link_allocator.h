@@ -24,6 +24,11 @@ inline constexpr float kFullShare = 1;
   return std::clamp((share - low) / (high - low), 0.F, 1.F);
 }
 
+/// Returns whether a lower share would save next to no bytes.
+[[nodiscard]] constexpr bool is_near_minimum(float share) {
+  return get_share_position(share, kMinimumBitrateShare, kMaximumBitrateShare) < 0.15F;
+}
+
 /// Returns the part of all talkspurts that fit.
 [[nodiscard]] constexpr float get_admission_ratio(float share) {
   return get_share_position(share, 0, kMinimumBitrateShare);

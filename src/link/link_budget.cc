@@ -1,24 +1,60 @@
 #include "link/link_budget.h"
 
-#include "link/knob.h"
-
 namespace roamlink {
 namespace {
 
-// One sample vouches for at most this much time, the longest interval between feedback.
+// The figures behind these values are in journal/link-budget.md.
+
+// A sample vouches for the time since the last one, up to the longest interval between feedback.
+// A check after a silence vouches for far less.
 constexpr Duration kMaxSampleDuration = 200ms;
+constexpr Duration kCheckSampleDuration = 30ms;
+// The growth of the share per second starts slowly, because the capacity is near after a decrease,
+// and accelerates so that the maximum bitrate returns within 5 s.
+constexpr float kInitialGrowth = 0.02F;
+constexpr float kAcceleration = 0.03F;
+constexpr float kMaxGrowth = 0.2F;
+// The growth without samples. Refused talkspurts give none, so admission returns by itself.
+constexpr float kIdleGrowth = 0.005F;
+constexpr float kAdmissionGrowth = 0.06F;
+
+// A decrease drains the queue in this time, within these factors. The mildest only pairs frames.
+constexpr float kDrainSeconds = 0.15F;
+constexpr float kMinDecreaseFactor = 0.4F;
+constexpr float kMaxDecreaseFactor = 0.78F;
+// Other phones decrease about this much later, and a loss ratio needs far longer to show an effect.
+constexpr Duration kDecreaseSpread = 60ms;
+constexpr Duration kLossDecreaseInterval = 600ms;
+// Jitter changes the gradient by less than this.
+constexpr float kGradientNoise = 0.04F;
+// Talkspurts are refused for a queue that has grown, or has made frames late, for this long.
+constexpr Duration kMaxGrowthDuration = 600ms;
+constexpr Duration kMaxLateDuration = 1500ms;
+
 // For this long after a queue was measured, silence is more likely the queue than a failure.
 constexpr Duration kCongestionDuration = 700ms;
-// A loss ratio needs this long to show the effect of a decrease.
-constexpr Duration kLossDecreaseInterval = 600ms;
+// Phones that lose a network together attach elsewhere within this time.
+constexpr Duration kSettlingDuration = 4s;
+// The time in which voice returns to its full share.
+constexpr Duration kSpareDelay = 8s;
+// Files cause one or two mild decreases at times, and yield before copies do.
+constexpr float kMinSpareShare = 0.55F;
 
 float to_float_seconds(Duration duration) { return static_cast<float>(to_seconds(duration)); }
 
 /// Returns the factor that stops the queue of `estimate` from growing and drains it.
 float get_decrease_factor(const DelayEstimator& estimate) {
-  const float excess = KNOB(KG, 1) * std::max(estimate.get_queue_gradient(), 0.F) +
-                       to_float_seconds(estimate.get_queue_delay()) / KNOB(DRAIN, 0.15);
-  return std::clamp(1 / (1 + excess), KNOB(BMIN, 0.4), KNOB(BMAX, 0.65));
+  if (estimate.get_queue_gradient() < -kGradientNoise) return 1;
+  const float excess = std::max(estimate.get_queue_gradient(), 0.F) +
+                       to_float_seconds(estimate.get_queue_delay()) / kDrainSeconds;
+  return std::clamp(1 / (1 + excess), kMinDecreaseFactor, kMaxDecreaseFactor);
+}
+
+/// Returns whether the queue of `estimate` justifies refusing talkspurts.
+bool is_queue_harmful(const DelayEstimator& estimate, Duration delay_limit, TimePoint now) {
+  const Duration duration = estimate.get_queue_duration();
+  return (estimate.get_queue_gradient() > kGradientNoise && duration > kMaxGrowthDuration) ||
+         (estimate.get_optimistic_delay(now) > delay_limit && duration > kMaxLateDuration);
 }
 
 }  // namespace
@@ -27,37 +63,37 @@ float LinkBudget::get_share(TimePoint now) const {
   if (state_.share >= kFullShare) return kFullShare;
   const float seconds = to_float_seconds(now - update_time_);
   const float admission_share =
-      std::min(state_.share + KNOB(IDLE2, 0.06) * seconds, kMinimumBitrateShare);
-  return std::clamp(state_.share + KNOB(IDLE, 0.005) * seconds, admission_share, kFullShare);
+      std::min(state_.share + kAdmissionGrowth * seconds, kMinimumBitrateShare);
+  return std::clamp(state_.share + kIdleGrowth * seconds, admission_share, kFullShare);
 }
 
 bool LinkBudget::is_congested(TimePoint now) const {
   return now - state_.decrease_time < kCongestionDuration;
 }
 
-TimePoint LinkBudget::get_settled_time() const { return restart_time_ + KNOB_MS(SETTLE, 4000); }
+TimePoint LinkBudget::get_settled_time() const { return restart_time_ + kSettlingDuration; }
 
 TimePoint LinkBudget::get_spare_time() const {
-  const bool is_mild = state_.share > KNOB(ISO, 2);
-  return std::max(state_.decrease_time + (is_mild ? KNOB_MS(SPARE1, 0) : KNOB_MS(SPARE, 8000)), restart_time_ + KNOB_MS(SPARE, 8000));
+  const TimePoint queue_time = state_.share > kMinSpareShare ? kDistantPast : state_.decrease_time;
+  return std::max(queue_time, restart_time_) + kSpareDelay;
 }
 
 void LinkBudget::restart(TimePoint move_time, TimePoint now) {
   if (move_time <= restart_time_) return;
   state_.share = std::min(get_share(now), kMinimumBitrateShare);
-  state_.calm_seconds = KNOB(HEAD, 1);
+  state_.calm_seconds = 1;  // No queue has shown that the capacity is near.
   undo_state_ = state_;
   update_time_ = restart_time_ = now;
 }
 
 void LinkBudget::increase(TimePoint now) {
   if (state_.share >= kFullShare) return;
-  const float seconds = to_float_seconds(
-      now - update_time_ <= kMaxSampleDuration ? now - update_time_ : KNOB_MS(SPARSE, 30));
+  const Duration interval = now - update_time_;
+  const float seconds =
+      to_float_seconds(interval <= kMaxSampleDuration ? interval : kCheckSampleDuration);
   state_.calm_seconds += seconds;
-  const float rate =
-      std::min(KNOB(R0, 0.02) + KNOB(R1, 0.03) * state_.calm_seconds, KNOB(RMAX, 0.2));
-  state_.share = get_share(now) + rate * seconds;
+  const float growth = std::min(kInitialGrowth + kAcceleration * state_.calm_seconds, kMaxGrowth);
+  state_.share = get_share(now) + growth * seconds;
   undo_state_ = state_;
   update_time_ = now;
 }
@@ -65,7 +101,7 @@ void LinkBudget::increase(TimePoint now) {
 void LinkBudget::decrease(float share, TimePoint send_time, TimePoint now) {
   state_.share = get_share(now);
   update_time_ = now;
-  if (send_time < state_.decrease_time + KNOB_MS(DWAIT, 60)) return;
+  if (send_time < state_.decrease_time + kDecreaseSpread) return;
   state_ = {.decrease_time = now, .share = std::min(state_.share, share)};
 }
 
@@ -86,35 +122,28 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
   const float share = budgets.get_share(now);
   const bool is_empty = estimate.get_queue_delay() <= estimate.get_queue_threshold();
   // A queue that ends before the decrease can reach it was jitter or a short burst.
-  const bool has_ended_early = is_empty && send_time + KNOB_MS(UNDO2, 0) < budgets.path.get_decrease_time() && !estimate.has_excess_loss();
+  const bool has_ended_early =
+      is_empty && send_time < budgets.path.get_decrease_time() && !estimate.has_excess_loss();
   if (estimate.poll_false_queue() || has_ended_early) {
     budgets.path.undo_decreases();
     if (budgets.local != nullptr) budgets.local->undo_decreases();
   }
   if (estimate.has_queue()) {
-    const bool is_draining = estimate.get_queue_gradient() < -KNOB(GDRAIN, 0.03);
-    const float lower_share = is_draining ? share : share * get_decrease_factor(estimate);
+    const float lower_share = share * get_decrease_factor(estimate);
     const float carried_share = std::max(lower_share, kMinimumBitrateShare);
-    // Whole talkspurts go only if the minimum bitrate has not stopped a harmful queue.
-    const Duration duration = estimate.get_queue_duration();
-    const bool is_harmful =
-        (estimate.get_queue_gradient() > KNOB(GREF, 0.05) && duration > KNOB_MS(PERSIST, 600)) ||
-        (estimate.get_optimistic_delay(now) > delay_limit && duration > KNOB_MS(PERSIST2, 1500));
-    const bool is_persistent = share < kMinimumBitrateShare * 1.1F;
-    budgets.path.decrease(is_harmful && is_persistent ? lower_share : carried_share, send_time,
-                          now);
+    const bool refuses = is_near_minimum(share) && is_queue_harmful(estimate, delay_limit, now);
+    budgets.path.decrease(refuses ? lower_share : carried_share, send_time, now);
     if (budgets.local != nullptr && !budgets.local->is_queue_remote(peer, send_time))
-      budgets.local->decrease(
-          is_harmful && is_persistent && KNOB(LREF, 0) > 0 ? lower_share : carried_share, send_time,
-          now);
+      budgets.local->decrease(carried_share, send_time, now);
   } else if (estimate.has_excess_loss()) {
     if (send_time < budgets.path.get_decrease_time() + kLossDecreaseInterval) return;
-    if (share < kMinimumBitrateShare * 1.1F) {
+    if (is_near_minimum(share)) {
       estimate.tolerate_recent_loss();
       budgets.path.undo_decreases();
       return;
     }
-    budgets.path.decrease(std::max(share * 0.7F, kMinimumBitrateShare), send_time, now);
+    budgets.path.decrease(std::max(share * kMaxDecreaseFactor, kMinimumBitrateShare), send_time,
+                          now);
   } else if (is_empty) {
     budgets.path.increase(now);
     if (budgets.local == nullptr) return;

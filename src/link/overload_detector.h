@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "base/time_util.h"
-#include "link/knob.h"
 
 namespace roamlink {
 
@@ -18,7 +17,7 @@ class OverloadDetector {
 
   /// Records a round trip that took `excess` longer than it does without queues.
   void record_round_trip(Duration excess, TimePoint now) {
-    if (excess > KNOB_MS(LATE, 30)) {
+    if (excess > kMaxTimelyExcess) {
       record_late_packet(now);
     } else {
       late_count_ = 0;
@@ -33,6 +32,8 @@ class OverloadDetector {
   }
 
  private:
+  /// More than jitter and the queues of files add to a round trip.
+  static constexpr Duration kMaxTimelyExcess = 30ms;
   // A radio stall or wake-up releases its packets together, so it counts once.
   static constexpr std::uint8_t kMinLateCount = 2;
   static constexpr Duration kMinSpacing = 50ms;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "link/knob.h"
 #include "path/check_policy.h"
 
 namespace roamlink {
@@ -13,7 +12,7 @@ namespace {
 constexpr Duration kRenewalLead = 700ms;
 // Doubted media carries a challenge if its lease would lapse this soon after the expected answer.
 constexpr Duration kRescueChallengeLead = 100ms;
-constexpr Duration kMinRescueChallengeAge = 30ms;
+constexpr Duration kMinRescueChallengeAge = 70ms;
 // Covers two satellite hops in each direction.
 constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxPendingCount = 128;
@@ -56,7 +55,7 @@ void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, Time
   const bool is_due = !path.is_relayed() && path.role != PathRole::kOther &&
                       now - path.challenge_time > kRenewalInterval - kRenewalLead;
   const bool may_lapse =
-      is_in_doubt && now - path.challenge_time > KNOB_MS(RESC, 70) &&
+      is_in_doubt && now - path.challenge_time > kMinRescueChallengeAge &&
       path.get_lease().get_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
   if (is_due || may_lapse) attach_challenge(path, payload, now);
 }

@@ -109,7 +109,8 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   }
   if (demand_.is_talking && selector_.has_independent_standby() &&
       &path == selector_.get_standbys().front()) {
-    const TimePoint time = std::max(path.answered_send_time + kTalkingStandbyInterval, path.get_spare_time());
+    const TimePoint time =
+        std::max(path.answered_send_time + kTalkingStandbyInterval, path.get_spare_time());
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
   check.time = std::max(check.time, path.challenge_time + kMinRenewalSpacing);

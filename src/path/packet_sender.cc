@@ -8,6 +8,11 @@
 namespace roamlink {
 namespace {
 
+// In an overload, a connection sends about one control packet per round trip while it has voice,
+// and otherwise one per renewal interval.
+constexpr Duration kVoiceControlSpacing = 500ms;
+constexpr Duration kSilentControlSpacing = 4s;
+
 TrafficClass classify_payload(const RealtimePayload& payload) {
   if (!payload.frames.empty()) return TrafficClass::kVoice;
   const bool is_check = payload.challenge || !payload.responses.empty() ||
@@ -82,7 +87,7 @@ void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint n
   const Duration excess = rtt - path.estimate.get_base_rtt();
   overload_.record_round_trip(excess, now);
   path.local->overload.record_round_trip(excess, now);
-  if (path.local->overload.is_overloaded(now) && KNOB(OVL, 1) > 0)
+  if (path.local->overload.is_overloaded(now))
     path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);
 }
 
@@ -94,8 +99,9 @@ void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
 TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class,
                                         TimePoint now) {
   const bool is_limited = is_overloaded(link, now);
-  const TimePoint limit_time = control_time_ + (has_voice_ ? KNOB_MS(CV, 500) : KNOB_MS(CS, 4000));
-  if (is_limited && now < limit_time) return std::min(limit_time, now + KNOB_MS(CV, 500));
+  const TimePoint limit_time =
+      control_time_ + (has_voice_ ? kVoiceControlSpacing : kSilentControlSpacing);
+  if (is_limited && now < limit_time) return std::min(limit_time, now + kVoiceControlSpacing);
   const TimePoint time = link.control.reserve_packet(control_class, link.budget, now);
   if (is_limited && time <= now) control_time_ = now;
   return time;

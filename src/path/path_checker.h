@@ -38,7 +38,8 @@ class PathChecker {
   void send_planned_checks(const PathDemand& demand, TimePoint now);
   /// Of the due checks with one purpose, those with the lowest rank get the budget first.
   [[nodiscard]] Duration get_check_rank(const Path& path, TimePoint now) const;
-  [[nodiscard]] ControlClass classify_check(const Path& path, CheckPurpose purpose, const PathDemand& demand, TimePoint now) const;
+  [[nodiscard]] ControlClass classify_check(const Path& path, CheckPurpose purpose,
+                                            const PathDemand& demand, TimePoint now) const;
   [[nodiscard]] PlannedCheck plan_check(const CheckPolicy& policy, const Path& path) const;
 
   void advance_search(const PathDemand& demand, TimePoint now);

@@ -149,14 +149,16 @@ void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint n
   Path* active = selector.get_active();
   if (has_new_link && (attempt_count_ % 3 != 2 || active == nullptr)) {
     for (LocalLink* link : links) {
-      if (is_unannounced(*link) && sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now)
+      if (is_unannounced(*link) &&
+          sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now)
         sender_.send_addressed_realtime(*link, payload, now);
     }
   } else if (active != nullptr) {
     const PathSelector::Paths& standbys = selector.get_standbys();
     const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();
     Path& path = uses_standby ? *standbys.front() : *active;
-    if (sender_.reserve_control(*path.local, ControlClass::kUrgent, now) <= now) sender_.send_realtime(path, payload, now);
+    if (sender_.reserve_control(*path.local, ControlClass::kUrgent, now) <= now)
+      sender_.send_realtime(path, payload, now);
   } else {
     // The packets of the search for a path carry the state instead.
     candidate_send_time_ = kDistantPast;

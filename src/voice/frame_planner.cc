@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "link/knob.h"
-
 namespace roamlink {
 namespace {
 
 // A path counts as confirmed until its next feedback is due, which is at most this much later.
 constexpr Duration kMaxFeedbackInterval = 140ms;
+// One frame in three.
+constexpr Duration kProbeInterval = 50ms;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
           .has_spare_budget = now >= path.get_spare_time(),
           .is_independent = path.avoids_radio_link(primary),
           .is_congested = path.is_congested(now),
-          .is_full = path.limits_voice(now) && path.get_share(now) <= KNOB(FULL, 0.45)};
+          .is_full = path.limits_voice(now) && is_near_minimum(path.get_share(now))};
 }
 
 PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
@@ -43,7 +43,7 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
       paths.push_back(standby);
   }
   // A frame that a queue will make late only lengthens it. A few still go, to show its end.
-  if (paths.empty() && is_queued && now - send_time_ >= KNOB_MS(PROBE, 50)) paths.push_back(active);
+  if (paths.empty() && is_queued && now - send_time_ >= kProbeInterval) paths.push_back(active);
   return paths;
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "link/knob.h"
-
 namespace roamlink {
 namespace {
 
@@ -14,6 +12,8 @@ constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSiz
 constexpr std::size_t kMaxPairedFrameSize = 200;
 // Shared frames pair even while the link has room, so they need more margin for its jitter.
 constexpr Duration kSharedPairMargin = 10ms;
+// On a link that limits voice, a needless recovery costs more than a slightly later one.
+constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
 // shorter than the receiver's margin, so that the end of a talkspurt is not taken for a failure.
 constexpr Duration kTalkspurtEndMargin = 1500us;
@@ -249,7 +249,6 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
          .is_fallback = is_fallback});
     // The peer must not take the frames that a queue keeps back for a failure.
     payload.frames.back().ends_talkspurt |=
-        KNOB(PROBE, 50) > 0 &&
         !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) &&
         frame == transmission.frames.back();
     payload.precedes_pair |= frame->precedes_pair && frame == transmission.frames.back();
@@ -264,7 +263,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
 
   for (PendingFrame* frame : transmission.frames) frame->packet_numbers.push_back(*number);
   const TimePoint timeout = now + path.estimate.get_reply_timeout() +
-                            (path.limits_voice(now) ? KNOB_MS(FBALLOW, 60) : Duration{}) +
+                            (path.limits_voice(now) ? kFullLinkTimeoutMargin : Duration{}) +
                             (copy.is_urgent ? Duration{} : peer.feedback_delay);
   sent_packets_.record_packet({.number = *number,
                                .path = path.id,

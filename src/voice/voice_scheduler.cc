@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "link/knob.h"
 #include "path/lease.h"
 
 namespace roamlink {
@@ -19,6 +18,12 @@ constexpr std::int64_t kMaxFeedbackPeriod = 6;
 constexpr std::uint32_t kFanOutFrameCount = 3;
 // A recovery that outlasts this many frames is more likely an outage or an overload.
 constexpr std::uint32_t kFullRecoveryFrameCount = 10;
+// Without room, one frame in this many is copied while the primary path is unconfirmed.
+constexpr std::uint32_t kSparseCopyPeriod = 3;
+// Small copies cost less, so they start at a shorter gap.
+constexpr std::uint32_t kMaxSmallCopyGapFrames = 2;
+// Slack for a short queue, which a full link cannot afford.
+constexpr Duration kPairingMargin = 3ms;
 // Above this loss ratio, a path that is too slow for a retransmission misses the on-time target.
 constexpr float kMaxUnprotectedLoss = 0.03F;
 
@@ -44,27 +49,35 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const bool has_standby = conditions.standby_count > 0;
   const bool has_other_radio = has_standby && conditions.paths[1].is_independent;
   // Over the same radios, a copy guards only against a failed relay or NAT, and needs room.
-  const bool has_room = has_other_radio ? !conditions.paths[1].is_full : primary.has_spare_budget && !primary.is_congested;
+  const bool has_room = has_other_radio ? !conditions.paths[1].is_full
+                                        : primary.has_spare_budget && !primary.is_congested;
   const bool is_dense = has_room && index < kFullRecoveryFrameCount;
-  const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : static_cast<int>(KNOB(RP, 3)));
+  const std::uint32_t period = is_dense ? 1 : (has_room ? 2 : kSparseCopyPeriod);
   if (index % period != 0) return;
   // One answer per path confirms it, and a second follows a burst of loss.
-  const bool requests_feedback = !is_dense || index % static_cast<int>(KNOB(RREQ, 2)) == 0;
+  const bool requests_feedback = !is_dense || index % kFastFeedbackPeriod == 0;
   plan.copies.front() = {.requests_feedback = requests_feedback, .is_urgent = true};
   if (has_standby && (has_other_radio || has_room)) {
-    plan.copies.push_back({.path_index = 1, .requests_feedback = requests_feedback, .is_urgent = true, .is_small = true});
+    plan.copies.push_back({.path_index = 1,
+                           .requests_feedback = requests_feedback,
+                           .is_urgent = true,
+                           .is_small = true});
   }
   const std::uint32_t fan_out_index = has_other_radio ? kFanOutFrameCount : 0;
   if (index < fan_out_index) return;
   // The other paths take turns.
   const std::size_t first_index = plan.copies.size() == 1 ? 1 : 2;
   const std::size_t path_count = conditions.paths.size() - first_index;
-  const std::size_t width = std::min<std::size_t>(path_count, is_dense ? static_cast<int>(KNOB(WIDE, 2)) : 1);
+  const std::size_t width = std::min<std::size_t>(path_count, is_dense ? 2 : 1);
   for (std::size_t offset = 0; offset < width; ++offset) {
-    const std::size_t path_index = first_index + ((index - fan_out_index) / period * width + offset) % path_count;
+    const std::size_t path_index =
+        first_index + ((index - fan_out_index) / period * width + offset) % path_count;
     // A copy would wait in the queue that may be the cause.
     if (conditions.paths[path_index].is_independent || !primary.is_congested)
-      plan.copies.push_back({.path_index = path_index, .requests_feedback = true, .is_urgent = true, .is_small = true});
+      plan.copies.push_back({.path_index = path_index,
+                             .requests_feedback = true,
+                             .is_urgent = true,
+                             .is_small = true});
   }
 }
 
@@ -76,10 +89,10 @@ void plan_start(const FrameConditions& conditions, const Tuning& tuning, FramePl
       tuning.redundancy_mode == RedundancyMode::kRepeatPrevious) {
     return;
   }
-  if (!conditions.paths[1].has_spare_budget && index % static_cast<int>(KNOB(SP, 3)) != 0) return;
-  if (conditions.paths[1].is_congested && index % 3 != 0) return;
+  const PathSnapshot& standby = conditions.paths[1];
+  if (!standby.has_spare_budget && index % kSparseCopyPeriod != 0) return;
   // A standby on the same radios guards only against a failed relay or NAT, so one copy tests it.
-  if (!conditions.paths[1].is_independent && (index != 2 || conditions.paths[0].is_congested))
+  if (!standby.is_independent && (index != kSparseCopyPeriod || conditions.paths[0].is_congested))
     return;
   // The first standby may have failed during the silence too, so the others take turns with it.
   const std::size_t other_count = conditions.standby_count - 1;
@@ -107,7 +120,7 @@ std::optional<FrameCopy> plan_precaution(const FrameConditions& conditions, cons
   const bool is_unreliable = is_lossy || has_stalls;
   const bool is_small = conditions.has_fallback_payload && mode == RedundancyMode::kAdaptive;
   const std::int64_t max_gap_frames =
-      is_small ? static_cast<int>(KNOB(SMALLGAP, 2)) : tuning.max_gap_frames;
+      is_small ? std::min(tuning.max_gap_frames, kMaxSmallCopyGapFrames) : tuning.max_gap_frames;
   if (!is_unreliable &&
       predict_gap_frames(primary, standby, conditions.time_left) <= max_gap_frames) {
     return std::nullopt;
@@ -138,9 +151,11 @@ void plan_steady(const FrameConditions& conditions, const Tuning& tuning, FrameP
   }
   const bool has_other_radio = conditions.standby_count > 0 && conditions.paths[1].is_independent;
   std::uint32_t period = can_retransmit && has_other_radio && primary.has_spare_budget
-                                   ? kFastFeedbackPeriod
-                                   : get_slow_feedback_period(rtt);
-  if (!primary.has_spare_budget && conditions.standby_count > 0 && plan.copies.size() == 1 && KNOB(FB6, 1) > 0) period = kMaxFeedbackPeriod;
+                             ? kFastFeedbackPeriod
+                             : get_slow_feedback_period(rtt);
+  // If a lost feedback suspends the lease, a standby carries the frames meanwhile.
+  if (!primary.has_spare_budget && conditions.standby_count > 0 && plan.copies.size() == 1)
+    period = kMaxFeedbackPeriod;
   plan.copies.front().requests_feedback = conditions.frames_since_request + 1 >= period;
 }
 
@@ -164,7 +179,7 @@ FramePlan schedule_frame(const FrameConditions& conditions, const Tuning& tuning
 }
 
 bool can_pair_frames(const PathSnapshot& path, Duration time_left, Duration interval) {
-  return path.unloaded_delay + interval + (path.is_full ? KNOB_MS(PAIRF, 0) : KNOB_MS(PAIRM, 3)) <= time_left;
+  return path.unloaded_delay + interval + (path.is_full ? Duration{} : kPairingMargin) <= time_left;
 }
 
 }  // namespace roamlink

@@ -13,7 +13,9 @@ TEST(LinkBudgetTest, QueueLowersTheShareOncePerRoundTrip) {
   path.add_packets(1s);
   EXPECT_EQ(path.get_share(), kFullShare);
   path.add_packets(100ms, 4ms, 2ms);
-  EXPECT_NEAR(path.get_share(), 0.65, 0.01);
+  EXPECT_NEAR(path.get_share(), 0.78, 0.01);
+  EXPECT_LE(path.budget.get_spare_time(), path.now);
+  path.add_packets(400ms, 14ms, 2ms);
   EXPECT_TRUE(path.budget.limits_voice(path.now));
   EXPECT_GT(path.budget.get_spare_time(), path.now + 5s);
 }

@@ -90,6 +90,7 @@ TEST(VoiceSchedulerTest, RecoveryTriesEveryPathWithinTenFrames) {
 TEST(VoiceSchedulerTest, RecoveryAddsNoCopyToACongestedLink) {
   std::vector paths(4, make_path(60ms));
   paths[0].is_congested = true;
+  paths[0].has_spare_budget = false;
   for (std::uint32_t index = 0; index < 20; ++index) {
     EXPECT_EQ(plan_frame(paths, {.phase = VoicePhase::kRecovering, .phase_frame_count = index})
                   .copies.size(),
