@@ -1,4 +1,4 @@
-"""Audio gap against bytes for each redundancy mode, at the simulated peak."""
+"""Audio gap of talking streams against bytes for each redundancy mode, at the simulated peak."""
 
 import argparse
 from dataclasses import dataclass
@@ -12,13 +12,15 @@ from bench.sim.simulator_runs import run_simulator
 # A label, and the key of `[tuning]` that selects it.
 MODES = {
     "single path with rescue": "redundancy_mode=single_path",
-    "adaptive, every 5th (default)": "redundancy_mode=adaptive",
-    "adaptive, every 3rd": "max_gap_frames=2",
-    "adaptive, every 2nd": "max_gap_frames=1",
+    "adaptive (default)": "redundancy_mode=adaptive",
+    "full copies": "redundancy_mode=full_copies",
+    "sparse copies": "redundancy_mode=sparse_copies",
     "repeat previous": "redundancy_mode=repeat_previous",
     "always duplicate": "redundancy_mode=always_duplicate",
 }
-GAP_TARGET_MS = 100
+# Its frames have fallback payloads, without which `adaptive` equals `full_copies`.
+SCENARIO = "peak_elastic"
+GAP_TARGET_MS = 60
 BYTE_TARGET = 1.6
 
 
@@ -32,9 +34,9 @@ class Outcome:
 
 def measure_mode(setting: str, scale: str, run_count: str) -> Outcome:
     summary = run_simulator(
-        "peak_tower_failure", "--scale", scale, "--runs", run_count, "--set", f"tuning.{setting}"
+        SCENARIO, "--scale", scale, "--runs", run_count, "--set", f"tuning.{setting}"
     )
-    gaps = summary["audio_gap_ms"]
+    gaps = summary["audio_gap_talking_ms"]
     return Outcome(gaps["p99"], gaps["max"], summary["on_time_ratio"], summary["air_byte_ratio"])
 
 
@@ -46,7 +48,7 @@ def write_plot(outcomes: dict[str, Outcome], title: str, path: Path) -> None:
     axes.axhline(GAP_TARGET_MS, color="gray", linestyle="--", linewidth=1, label="targets")
     axes.axvline(BYTE_TARGET, color="gray", linestyle="--", linewidth=1)
     axes.set(title=title, xlabel="Bytes over one SRTP stream", yscale="log")
-    axes.set_ylabel("Audio gap, p99 (ms)")
+    axes.set_ylabel("Audio gap of talking streams, p99 (ms)")
     axes.yaxis.set_major_formatter(ScalarFormatter())
     axes.legend(loc="upper left")
     figure.savefig(path)
@@ -61,8 +63,8 @@ def main() -> None:
     parser.add_argument("--plot", type=Path, metavar="FILE", help="also write a PNG or SVG plot")
     arguments = parser.parse_args()
 
-    title = f"Simulated, peak_tower_failure --scale {arguments.scale} --runs {arguments.runs}"
-    print(f"{title}\n\n| Mode | Gap p99 / max (ms) | On time | Bytes |\n|---|---|---|---|")
+    title = f"Simulated, {SCENARIO} --scale {arguments.scale} --runs {arguments.runs}"
+    print(f"{title}\n\n| Mode | Talking gap p99 / max (ms) | On time | Bytes |\n|---|---|---|---|")
     outcomes = {}
     for label, setting in MODES.items():
         outcome = outcomes[label] = measure_mode(setting, arguments.scale, arguments.runs)
