@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `d6c43ce61aff978044fb2b5533b5e677080f2eb1`: the first version in which every part works together. Later speed work is
+The baseline is commit `d6c43ce61aff978044fb2b5533b5e677080f2eb1`: the first version in which every part works together. Later speed work is
 measured against it. Machine: 32 AMD EPYC vCPUs, Debian 12, shared with builds (load average 10 to 35).
 
 ## Lab: `make demo`
@@ -14,7 +14,7 @@ measured against it. Machine: 32 AMD EPYC vCPUs, Debian 12, shared with builds (
 | New call, from command to audio | 726 ms | 854 ms |
 | 20 MB file | identical, 23.7 s | identical, 39.7 s |
 
-Both runs are from commits a few minutes before the tag. The lab's delay includes both UDP bridges, so a
+Both runs are from commits a few minutes before that one. The lab's delay includes both UDP bridges, so a
 descheduled process counts as a late frame.
 
 ## Simulated: `roamlink-sim run scenarios/peak_tower_failure.toml --scale 0.05`

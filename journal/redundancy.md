@@ -20,7 +20,7 @@ Simulated, `peak_tower_failure --scale 0.2`, seed 1, no transfers, no gateways, 
 | `repeat_previous` | 40 / 3,500 | 3,800 | 0.880 | 1.61 / 1.85 |
 | `always_duplicate` | 800 / 4,440 | 4,740 | 0.569 | 1.62 / 2.09 |
 
-With the final overload policy, `single_path` falls behind the default: see [the current table and plot](../docs/performance.md#gap-against-bytes-simulated).
+With the final overload policy, `single_path` falls behind the default: see [the table of 894d7ba](figures-894d7ba.md#gap-against-bytes-simulated).
 
 ## Choice
 

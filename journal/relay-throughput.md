@@ -27,7 +27,7 @@ merge voice when packets have queued for tens of milliseconds, which is too late
 | Waiting to coalesce packets per destination | At the simulated peak (scale 0.05), waiting 0.5, 2 and 5 ms would save 3.4, 6.1 and 10.1% of the relays' datagrams other than files. A phone seldom hears two relayed talkers through one server. | No |
 | io_uring with multishot receive, provided buffers and deferred task work | 5.9 to 6.2 µs to send and receive a datagram, against 5.3 to 5.5 with `sendmmsg` and `recvmmsg` (a bare loop, medians of three runs). The cost is the UDP stack, not the system call. | No |
 | Collecting input for 0.4 ms under load | At 50,000 packets/s, thousands per CPU second rose from 144-158 to 170-190 with XDP, and from 82-93 to 83-99 with sockets, which is within the noise. It adds 0.1 to 0.2 ms at the median. | Yes |
-| AF_XDP sockets | About twice the socket path; see docs/performance.md | Behind `--relay-xdp` |
+| AF_XDP sockets | About twice the socket path; see figures-894d7ba.md | Behind `--relay-xdp` |
 | Forwarding inside an XDP program | Not built. It would repeat authentication and leases in BPF, bypass the fair queue, and need a BPF compiler in every build. | No |
 
 The kernel refused nothing. Only veth was available, which has no zero-copy mode.
