@@ -1,1 +1,2 @@
-roamlink_add_module(daemon roamlink::roamlink roamlink_audio roamlink_control roamlink_fleet)
+roamlink_add_module(daemon roamlink::roamlink roamlink_app_common roamlink_audio roamlink_control
+                    roamlink_fleet)

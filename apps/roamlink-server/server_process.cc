@@ -88,8 +88,9 @@ void log_status_until_termination(const std::function<ServerSnapshot()>& take_sn
                                   const ServerIdentity& identity,
                                   const TerminationSignal& termination) {
   // Every start is a recovery, also one that completes before the first poll.
-  ServerSnapshot previous{.registry = {.epoch = identity.pool_map->get_epoch(),
-                                       .unmerged_servers = {identity.server_id}}};
+  ServerSnapshot previous{};
+  previous.registry.epoch = identity.pool_map->get_epoch();
+  previous.registry.unmerged_servers = {identity.server_id};
   while (!termination.wait_for(kStatusPollInterval)) {
     ServerSnapshot current = take_snapshot();
     log_status_change(previous.registry, current.registry);
