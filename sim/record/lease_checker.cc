@@ -167,8 +167,10 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
   const RunTime send_time = datagram.origin.send_time;
   evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
   const RunTime takeover_time = get_takeover_time(world_, datagram, now);
-  // The answers travel for about as long as the fastest packet did.
-  const Duration rtt = evidence.last_transit_time + evidence.min_transit_time;
+  // The answers travel for about as long as the fastest packet did. Both terms are zero if no
+  // packet has arrived.
+  const Duration rtt =
+      evidence.last_transit_time + std::min(evidence.min_transit_time, evidence.last_transit_time);
   const bool may_wait_longer = datagram.origin.traffic_class == TrafficClass::kFile ||
                                world_.scenario.voice.deadline > kDefaultFrameDeadline;
   const Duration limit =
