@@ -48,6 +48,7 @@ bool CallRate::needs_pairing(float share) const { return get_single_frame_ratio(
 
 void CallRate::report_bitrate(const Context& context, float share) {
   const CallOptions& options = context.options;
+  is_elastic_ = options.min_bitrate < options.max_bitrate;
   const std::uint32_t bitrate = allocate_bitrate(share, options.min_bitrate, options.max_bitrate);
   if (reported_bitrate_ == 0) reported_bitrate_ = options.max_bitrate;
   if (bitrate == reported_bitrate_) return;

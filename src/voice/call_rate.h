@@ -26,6 +26,8 @@ class CallRate {
   [[nodiscard]] bool admit_frame(const Context& context, float share, TimePoint now);
   /// Returns whether the current talkspurt should send two frames per packet.
   [[nodiscard]] bool needs_pairing(float share) const;
+  /// Returns whether the application can lower its bitrate. Valid after the first frame.
+  [[nodiscard]] bool is_elastic() const { return is_elastic_; }
   /// Returns the frames that `report` adds to those that the peer had reported as on time.
   std::uint64_t handle_report(CallId call, const ReceptionReport& report, EventQueue& events);
 
@@ -41,6 +43,7 @@ class CallRate {
   float reported_on_time_ratio_ = 1;
   std::uint32_t reported_bitrate_ = 0;
   ReceptionReport reception_;
+  bool is_elastic_ = false;
 };
 
 }  // namespace roamlink

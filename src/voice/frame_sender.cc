@@ -10,8 +10,8 @@ constexpr std::size_t kMaxCopyCount = 5;
 constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSize);
 // For larger frames, the headers that a pair saves are not worth its delay.
 constexpr std::size_t kMaxPairedFrameSize = 200;
-// Shared frames pair even while the link has room, so they need more margin for its jitter.
-constexpr Duration kSharedPairMargin = 10ms;
+// A pair that the link does not depend on must leave this much of the deadline for short queues.
+constexpr Duration kOptionalPairMargin = 10ms;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
@@ -62,11 +62,15 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   }
   // A shared packet has an entry per listener, so all of them pair, and pair the same frames.
   const bool is_shared = call.member && call.member->prefers_fan_out && path.is_relayed();
+  const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
+  // A lower bitrate relieves the link without using up the deadline.
+  const bool is_optional =
+      is_shared || (call.rate.is_elastic() ? !snapshot.is_full : snapshot.has_spare_budget);
   return (is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
                     : call.rate.needs_pairing(path.get_share(now))) &&
-         can_pair_frames(FramePlanner::take_snapshot(path, path, now),
-                         get_time_left(frame, now) - (is_shared ? kSharedPairMargin : Duration{}),
-                         call.send_cadence.get_interval());
+         can_pair_frames(
+             snapshot, get_time_left(frame, now) - (is_optional ? kOptionalPairMargin : Duration{}),
+             call.send_cadence.get_interval());
 }
 
 void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {

@@ -152,11 +152,16 @@ TEST(GatewayTest, CallResumesAfterALongSilentOutageOfTheMesh) {
 
 TEST(GatewayTest, KeepsToItsRateLimit) {
   const auto measure_bits_per_s = [](int limit) {
-    const TestRun run(make_single_gateway_overrides(
+    const Overrides overrides = make_single_gateway_overrides(
         2,
         {fmt::format("gateway.rate_limit_bits_per_s={}", limit), "calls.pair.enabled=false",
          "gateway.forwards_files_over_cellular=true",
-         "transfers.a={from='dispatcher', to='phone', pairing='in_order', count=2, size_mb=50}"}));
+         "transfers.a={from='dispatcher', to='phone', pairing='in_order', count=2, size_mb=50}"});
+    // The gateway's own transfer ends early, so that only the limiter restricts its client's.
+    const TestRun run(overrides, 1, [](World world) {
+      world.transfers[0].size_bytes = 1000;
+      return world;
+    });
     const std::vector<ByteCountSample>& samples = run.record.transfers[1].acknowledged;
     const auto first = std::ranges::lower_bound(samples, RunTime{10s}, {}, &ByteCountSample::time);
     return 8 * static_cast<double>(samples.back().byte_count - first->byte_count) /
