@@ -241,7 +241,7 @@ Duration CallConditions::find_max_gateway_asymmetry() const {
 
 RunTime CallConditions::find_next_contact(RunTime time) const {
   for (const PathPeriod& period : history_.get_periods()) {
-    if (!period.paths.empty() && period.interval.end > time)
+    if (period.is_reachable && period.interval.end > time)
       return std::max(time, period.interval.start);
   }
   return time;

@@ -63,8 +63,7 @@ class CallConditions {
   [[nodiscard]] std::set<Index> list_ends_and_neighbors() const;
   /// A path through a crewmate's uplink is not among the true paths, but can have the lowest RTT.
   [[nodiscard]] Duration find_max_gateway_asymmetry() const;
-  /// Returns the first time from `time` on at which the phones have a path that meets the deadline.
-  /// On a slower one, a step can look exactly like a queue in the other direction.
+  /// Returns the first time from `time` on at which the phones can exchange packets.
   [[nodiscard]] RunTime find_next_contact(RunTime time) const;
 
   const AnalysisContext& context_;
