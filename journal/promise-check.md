@@ -61,3 +61,45 @@ of 1.5 s. Only the overlap counts now.
   pause, was real.
 - A 30 kB file seemed absent from the receiver's disk for 80 s. It had arrived during a scan that
   began 44 ms before its `send`, and the merge skipped that scan, the only one that listed it.
+
+## Results before rate control and relay routes
+
+Both columns are of commit c0025e3 (wire version 1), with real programs on emulated links. The virtual machines have 1 to 4 cores, and
+their speeds can differ by a factor of 2.
+
+| | 7 machines, `--seed 25 --duration 1800 --fault-interval 3` | One lab, `--duration 300`, seeds 900 to 909 |
+|---|---|---|
+| Faults | 603 of links; 185 kills, 97 with an old or empty disk; 82 pauses; 129 cut-offs and partitions; 39 power losses of a machine, 4 times of all servers | 1,225 of links; 283 kills, 153 with an old or empty disk; 124 pauses; 193 cut-offs and partitions |
+| P1 | No violation in 64 address takeovers | No violation in 84 |
+| P2, frames | None of 651,658 late, repeated or reordered; no new handshake. Clock error 2.4 ms. | None of 1,209,217; no new handshake |
+| P2, gaps | **1 over 300 ms** in 3,940 faults that left a stream a path: 980 ms, with two servers down | **3 over 300 ms** in 7,186: 320 and 480 ms with a server down, 360 ms after a NAT rebind |
+| P3 | No violation in 2,097 files, 3.6 GB | No violation in 1,901 files, 3.3 GB |
+| P4 | No violation in 46,127 answers; the slowest with a quorum took 417 ms | No violation in 24,980; 437 ms |
+| P5 | No violation in 194 outages, 11 of over 29 s; audio resumed within 1,000 ms | No violation in 306 outages, 17 of over 29 s; within 640 ms |
+
+On commit 89bbe10, which has later changes to the relay, the clock offset and gateways, lab seeds 910 to 919 gave **2 gaps over 300 ms** in 7,173
+faults: 340 and 440 ms, when a network and a server failed just after a pause of all servers. No other rule was violated, in 80
+takeovers, 1,193,437 frames, 1,821 files, 23,111 answers and 363 outages.
+
+Those runs judged only the longest gap. By impaired span, commit 894d7ba misses P2 often, because it skips frames: lab seeds 920 and 921
+(`--duration 240`, on a busy machine) gave **101 violations of `p2.gap` and 199 of `p2.needless_loss`**, with 2 and 28 more `stalled`.
+
+With `fsync` disabled through `libeatmydata`, a run with power losses violates `p3.on_disk`, `p3.content`,
+`p3.exactly_once`, `p3.resume`, `p3.data_lost` and `p4.refusal_is_not_not_found`.
+
+## Results with rate control and relay routes
+
+One lab per seed, on a machine of 32 cores that ran other work. No finding was `stalled`, and no rule but those named was violated.
+
+| Commit | Seeds and duration | Load average | Faults that left a stream a path | Longest impaired span | `p2.needless_loss` |
+|---|---|---|---|---|---|
+| 5a571f8 | 930, 300 s | 42 to 85 | 639 | 220 ms | 5 |
+| 5fd68ba | 931 and 932, 360 s | 4 to 30 | 1,914 | 300 ms | 2 |
+
+| Seed and time | Loss | Evidence |
+|---|---|---|
+| 930 at 63.0 and 64.8 s | The first frame of a pair, on LTE | The preceding delay rose from 73 to 86 ms, and programs waited 16 to 23 ms for a CPU. Probably the machine, with pairing's smaller slack. |
+| 930 at 121.5 s | Three frames in each of two streams to one phone, 0.5 s after its Wi-Fi returned | It waited 21 ms for a CPU, and both streams moved to Wi-Fi just then. Undecided. |
+| 930 at 82.5 s | One frame, 30 ms after the call connected | No wait above 6 ms. The product. |
+| 931 at 215.0 s | The first frame of a talkspurt, 3.4 s after all servers were cut off | No wait. The next four frames arrived together. The product. |
+| 931 at 327.0 s | Two frames of a new call, 0.55 s after Wi-Fi failed silently, and 0.9 s after the other phone's LTE returned | No wait above 2 ms. The product. |
