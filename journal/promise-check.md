@@ -89,12 +89,13 @@ With `fsync` disabled through `libeatmydata`, a run with power losses violates `
 
 ## Results with rate control and relay routes
 
-One lab per seed, on a machine of 32 cores that ran other work. No finding was `stalled`, and no rule but those named was violated.
+One lab per seed, on a machine of 32 cores that ran other work. No other rule was violated.
 
 | Commit | Seeds and duration | Load average | Faults that left a stream a path | Longest impaired span | `p2.needless_loss` |
 |---|---|---|---|---|---|
 | 5a571f8 | 930, 300 s | 42 to 85 | 639 | 220 ms | 5 |
 | 5fd68ba | 931 and 932, 360 s | 4 to 30 | 1,914 | 300 ms | 2 |
+| 689034c | The same, after a change to pairing | 17 to 50 | 1,908 | 260 ms | 1, and 1 `stalled` |
 
 | Seed and time | Loss | Evidence |
 |---|---|---|
@@ -103,3 +104,7 @@ One lab per seed, on a machine of 32 cores that ran other work. No finding was `
 | 930 at 82.5 s | One frame, 30 ms after the call connected | No wait above 6 ms. The product. |
 | 931 at 215.0 s | The first frame of a talkspurt, 3.4 s after all servers were cut off | No wait. The next four frames arrived together. The product. |
 | 931 at 327.0 s | Two frames of a new call, 0.55 s after Wi-Fi failed silently, and 0.9 s after the other phone's LTE returned | No wait above 2 ms. The product. |
+| 931 at 200.2 s, on 689034c | One frame, `stalled` | The receiver waited 72 ms for a CPU. The machine. |
+| 932 at 31.3 s, on 689034c | Three frames, 3.2 s after the receiver's Wi-Fi uplink failed | The delay then changed from 16 to 31 ms, so the sender changed its path. Waits of 15 ms do not explain it. Probably the product. |
+
+The two findings of seed 931 on 5fd68ba did not recur on 689034c. That does not show that their causes are fixed.
