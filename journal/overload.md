@@ -1,5 +1,7 @@
 # Keeping the fallback links out of overload
 
+This is the policy of commit 894d7ba. [link-budget.md](link-budget.md) replaced it.
+
 ## The problem
 
 The baseline worked for one crew and collapsed at the peak: gap p99 6,700 ms, on-time 0.59. The per-link load table

@@ -1,5 +1,7 @@
 # How much to duplicate
 
+These are the modes of commit 894d7ba, whose `adaptive` is now `sparse_copies`. [link-budget.md](link-budget.md) has the current ones.
+
 ## The problem
 
 With 55 ms each way, the sender learns of a failure 120 ms after the first lost frame and can rescue only the last 40 ms. Paths

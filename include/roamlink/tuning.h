@@ -5,7 +5,7 @@
 namespace roamlink {
 
 /// How frames are sent while the active path works. Every mode rescues frames after a failure.
-/// journal/redundancy.md has the gap and the bytes of each.
+/// journal/link-budget.md has the gap and the bytes of each.
 enum class RedundancyMode : std::uint8_t {
   /// Copies frames to a standby that has spare budget, where a failure would otherwise cost more
   /// than the gap target. A copy carries the frame's fallback payload if it has one.
@@ -18,9 +18,11 @@ enum class RedundancyMode : std::uint8_t {
   /// Repeats the previous frame in each packet. Repairs single losses but not a path failure; for
   /// one lossy link with spare capacity.
   kRepeatPrevious,
-  /// As kAdaptive, but ignores fallback payloads.
+  /// As kAdaptive, but ignores fallback payloads. Costs more bytes; for applications that need the
+  /// full quality in every copy.
   kFullCopies,
-  /// As kFullCopies, but copies one frame in `max_gap_frames` + 1.
+  /// As kFullCopies, but copies one frame in `max_gap_frames` + 1. Saves bytes, but a failure
+  /// leaves chopped speech; for metered standby links.
   kSparseCopies,
 };
 
@@ -38,7 +40,7 @@ struct Tuning {
   /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
   std::uint32_t max_gap_frames = 4;
   /// Sends two frames per packet where the deadline allows, while links are congested or have just
-  /// changed. Turn off only to measure its gain; see journal/overload.md.
+  /// changed. Turn off only to measure its gain; see journal/link-budget.md.
   bool pairs_frames = true;
   /// Refuses whole talkspurts when a link cannot carry all at their minimum bitrate. Turn off only
   /// to measure its gain; see journal/link-budget.md.
