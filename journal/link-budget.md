@@ -43,7 +43,24 @@ factor 5, against 76 at factor 8.
 
 ### Each mechanism switched off
 
-ABLATION-TABLE
+`peak_elastic --scale 0.1 --seed 9001 --runs 3`, final build.
+
+| Setting | Gap mean / p99 | Starting gap p99 | Span p99 | On time | Frame size | Bytes in the fault / before it |
+|---|---|---|---|---|---|---|
+| Default | 30 / 140 | 60 | 420 | 0.9847 | 45 | 1.33 / 1.36 |
+| No transfers | 22 / 120 | 40 | 240 | 0.9870 | 53 | 1.35 / 1.42 |
+| `starts_low=false` | 62 / 480 | 260 | 760 | 0.9731 | 60 | 1.33 / 1.36 |
+| `pairs_frames=false` | 30 / 160 | 60 | 280 | 0.9859 | 46 | 1.41 / 1.41 |
+| `redundancy_mode=single_path` | 60 / 160 | 160 | 500 | 0.9825 | 46 | 1.26 / 1.21 |
+| `redundancy_mode=sparse_copies` | 51 / 180 | 60 | 460 | 0.9836 | 46 | 1.29 / 1.27 |
+| `redundancy_mode=full_copies` | 40 / 180 | 40 | 380 | 0.9845 | 46 | 1.35 / 1.40 |
+| `redundancy_mode=repeat_previous` | 65 / 180 | 180 | 660 | 0.9831 | 42 | 1.72 / 1.73 |
+| `redundancy_mode=always_duplicate` | 705 / 5,480 | 3,260 | 6,460 | 0.7996 | 29 | 2.00 / 2.16 |
+
+The low start gains most. Copies halve the mean gap and shorten the starting gap, but the p99 comes from queues, and they leave it unchanged.
+Pairing does not help elastic calls here: without it they are slightly more often on time, for 6% more bytes. It stays for fixed frames and
+thin links, and should become the last step for elastic calls, not the first. In `peak_overload`, `refuses_talkspurts=false` changes nothing
+(0.370 on time either way), because control traffic has filled the links.
 
 ### Failed
 
@@ -55,6 +72,10 @@ ABLATION-TABLE
 | A token bucket for all recovery traffic | Reattachment p99 from 387 to 705 ms, and no better gap. |
 | Voice waits out short queues, in the hope that files yield first | Worse at load 1.2. |
 | Refusals by the local link's budget; a restart at the paired share instead of the minimum | No gain. |
+| Limit control packets whenever a queue limits voice | Reference: on time from 0.9634 to 0.9657, gap p99 from 980 to 740. Not kept yet, because one `peak_small_cells` run then violated P5. |
+| Count an answer as late from 12 ms instead of 30 | Reference 0.9677 on time, but `peak_elastic` fell to 0.9827 with smaller frames. |
+| Both of these, less upkeep, and pairs without any margin for jitter | Reference gap p99 of 260 ms, but only by making every second frame of the slowest paths late: span p99 2,980 ms, and three times the P2 violations. |
+| Refusing after 250 ms or after 2 s; no start copies; shorter recoveries; less feedback | No change of the reference beyond its noise. |
 | Headroom for every file sender | `peak_elastic` 0.985 on time, but files alone missed their utilization target. |
 | A steeper additive increase, so that a small file sender catches up with a large one | The slope that was tried lowered the utilization of thin links from above 0.85 to 0.76, and the small sender still got under 1 Mbit/s. |
 
@@ -65,7 +86,8 @@ fault: a queue longer than a reply timeout makes every path look dead. The pacer
 registrations, and `peak_half_capacity` still collapses from them. Its steady state is 0.99 on time.
 
 I expected the reference to improve too. It got worse than 894d7ba: fixed frames can only pair, so a full link keeps a queue until
-talkspurts are refused, where 894d7ba skipped frames at once. Without new calls, its gap p99 is 160 ms, so their load is the next
+talkspurts are refused, where 894d7ba skipped frames at once. The queue settles where the slowest paths are shut out, so those streams
+bear the whole loss. In one such region, voice took 75% of the link, checks 20% and feedback 11%. Without new calls, its gap p99 is 160 ms, so their load is the next
 thing to budget.
 
 ## Left

@@ -53,6 +53,19 @@ class FileRateControllerTest : public testing::Test {
   FileRateController controller_{kRtt, {}};
 };
 
+TEST_F(FileRateControllerTest, KeepsGrowingThroughAQueueWithinTheExtraDelay) {
+  const auto measure_growth = [this](Duration extra_queue_delay) {
+    estimate_ = {};
+    controller_ = FileRateController(kRtt, extra_queue_delay);
+    add_packets(1s);
+    const double rate = get_rate();
+    for (Duration delay = 1ms; delay <= 30ms; delay += 1ms) add_packet(delay);
+    return get_rate() / rate;
+  };
+  EXPECT_LT(measure_growth({}), 1);
+  EXPECT_GT(measure_growth(50ms), 1);
+}
+
 TEST_F(FileRateControllerTest, StartsAtTheRateOfOneCallAndReachesTenMegabitsWithinThreeSeconds) {
   EXPECT_LE(get_rate(), 12'500);
   add_packets(3s);
