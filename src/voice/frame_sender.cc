@@ -62,15 +62,16 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   }
   // A shared packet has an entry per listener, so all of them pair, and pair the same frames.
   const bool is_shared = call.member && call.member->prefers_fan_out && path.is_relayed();
+  const bool needs_pairing = is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
+                                       : call.rate.needs_pairing(path.get_share(now));
+  if (!needs_pairing) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
   // A lower bitrate relieves the link without using up the deadline.
   const bool is_optional =
       is_shared || (call.rate.is_elastic() ? !snapshot.is_full : snapshot.has_spare_budget);
-  return (is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
-                    : call.rate.needs_pairing(path.get_share(now))) &&
-         can_pair_frames(
-             snapshot, get_time_left(frame, now) - (is_optional ? kOptionalPairMargin : Duration{}),
-             call.send_cadence.get_interval());
+  const Duration margin = is_optional ? kOptionalPairMargin : Duration{};
+  return can_pair_frames(snapshot, get_time_left(frame, now) - margin,
+                         call.send_cadence.get_interval());
 }
 
 void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {
