@@ -10,7 +10,7 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-constexpr VersionRange kLaterVersions{3, 4};
+constexpr VersionRange kLaterVersions{7, 8};
 
 /// The test answers for bob, as a later release would.
 class WireVersionTest : public testing::Test {
@@ -35,7 +35,7 @@ class WireVersionTest : public testing::Test {
 
   void expect_mismatch() {
     EXPECT_THAT(std::string(alice_.core->get_peer_version_error()),
-                AllOf(HasSubstr("device 'bob'"), HasSubstr("versions 3 to 4")));
+                AllOf(HasSubstr("device 'bob'"), HasSubstr("versions 7 to 8")));
   }
 
   SeededRandom random_{3};
