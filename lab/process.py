@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,6 +21,7 @@ Value = TypeVar("Value")
 DEFAULT_TIMEOUT_S = 20.0
 """Long enough for a machine with two busy cores."""
 POLL_INTERVAL_S = 0.01
+FILE_POLL_INTERVAL_S = 0.005
 MAX_ERROR_OUTPUT_LENGTH = 2000
 
 
@@ -43,19 +44,30 @@ class Process:
     `stdout_path` and `stderr_path`.
     """
 
-    def __init__(self, wrapper: Sequence[str], arguments: Sequence[str], log_stem: Path) -> None:
-        """Run `arguments` as the only child of the command `wrapper`."""
+    def __init__(
+        self,
+        wrapper: Sequence[str],
+        arguments: Sequence[str],
+        log_stem: Path,
+        *,
+        is_stdout_file: bool = False,
+    ) -> None:
+        """Run `arguments` as the only child of the command `wrapper`.
+
+        With `is_stdout_file`, the program itself writes `stdout_path`, which so has every line even
+        if this process is killed. Its events are read up to `FILE_POLL_INTERVAL_S` later.
+        """
         self.command_line = shlex.join(arguments)
         self.stdout_path = Path(f"{log_stem}.out")
         self.stderr_path = Path(f"{log_stem}.err")
         self.events: list[Event] = []
         self._event_lock = threading.Lock()
         self._handle_event: Callable[[Event], None] = self.events.append
-        with self.stderr_path.open("wb") as stderr:
+        with self.stdout_path.open("wb") as stdout, self.stderr_path.open("wb") as stderr:
             self._wrapper = subprocess.Popen(
                 [*wrapper, *arguments],
                 stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
+                stdout=stdout if is_stdout_file else subprocess.PIPE,
                 stderr=stderr,
                 # Keeps Ctrl-C away. If the lab is killed while the program is paused, the kernel
                 # sends SIGHUP and SIGCONT to the orphaned group, which ends the wrapper.
@@ -156,13 +168,26 @@ class Process:
             self._wrapper.stdin.close()
 
     def _read_events(self) -> None:
+        for line in self._read_pipe() if self._wrapper.stdout else self._follow_file():
+            if line.startswith(b"{"):
+                with contextlib.suppress(ValueError), self._event_lock:
+                    self._handle_event({**json.loads(line), "lab_time": time.monotonic()})
+
+    def _read_pipe(self) -> Iterator[bytes]:
         assert self._wrapper.stdout is not None
         with self._wrapper.stdout as stdout, self.stdout_path.open("wb", buffering=0) as log:
             for line in stdout:
                 log.write(line)
-                if line.startswith(b"{"):
-                    with contextlib.suppress(ValueError), self._event_lock:
-                        self._handle_event({**json.loads(line), "lab_time": time.monotonic()})
+                yield line
+
+    def _follow_file(self) -> Iterator[bytes]:
+        partial_line, was_running = b"", True
+        with self.stdout_path.open("rb", buffering=0) as file:
+            while was_running:
+                time.sleep(FILE_POLL_INTERVAL_S)
+                was_running = self.is_running
+                *lines, partial_line = (partial_line + file.readall()).split(b"\n")
+                yield from lines
 
     def _describe(self) -> str:
         stderr = self.stderr_path.read_text(errors="replace")[-MAX_ERROR_OUTPUT_LENGTH:]

@@ -120,6 +120,8 @@ class Sandbox:
     def __init__(self, output_directory: Path, seed: int) -> None:
         self.output_directory = output_directory
         self.processes: list[Process] = []
+        self.file_output_commands: set[str] = set()
+        """The subcommands, such as "up", whose `Process` has `is_stdout_file`."""
         self._lock = threading.Lock()
         self._port_numbers = itertools.count()
         self._process_numbers = itertools.count()
@@ -205,6 +207,7 @@ class Sandbox:
             [*self._enter_user, *shift_clock, *self._enter_others, *enter_node],
             arguments,
             self._log_directory / log_name,
+            is_stdout_file=not self.file_output_commands.isdisjoint(arguments[1:2]),
         )
         self.processes.append(process)
         return process

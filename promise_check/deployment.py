@@ -38,7 +38,9 @@ class Command:
         self.process = process
         self.event_names: set[str] = set()
         self._journal = journal
-        self._id = journal.write_start_record("command", **fields)
+        self._id = journal.write_start_record(
+            "command", stdout_path=journal.get_relative_path(process.stdout_path), **fields
+        )
         process.forward_events(self._record_event)
 
     def record_exit(self) -> None:
@@ -62,6 +64,7 @@ class Deployment:
 
     def __init__(self, lab: Lab, plan: Plan, machine: Machine, journal: Journal) -> None:
         self.lab = lab
+        lab.sandbox.file_output_commands = {"up", "send"}  # For `recover_deliveries`.
         self.plan = plan
         self.machine = machine
         self.journal = journal

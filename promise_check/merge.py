@@ -77,6 +77,7 @@ class _Merger:
         self._frames: dict[tuple[str, int, str], list[FrameRecord]] = defaultdict(list)
         self._disk_scans: dict[str, list[Record]] = defaultdict(list)
         self._delivered_files: list[Record] = []
+        self._runs_by_stdout_path: dict[str, CommandRun] = {}
         # Of the current machine. The ids are those of its current recording.
         self._runs: dict[int, CommandRun] = {}
         self._faults: dict[int, Fault] = {}
@@ -138,6 +139,9 @@ class _Merger:
                 self._add_command(record)
             case "event":
                 self._runs[record["id"]].events.append(record["event"] | {"lab_time": time})
+            case "recovered_event":
+                run = self._runs_by_stdout_path[record["stdout_path"]]
+                run.events.append(record["event"] | {"lab_time": time})
             case "exit":
                 run = self._runs[record["id"]]
                 run.end_time, run.exit_status = time, record["status"]
@@ -185,7 +189,7 @@ class _Merger:
 
     def _add_command(self, record: Record) -> None:
         run = CommandRun(record["device"], record.get("peer", ""), record["time"])
-        self._runs[record["id"]] = run
+        self._runs[record["id"]] = self._runs_by_stdout_path[record["stdout_path"]] = run
         match record["name"]:
             case "daemon":
                 self._history.daemon_runs.append(run)

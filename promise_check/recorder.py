@@ -20,6 +20,7 @@ from promise_check.journal import (
     find_recordings,
     get_recording_directory,
     read_journal,
+    recover_deliveries,
 )
 from promise_check.plan import Plan
 from promise_check.schedule import create_schedule
@@ -44,11 +45,14 @@ def record_machine(
         record
         for recording in recordings
         for record in read_journal(recording)
-        if record["type"] in ("takeover", "transfer", "event")
+        if record["type"] in ("takeover", "transfer", "event", "recovered_event")
     ]
     directory = get_recording_directory(output_directory, machine.index, len(recordings))
     journal = Journal(directory)
     journal.write_record("started", plan=asdict(plan))
+    for record in recover_deliveries(recordings):
+        journal.write_record("recovered_event", **record)
+        earlier_records.append({"type": "recovered_event", **record})
     lost_addresses = {each["address"] for each in earlier_records if each["type"] == "takeover"}
     addresses = plan.get_public_subnet(machine.index).hosts()
     machine.disk_directory.mkdir(parents=True, exist_ok=True)

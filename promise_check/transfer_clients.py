@@ -106,6 +106,6 @@ class TransferClients:
 
 
 def _find_completed_names(records: list[Record]) -> set[str]:
-    events = [record["event"] for record in records if record["type"] == "event"]
+    events = [record["event"] for record in records if "event" in record]
     # Only the events of `send` have a name.
     return {each.get("name", "") for each in events if each.get("event") == "transfer_completed"}

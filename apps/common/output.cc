@@ -1,14 +1,28 @@
 #include "common/output.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdio>
+#include <mutex>
 
 namespace roamlink {
 namespace {
+
+struct OutputState {
+  std::mutex mutex;
+  OutputStatus status;
+  bool has_partial_line = false;
+};
+
+OutputState& get_output_state() {
+  static OutputState state;
+  return state;
+}
 
 /// Returns the size of the printable UTF-8 character at the start of `text`, or 0 if there is none.
 std::size_t get_printable_size(std::string_view text) {
@@ -56,10 +70,32 @@ std::string format_json(const Json& value) {
 }
 
 void print_line(std::string_view text) {
-  const std::string line = fmt::format("{}\n", text);
-  // A closed stdout must not end a call or a transfer, so write errors are ignored.
-  (void)std::fwrite(line.data(), 1, line.size(), stdout);
+  OutputState& state = get_output_state();
+  const std::scoped_lock lock(state.mutex);
   (void)std::fflush(stdout);
+  const std::string line = fmt::format("{}{}\n", state.has_partial_line ? "\n" : "", text);
+  for (std::string_view unwritten = line; !unwritten.empty();) {
+    const ssize_t size = write(STDOUT_FILENO, unwritten.data(), unwritten.size());
+    if (size > 0) {
+      const auto written_size = static_cast<std::size_t>(size);
+      state.status.written_size += written_size;
+      state.has_partial_line = unwritten[written_size - 1] != '\n';
+      unwritten.remove_prefix(written_size);
+    } else if (errno == EAGAIN || errno == EINTR) {
+      pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+      poll(&request, 1, -1);
+    } else {
+      state.status.error_number = errno;
+      ++state.status.failed_line_count;
+      return;
+    }
+  }
+}
+
+OutputStatus get_output_status() {
+  OutputState& state = get_output_state();
+  const std::scoped_lock lock(state.mutex);
+  return state.status;
 }
 
 void print_record(bool is_json, const Json& object, std::string_view text) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cerrno>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -14,8 +16,21 @@ namespace roamlink {
 /// Returns `value` on one line. Invalid UTF-8 becomes U+FFFD.
 [[nodiscard]] std::string format_json(const Json& value);
 
-/// Writes `text` and a newline to stdout and flushes. Does not escape. Thread-safe.
+/// The result of all calls of `print_line`.
+struct OutputStatus {
+  std::uint64_t written_size = 0;
+  std::uint64_t failed_line_count = 0;
+  int error_number = 0;  ///< Of the last line that failed.
+
+  /// Returns true if a line failed for another cause than a reader that closed its pipe.
+  [[nodiscard]] bool has_write_error() const { return error_number != 0 && error_number != EPIPE; }
+};
+
+/// Writes `text` and a newline to stdout, unbuffered. Does not escape. Thread-safe. A failure must
+/// not end a call or a transfer, so only `get_output_status` reports it.
 void print_line(std::string_view text);
+
+[[nodiscard]] OutputStatus get_output_status();
 
 /// Prints `object` if `is_json`, else the escaped `text`, as one line.
 void print_record(bool is_json, const Json& object, std::string_view text);

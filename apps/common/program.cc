@@ -6,7 +6,9 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <span>
 #include <stdexcept>
+#include <system_error>
 #include <utility>
 
 #include "common/command_reference.h"
@@ -50,6 +52,37 @@ void require_subcommands(CLI::App& command) {  // NOLINT(misc-no-recursion): dep
   for (CLI::App* subcommand : command.get_subcommands({})) {
     command.require_subcommand(1);
     require_subcommands(*subcommand);
+  }
+}
+
+/// CLI11 reads "[a,b]" as a list, "++" as the end of a subcommand, and "--name=" as an option whose
+/// value is the next argument. It takes such an argument literally once this mark is appended,
+/// which no real argument can contain.
+constexpr char kLiteralMark = '\0';
+
+/// Returns the arguments after the program's name, in the reverse order that CLI11 expects.
+std::vector<std::string> mark_literal_arguments(std::span<char*> arguments) {
+  std::vector<std::string> marked;
+  for (; arguments.size() > 1; arguments = arguments.first(arguments.size() - 1)) {
+    std::string& text = marked.emplace_back(arguments.back());
+    if (text.ends_with(']') || text == "++" || (text.starts_with("--") && text.ends_with('='))) {
+      text += kLiteralMark;
+    }
+  }
+  return marked;
+}
+
+std::string remove_literal_mark(std::string text) {
+  std::erase(text, kLiteralMark);
+  return text;
+}
+
+void restore_literal_values(CLI::App& command) {  // NOLINT(misc-no-recursion): depth of the tree.
+  for (CLI::Option* option : command.get_options()) {
+    option->transform(remove_literal_mark);
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    restore_literal_values(*subcommand);
   }
 }
 
@@ -107,7 +140,13 @@ int run_program(const CommandHelp& help, int argument_count, char** arguments,
     add_generate_option(app);
     configure(app);
     require_subcommands(app);
-    app.parse(argument_count, arguments);
+    restore_literal_values(app);
+    app.parse(
+        mark_literal_arguments(std::span(arguments, static_cast<std::size_t>(argument_count))));
+    if (const OutputStatus output = get_output_status(); output.has_write_error()) {
+      throw std::system_error(output.error_number, std::generic_category(),
+                              "cannot write to stdout");
+    }
     return 0;
   } catch (const CLI::Success& success) {
     return app.exit(success);
@@ -115,9 +154,10 @@ int run_program(const CommandHelp& help, int argument_count, char** arguments,
     // CLI11 reports a missing argument first, but a misspelled one is the likelier cause.
     const std::vector<std::string> unknown_arguments = app.remaining(/*recurse=*/true);
     const bool has_unknown_argument = app.remaining_size(/*recurse=*/true) > 0;
-    return report_usage_error(app, has_unknown_argument
-                                       ? fmt::format("unknown argument '{}'", unknown_arguments[0])
-                                       : error.what());
+    return report_usage_error(
+        app, has_unknown_argument
+                 ? fmt::format("unknown argument '{}'", remove_literal_mark(unknown_arguments[0]))
+                 : error.what());
   } catch (const std::exception& error) {
     print_error(help.name, error.what());
     return kExitFailure;

@@ -148,13 +148,13 @@ void add_call_command(CLI::App& app) {
       .add_option("--deadline", options->deadline_ms,
                   "Drop frames that would take longer than this (default: 110)")
       ->type_name("MILLISECONDS")
-      ->check(make_range_validator(kMinFrameDeadline / milliseconds(1),
-                                   kMaxFrameDeadline / milliseconds(1)));
+      ->transform(make_range_validator(kMinFrameDeadline / milliseconds(1),
+                                       kMaxFrameDeadline / milliseconds(1)));
   command
       .add_option("--duration", options->duration_seconds,
                   "Hang up this long after connecting (default: when --input ends, or never)")
       ->type_name("SECONDS")
-      ->check(make_range_validator(0.001, kMaxCallDuration.count()));
+      ->transform(make_range_validator(0.001, kMaxCallDuration.count()));
   command
       .add_option("--priority", options->priority,
                   "On a full link, speech of lower priority is refused first (default: normal)")
@@ -163,7 +163,7 @@ void add_call_command(CLI::App& app) {
   const auto add_bitrate_option = [&](const char* name, auto& value, const char* description) {
     command.add_option(name, value, description)
         ->type_name("KBIT_S")
-        ->check(make_range_validator(kMinKilobitsPerSecond, kMaxKilobitsPerSecond))
+        ->transform(make_range_validator(kMinKilobitsPerSecond, kMaxKilobitsPerSecond))
         ->excludes("--udp-bridge");
   };
   add_bitrate_option("--min-bitrate", options->min_kbit_s,

@@ -1,5 +1,6 @@
 #include "device_options.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -109,13 +110,20 @@ void add_endpoint_options(CLI::App& command, DeviceOptions& device) {
           .add_option("--gateway-rate", gateway.rate_limit_bits_per_s,
                       "Forward at most this much for nearby phones (default: 4000000)")
           ->type_name("BITS_PER_S")
-          ->check(make_range_validator(kMinGatewayRate, kMaxGatewayRate)),
+          ->transform(make_range_validator(kMinGatewayRate, kMaxGatewayRate)),
       command.add_option("--port", network.port, "The UDP port of every link (default: any)")
           ->type_name("PORT")
-          ->check(make_range_validator(0, UINT16_MAX))};
+          ->transform(make_range_validator(0, UINT16_MAX))};
   for (CLI::Option* option : endpoint_options) {
     option->group("Endpoint options (ignored if an Endpoint is already running)");
     option->each([&device](const std::string& /*value*/) { device.has_endpoint_options = true; });
+  }
+}
+
+/// CLI11 would read an integer with a leading zero as octal.
+void remove_leading_zeros(std::string& text) {
+  while (text.starts_with('0') && absl::ascii_isdigit(static_cast<unsigned char>(text[1]))) {
+    text.erase(0, 1);
   }
 }
 
@@ -191,8 +199,21 @@ CLI::Validator make_absolute_path_transformer() {
           ""};
 }
 
+CLI::Validator make_size_transformer() {
+  return {[](std::string& text) {
+            if (text.empty() || !absl::ascii_isdigit(static_cast<unsigned char>(text.front()))) {
+              return fmt::format("'{}' is not a size such as 500MB", text);
+            }
+            remove_leading_zeros(text);
+            CLI::Validator convert_unit = CLI::AsSizeValue(/*kb_is_1000=*/true);
+            return convert_unit(text);
+          },
+          ""};
+}
+
 CLI::Validator make_range_validator(double min_value, double max_value) {
-  return {[=](const std::string& text) {
+  return {[=](std::string& text) {
+            remove_leading_zeros(text);
             double value = 0;
             const bool is_valid =
                 absl::SimpleAtod(text, &value) && value >= min_value && value <= max_value;

@@ -25,7 +25,10 @@ void select_default_audio_devices(MediaOptions& options);
 [[nodiscard]] CLI::Validator make_peer_validator();
 /// Makes a path absolute, because the Endpoint's process has another working directory.
 [[nodiscard]] CLI::Validator make_absolute_path_transformer();
-/// Accepts a number from `min_value` to `max_value`. Unlike CLI::Range, it rejects NaN.
+/// Converts a size such as 500MB to bytes.
+[[nodiscard]] CLI::Validator make_size_transformer();
+/// Accepts a decimal number from `min_value` to `max_value`. Unlike CLI::Range, it rejects NaN. As
+/// a transformer, it also removes leading zeros.
 [[nodiscard]] CLI::Validator make_range_validator(double min_value, double max_value);
 
 [[nodiscard]] inline Duration convert_seconds(double seconds) {

@@ -232,7 +232,7 @@ void add_send_command(CLI::App& app) {
       .add_option("--timeout", options->timeout_seconds,
                   "Exit after this time without progress (default: wait for the peer)")
       ->type_name("SECONDS")
-      ->check(make_range_validator(0.001, kMaxTimeoutSeconds));
+      ->transform(make_range_validator(0.001, kMaxTimeoutSeconds));
   set_action(command, [options] { return run_send(*options); });
 }
 

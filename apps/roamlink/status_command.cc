@@ -82,7 +82,7 @@ Result<void> print_statuses(DeviceSession& session, const StatusOptions& options
                    ? format_json(*status)
                    : fmt::format("{}{}", clears_screen ? kClearScreen : "",
                                  format_status(*status, session.owns_endpoint())));
-    if (!interval || std::ferror(stdout) != 0) {
+    if (!interval || get_output_status().failed_line_count > 0) {
       return {};
     }
     const Result<Json> event = session.receive_event(interval);
@@ -111,7 +111,7 @@ void add_status_command(CLI::App& app) {
   command.add_flag("--watch", options->is_watching, "Repeat until interrupted");
   command.add_option("--interval", options->interval_seconds, "The period of --watch (default: 1)")
       ->type_name("SECONDS")
-      ->check(make_range_validator(kMinIntervalSeconds, kMaxIntervalSeconds))
+      ->transform(make_range_validator(kMinIntervalSeconds, kMaxIntervalSeconds))
       ->needs("--watch");
   set_action(command, [options] { return run_status(*options); });
 }

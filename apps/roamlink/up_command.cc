@@ -1,5 +1,7 @@
 #include "command.h"
 #include "device_session.h"
+#include "name_patterns.h"
+#include "receipt_confirmer.h"
 
 namespace roamlink {
 namespace {
@@ -11,6 +13,30 @@ struct UpOptions {
   DeviceOptions device;
   bool is_live = false;
 };
+
+Result<void> print_device_events(DeviceSession& session, bool is_json) {
+  ReceiptConfirmer confirmer(session);
+  while (true) {
+    const Result<Json> event = session.receive_event(confirmer.get_timeout());
+    if (!event) {
+      return tl::unexpected(event.error());
+    }
+    const std::string name = get_event_name(*event);
+    if (name == "interrupted") {
+      confirmer.confirm_printed_receipts();
+      // The reply shows that the confirmations have run.
+      return session.execute_request({{"command", "ping"}}).map([](const Json& /*reply*/) {});
+    }
+    if (name == "file_received" || name == "directory_received") {
+      confirmer.print_receipt(is_json, *event);
+    } else if (name != "timeout") {
+      print_event(is_json, *event);
+    }
+    if (confirmer.get_timeout() == Duration::zero()) {
+      confirmer.confirm_printed_receipts();
+    }
+  }
+}
 
 Result<void> run_up(UpOptions options) {
   DaemonOptions& daemon = options.device.daemon;
@@ -30,20 +56,7 @@ Result<void> run_up(UpOptions options) {
   if (!options.device.is_json && !uses_audio(daemon) && daemon.answer_media.udp_bridge.empty()) {
     print_line("Answered calls are silent; --live connects the microphone and the speaker");
   }
-  while (true) {
-    const Result<Json> event = (*session)->receive_event();
-    if (!event) {
-      return tl::unexpected(event.error());
-    }
-    const std::string name = get_event_name(*event);
-    if (name == "interrupted") {
-      return {};
-    }
-    print_event(options.device.is_json, *event);
-    if (name == "file_received" || name == "directory_received") {
-      (*session)->send_request({{"command", "confirm_transfer"}, {"id", event->at("id")}});
-    }
-  }
+  return print_device_events(**session, options.device.is_json);
 }
 
 void add_receive_options(CLI::App& command, TransferSettings& settings) {
@@ -56,35 +69,30 @@ void add_receive_options(CLI::App& command, TransferSettings& settings) {
       .add_option("--max-file-size", settings.max_size_bytes,
                   "Refuse larger files, such as 500MB (default: 16GiB)")
       ->type_name("SIZE")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
-  command
-      .add_option("--allow-sender", settings.allowed_senders,
-                  "Accept files only from these devices (default: from the whole fleet)")
-      ->type_name("PATTERN")
-      ->delimiter(',');
-  command
-      .add_option("--refuse-sender", settings.refused_senders, "Refuse files from these devices")
-      ->type_name("PATTERN")
-      ->delimiter(',');
+      ->transform(make_size_transformer());
+  add_name_pattern_option(command, "--allow-sender", settings.allowed_senders,
+                          "Accept files only from these devices (default: from the whole fleet)");
+  add_name_pattern_option(command, "--refuse-sender", settings.refused_senders,
+                          "Refuse files from these devices");
   command
       .add_option("--max-files-per-sender", settings.max_transfers_per_sender,
                   "Each sender's quota of files within twice the expiry (default: 50000)")
       ->type_name("COUNT")
-      ->check(make_range_validator(1, kMaxStoredTransferCount));
+      ->transform(make_range_validator(1, kMaxStoredTransferCount));
   command
       .add_option_function<std::uint64_t>(
           "--max-size-per-sender",
           [&settings](std::uint64_t size) { settings.max_bytes_per_sender = size; },
           "Each sender's quota of bytes within twice the expiry (default: 64GiB)")
       ->type_name("SIZE")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
+      ->transform(make_size_transformer());
   command
       .add_option_function<double>(
           "--partial-expiry",
           [&settings](double hours) { settings.expiry = convert_seconds(hours * 3600); },
           "Delete an unfinished transfer after this time without progress (default: 168)")
       ->type_name("HOURS")
-      ->check(make_range_validator(0.0001, kMaxExpiryHours));
+      ->transform(make_range_validator(0.0001, kMaxExpiryHours));
 }
 
 void add_congestion_control_option(CLI::App& command, Tuning& tuning) {
@@ -127,11 +135,9 @@ void add_up_command(CLI::App& app) {
       .add_flag("--live", options->is_live,
                 "Connect answered calls to the default microphone and speaker")
       ->excludes("--udp-bridge", "--input", "--record-dir");
-  command
-      .add_option("--allow-caller", daemon.allowed_callers,
-                  "Answer only these devices and decline others; required with a microphone")
-      ->type_name("PATTERN")
-      ->delimiter(',');
+  add_name_pattern_option(
+      command, "--allow-caller", daemon.allowed_callers,
+      "Answer only these devices and decline others; required with a microphone");
   command.get_option("--input")->excludes("--speaker");
   set_action(command, [options] { return run_up(*options); });
 }

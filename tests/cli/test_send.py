@@ -275,3 +275,22 @@ def test_progress_bar_appears_only_on_a_terminal(alice, bob, large_file):
     small_file = write_random_file(large_file.with_name("small.bin"), 2000)
     send = alice.run_command("send", "bob", small_file, is_json=False)
     assert send.stdout_path.read_bytes() == b"Sent small.bin (2.0 kB)\n"
+
+
+@pytest.mark.parametrize("pattern", ["[a-f]*[a-z]", "[a,b]lice", "carol, alice", "[[:alpha:]]*"])
+def test_pattern_reaches_the_filter_unchanged(alice, bob, tmp_path, pattern):
+    bob.start_receiver("--refuse-sender", pattern)
+    path = write_random_file(tmp_path / "map.bin", 10)
+    assert (
+        alice.run_command("send", "bob", path, expected_status=1).events[-1]["reason"] == "refused"
+    )
+
+
+def test_file_arguments_are_taken_literally(alice, bob, tmp_path, monkeypatch):
+    names = ["[draft]", "[a,b]", "[]", "++", "{}", "%%", "status"]
+    for name in [*names, "draft"]:
+        write_random_file(tmp_path / name, 10)
+    bob.start_receiver()
+    monkeypatch.chdir(tmp_path)
+    alice.run_command("send", "bob", *names)
+    assert sorted(map(str, read_tree(bob.receive_directory))) == sorted(names)

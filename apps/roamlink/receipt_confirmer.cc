@@ -1,0 +1,71 @@
+#include "receipt_confirmer.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+using std::chrono::steady_clock;
+
+/// The receipts of one interval share one fdatasync.
+constexpr std::chrono::milliseconds kCheckInterval{20};
+
+/// Returns the size of the output that a crash of this process or of its reader cannot lose, or
+/// nothing if stdout is a file that cannot be synchronized.
+std::optional<std::uint64_t> commit_output() {
+  const std::uint64_t written_size = get_output_status().written_size;
+  struct stat status {};
+  if (fstat(STDOUT_FILENO, &status) != 0 ||
+      (S_ISREG(status.st_mode) && fdatasync(STDOUT_FILENO) != 0)) {
+    return std::nullopt;
+  }
+  int unread_size = 0;
+  if (S_ISFIFO(status.st_mode)) {
+    ioctl(STDOUT_FILENO, FIONREAD, &unread_size);
+  }
+  return written_size - std::min(written_size, static_cast<std::uint64_t>(unread_size));
+}
+
+}  // namespace
+
+void ReceiptConfirmer::print_receipt(bool is_json, const Json& event) {
+  const std::uint64_t failed_line_count = get_output_status().failed_line_count;
+  print_event(is_json, event);
+  const OutputStatus output = get_output_status();
+  if (output.failed_line_count == failed_line_count) {
+    receipts_.push_back({event.at("id"), output.written_size});
+  } else {
+    spdlog::warn("cannot write to stdout: {}; the next start repeats this event: {}",
+                 std::generic_category().message(output.error_number),
+                 escape_text(event.at("message").get<std::string>()));
+  }
+}
+
+std::optional<Duration> ReceiptConfirmer::get_timeout() const {
+  if (receipts_.empty()) {
+    return std::nullopt;
+  }
+  return std::max<Duration>(check_time_ - steady_clock::now(), {});
+}
+
+void ReceiptConfirmer::confirm_printed_receipts() {
+  if (receipts_.empty()) {
+    return;
+  }
+  const std::optional<std::uint64_t> committed_size = commit_output();
+  for (; !receipts_.empty() && receipts_.front().end_offset <= committed_size;
+       receipts_.pop_front()) {
+    session_.send_request({{"command", "confirm_transfer"}, {"id", receipts_.front().id}});
+  }
+  if (!committed_size || get_output_status().error_number == EPIPE) {
+    receipts_.clear();
+  }
+  check_time_ = steady_clock::now() + kCheckInterval;
+}
+
+}  // namespace roamlink

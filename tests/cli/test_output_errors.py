@@ -1,0 +1,56 @@
+"""No event is confirmed and no success is claimed if stdout did not take it."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab.process import wait_until
+from lab.sandbox import find_program
+
+FULL_DISK = Path("/dev/full")
+
+
+@contextlib.contextmanager
+def run_with_stdout(device, stdout, command, *arguments):
+    options = ["--json", "--state-dir", device.state_directory, *arguments]
+    with subprocess.Popen([find_program("roamlink"), command, *options], stdout=stdout) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def source(tmp_path):
+    (tmp_path / "map.txt").write_text("map")
+    return tmp_path / "map.txt"
+
+
+@pytest.mark.parametrize("fault", ["closed_pipe", "unread_pipe", "full_disk"])
+def test_undelivered_event_repeats_at_the_next_start(alice, bob, source, fault):
+    bob.start_up().terminate()
+    with contextlib.ExitStack() as stack:
+        stdout = (
+            stack.enter_context(FULL_DISK.open("w")) if fault == "full_disk" else subprocess.PIPE
+        )
+        arguments = ["up", "--receive-dir", bob.receive_directory]
+        up = stack.enter_context(run_with_stdout(bob, stdout, *arguments))
+        if fault == "closed_pipe":
+            up.stdout.close()
+        alice.run_command("send", "bob", source)
+        bob.get_status()
+        up.terminate()
+        assert up.wait() == (fault == "full_disk")
+
+    up = bob.start_receiver()
+    assert Path(up.wait_for_event("file_received")["path"]).name == source.name
+    wait_until(lambda: not bob.get_status()["transfers"], "the confirmation")
+
+
+@pytest.mark.parametrize("arguments", [["lookup", "bob"], ["status"], ["status", "--watch"]])
+def test_unwritten_result_is_a_failure(alice, bob, arguments):
+    bob.start_up()
+    with FULL_DISK.open("w") as stdout, run_with_stdout(alice, stdout, *arguments) as process:
+        assert process.wait() == 1
