@@ -22,7 +22,7 @@ set_target_properties(roamlink_shared PROPERTIES
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/roamlink)
-write_basic_package_version_file(roamlinkConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(roamlinkConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(roamlink.pc.in roamlink.pc @ONLY)
 

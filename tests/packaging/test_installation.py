@@ -184,3 +184,10 @@ def test_systemd_unit_is_valid_and_hardened(prefix, tmp_path):
     assert unit.name not in run_command("systemd-analyze", "verify", "--man=no", unit).stderr
     # The threshold is the exposure level times 10. A unit with no hardening has 96.
     run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", unit)
+
+
+def test_library_does_not_replace_that_of_an_earlier_release(prefix):
+    """The layouts of the C++ types differ from those of libroamlink.so.0.1."""
+    names = {path.name for path in (prefix / "lib").glob("libroamlink*")}
+    assert "libroamlink_c.so.0" in names
+    assert not [name for name in names if name.startswith("libroamlink.so.0.1")]
