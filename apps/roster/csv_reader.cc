@@ -1,5 +1,6 @@
 #include "roster/csv_reader.h"
 
+#include <absl/strings/str_replace.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -29,34 +30,72 @@ std::string_view trim_spaces(std::string_view text) {
 
 struct ParseState {
   const std::function<void(const CsvRow&)>& handle_row;
+  char delimiter;
+  std::string_view unchecked_text;  // After the last cell that `is_merged_cell` has located.
+  bool has_merged_cells = false;
   CsvRow row;
   int previous_terminator = 0;
 };
 
-void append_cell(void* data, std::size_t size, void* context) {
-  std::vector<std::string>& cells = static_cast<ParseState*>(context)->row.cells;
-  if (cells.size() < kMaxCsvColumnCount) {
-    cells.emplace_back(trim_spaces({static_cast<const char*>(data), size}));
+// The parser takes a stray quotation mark as text, so that `5" screen` is accepted. A cell that
+// begins with one therefore extends to the next quotation mark that precedes a delimiter.
+bool is_merged_cell(std::string_view cell, ParseState& state) {
+  const std::size_t last_line_break = cell.find_last_of("\r\n");
+  if (last_line_break != std::string_view::npos) {
+    // The closing quotation mark is a cell of its own in the same column, such as a ditto mark.
+    const std::size_t delimiter_count =
+        std::ranges::count(cell.substr(last_line_break), state.delimiter);
+    const bool begins_cell = cell.back() == state.delimiter || last_line_break + 1 == cell.size();
+    const bool ends_cell = cell.front() == state.delimiter || cell.find_first_of("\r\n") == 0;
+    if (begins_cell && ends_cell && delimiter_count == state.row.cells.size()) return true;
+  } else if (cell.find(state.delimiter) == std::string_view::npos) {
+    return false;
   }
+  if (cell.find('"') == std::string_view::npos) return false;
+  // A well-formed cell has each of its quotation marks doubled in the file.
+  const std::string quoted = '"' + absl::StrReplaceAll(std::string(cell), {{"\"", "\"\""}}) + '"';
+  const std::size_t offset = state.unchecked_text.find(quoted);
+  if (offset == std::string_view::npos) return true;
+  state.unchecked_text.remove_prefix(offset + quoted.size());
+  return false;
+}
+
+void append_cell(void* data, std::size_t size, void* context) {
+  ParseState& state = *static_cast<ParseState*>(context);
+  const std::string_view cell(static_cast<const char*>(data), size);
+  if (!state.has_merged_cells && is_merged_cell(cell, state)) {
+    state.has_merged_cells = state.row.has_merged_cells = true;
+  }
+  if (state.row.cells.size() < kMaxCsvColumnCount) state.row.cells.emplace_back(trim_spaces(cell));
 }
 
 void finish_row(int terminator, void* context) {
-  auto& [handle_row, row, previous_terminator] = *static_cast<ParseState*>(context);
+  ParseState& state = *static_cast<ParseState*>(context);
+  CsvRow& row = state.row;
   const bool completes_crlf =
-      previous_terminator == '\r' && terminator == '\n' && row.cells.empty();
-  previous_terminator = terminator;
+      state.previous_terminator == '\r' && terminator == '\n' && row.cells.empty();
+  state.previous_terminator = terminator;
   if (completes_crlf) return;
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-  if (!row.cells.empty()) handle_row(row);
+  if (!row.cells.empty()) state.handle_row(row);
   row.cells.clear();
+  row.has_merged_cells = false;
   ++row.number;
 }
 
 }  // namespace
 
+std::string remove_spaces(std::string_view text) {
+  std::string result(text);
+  for (const std::string_view space : kSpaces) {
+    absl::StrReplaceAll({{std::string(space), ""}}, &result);
+  }
+  return result;
+}
+
 bool read_csv_rows(std::string_view text, char delimiter,
                    const std::function<void(const CsvRow&)>& handle_row) {
-  ParseState state{handle_row};
+  ParseState state{handle_row, delimiter, text};
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);

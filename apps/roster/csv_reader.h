@@ -15,7 +15,13 @@ struct CsvRow {
   std::size_t number = 1;  ///< As a spreadsheet shows it: from 1, counting empty rows.
   /// Without surrounding white space. Empty cells at the end of the row are omitted.
   std::vector<std::string> cells;
+  /// An unmatched quotation mark has merged several cells or rows into one cell. Only the first
+  /// such row is marked.
+  bool has_merged_cells = false;
 };
+
+/// Returns `text` without any of the white space that is removed around cells.
+[[nodiscard]] std::string remove_spaces(std::string_view text);
 
 /// Calls `handle_row` for each row that has a non-empty cell. Rows end with CR, LF or both.
 /// Returns false, without reporting the last row, if `text` ends inside a quoted cell.

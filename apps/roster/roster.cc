@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "crypto/certificate.h"
 #include "roster/csv_reader.h"
@@ -29,9 +31,9 @@ struct Header {
 };
 
 std::string normalize_label(std::string_view text) {
-  std::string label(text);
+  std::string label = remove_spaces(text);
   absl::AsciiStrToLower(&label);
-  std::erase_if(label, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+  std::erase_if(label, [](char byte) { return byte == '_' || byte == '-'; });
   return label;
 }
 
@@ -62,6 +64,66 @@ tl::unexpected<Error> make_roster_error(std::string message) {
   return make_error(ErrorCode::kCorruptData, std::move(message));
 }
 
+// Fails if another delimiter fits the header's row as well, since it would select other names.
+Result<void> check_delimiter_is_unique(std::string_view text, const Header& header,
+                                       std::string_view name_column) {
+  for (const char delimiter : kDelimiters) {
+    if (delimiter == header.delimiter) continue;
+    std::size_t column_count = 0;
+    bool has_name_column = false;
+    // Commas are common in the text of cells, and the other delimiters are not.
+    bool splits_every_row = delimiter != ',';
+    read_csv_rows(text.substr(0, kMaxHeaderSearchSize), delimiter, [&](const CsvRow& row) {
+      if (row.number == header.row.number && row.cells != header.row.cells) {
+        column_count = row.cells.size();
+        has_name_column = !find_columns(row, normalize_label(name_column)).empty();
+      }
+      if (row.number >= header.row.number && row.cells.size() < 2) splits_every_row = false;
+    });
+    if (column_count > 1 && (has_name_column || splits_every_row)) {
+      return make_roster_error(fmt::format(
+          "the header in row {} can be split at both {:?} and {:?}; remove one of them from the "
+          "column names",
+          header.row.number, header.delimiter, delimiter));
+    }
+  }
+  return {};
+}
+
+bool is_summary_label(std::string_view cell) {
+  std::string label = normalize_label(cell);
+  if (label.ends_with(':')) label.pop_back();
+  return label == "total" || label == "subtotal" || label == "grandtotal" || label == "sum";
+}
+
+bool is_number(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isdigit); }
+
+std::size_t count_filled_cells(const CsvRow& row) {
+  return row.cells.size() - std::ranges::count(row.cells, "");
+}
+
+// Where lists were concatenated, the header repeats, and so may the titles above it.
+struct ListLayout {
+  std::map<std::size_t, CsvRow> titles;  // Of the first list, by distance from its header.
+  // The number of each repeated header, and that of the last non-empty row above it.
+  std::map<std::size_t, std::size_t> repeated_headers;
+};
+
+ListLayout find_list_layout(std::string_view text, const Header& header) {
+  ListLayout layout;
+  std::size_t previous_row_number = 0;
+  read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
+    if (row.number < header.row.number) {
+      layout.titles.emplace(header.row.number - row.number, row);
+    } else if (row.number > header.row.number && row.cells == header.row.cells &&
+               layout.repeated_headers.size() < kMaxDeviceCount) {
+      layout.repeated_headers.emplace(row.number, previous_row_number);
+    }
+    previous_row_number = row.number;
+  });
+  return layout;
+}
+
 std::string_view get_cell(const CsvRow& row, std::size_t index) {
   return index < row.cells.size() ? row.cells[index] : std::string_view();
 }
@@ -76,16 +138,32 @@ Result<bool> parse_emergency_cell(std::string_view cell) {
 // Collects the enrollments and the errors of the rows below the header.
 class RosterBuilder {
  public:
-  explicit RosterBuilder(const Header& header)
-      : header_(header), label_(normalize_label(header.row.cells[header.name_indexes[0]])) {}
+  RosterBuilder(const Header& header, ListLayout layout)
+      : header_(header),
+        layout_(std::move(layout)),
+        label_(normalize_label(header.row.cells[header.name_indexes[0]])) {}
 
   void add_row(const CsvRow& row) {
     last_row_number_ = row.number;
-    // A header repeats where lists were concatenated.
-    if (row.number <= header_.row.number || row.cells == header_.row.cells) return;
-    if (const Result<void> result = add_enrollment(row); !result) {
-      add_error(row.number, result.error().message);
+    const auto has_line_break = [](const std::string& cell) {
+      return cell.find_first_of("\r\n") != std::string::npos;
+    };
+    if (row.has_merged_cells &&
+        (row.number >= header_.row.number || std::ranges::any_of(row.cells, has_line_break))) {
+      return add_error(row.number,
+                       "a quotation mark opens a cell and is not closed at that cell's end; "
+                       "remove it, or quote the whole cell and double the marks within");
     }
+    if (row.number <= header_.row.number || row.cells == header_.row.cells) {
+      last_list_row_number_ = row.number;
+      return;
+    }
+    const Result<void> result = check_is_title(row).and_then([&](bool is_title) -> Result<void> {
+      if (is_title) return {};
+      last_list_row_number_ = row.number;
+      return add_enrollment(row);
+    });
+    if (!result) add_error(row.number, result.error().message);
   }
 
   void add_open_quote_error() {
@@ -113,6 +191,32 @@ class RosterBuilder {
     }
   }
 
+  // Returns whether `row` is a title of the next list. Fails if it could also be a device.
+  [[nodiscard]] Result<bool> check_is_title(const CsvRow& row) const {
+    const auto next_header = layout_.repeated_headers.upper_bound(row.number);
+    if (next_header == layout_.repeated_headers.end()) return false;
+    const bool follows_empty_row = row.number > last_list_row_number_ + 1;
+    const auto title = layout_.titles.find(next_header->first - row.number);
+    const bool resembles_title = title != layout_.titles.end() &&
+                                 count_filled_cells(title->second) == count_filled_cells(row);
+    if (resembles_title && (follows_empty_row || title->second.cells == row.cells)) return true;
+    const bool is_lone_cell = row.number == next_header->second && count_filled_cells(row) == 1 &&
+                              (follows_empty_row || count_filled_cells(header_.row) > 1);
+    if (!resembles_title && !is_lone_cell) return false;
+    return make_roster_error(fmt::format(
+        "it may be a title or a device; delete it if it is a title, and otherwise the repeated "
+        "header in row {}",
+        next_header->first));
+  }
+
+  // A summary has its label in the name column, or its count.
+  [[nodiscard]] bool is_summary(const CsvRow& row, std::string_view name) const {
+    if (!is_number(name)) return is_summary_label(name);
+    return std::ranges::any_of(row.cells, is_summary_label) ||
+           (!has_numeric_name_ && !enrollments_.empty() &&
+            name == std::to_string(enrollments_.size()));
+  }
+
   Result<void> validate_name_cell(const CsvRow& row, std::string_view name) {
     if (!find_columns(row, label_).empty()) {
       return make_roster_error(fmt::format(
@@ -126,7 +230,7 @@ class RosterBuilder {
     if (name.empty()) return make_roster_error("the name is empty; fill it in or delete the row");
     if (auto result = validate_device_name(name); !result) return result;
     const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
-    if (lowercase_name == "total" || lowercase_name == "subtotal" || lowercase_name == "sum") {
+    if (is_summary(row, name)) {
       return make_roster_error(fmt::format(
           "'{}' looks like a summary; delete the row, and enroll such a device by argument", name));
     }
@@ -156,16 +260,20 @@ class RosterBuilder {
       }
       enrollment.public_key = *key;
     }
+    has_numeric_name_ |= is_number(enrollment.name);
     enrollments_.push_back(std::move(enrollment));
     return {};
   }
 
   const Header& header_;
+  ListLayout layout_;
   std::string label_;  // Of the name column.
   std::vector<Enrollment> enrollments_;
   absl::flat_hash_map<std::string, std::size_t> name_rows_;
   absl::flat_hash_map<PublicKey, std::size_t> key_rows_;
   std::size_t last_row_number_ = 0;
+  std::size_t last_list_row_number_ = 0;  // Of the last row that is no title of a later list.
+  bool has_numeric_name_ = false;
   std::size_t error_count_ = 0;
   std::string errors_;
 };
@@ -178,6 +286,11 @@ Result<std::vector<Enrollment>> parse_roster(std::string_view text, std::string_
         "it has NUL bytes, like a workbook or UTF-16 text; save it as \"CSV UTF-8\"");
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  // Each of several concatenated exports can begin with a mark.
+  const std::string mark(kByteOrderMark);
+  const std::string unmarked_text =
+      absl::StrReplaceAll({text.data(), text.size()}, {{"\n" + mark, "\n"}, {"\r" + mark, "\r"}});
+  text = unmarked_text;
   const std::optional<Header> header = find_header(text, name_column);
   if (!header) {
     return make_roster_error(fmt::format(
@@ -190,7 +303,10 @@ Result<std::vector<Enrollment>> parse_roster(std::string_view text, std::string_
         "the header in row {} has two name, public key or emergency priority columns; rename one",
         header->row.number));
   }
-  RosterBuilder builder(*header);
+  if (auto result = check_delimiter_is_unique(text, *header, name_column); !result) {
+    return tl::unexpected(result.error());
+  }
+  RosterBuilder builder(*header, find_list_layout(text, *header));
   if (!read_csv_rows(text, header->delimiter, [&](const CsvRow& row) { builder.add_row(row); })) {
     builder.add_open_quote_error();
   }

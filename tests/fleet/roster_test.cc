@@ -56,6 +56,60 @@ TEST(RosterTest, ReportsInvalidRowsByNumber) {
   }
 }
 
+TEST(RosterTest, RefusesQuotationMarkThatHidesRowsOrCells) {
+  for (const char* text : {
+           "name,owner\na,\"Garcia, Jose\nb,x\nc,\"Lee, Ann\"\nd,y\n",
+           "name,owner\na,\"Doc\" Smith\nb,x\nc,screen of 5\"\n",
+           "name,owner,crew\ra,\",North\rb,x,North\rc,\",North\r",
+           "owner,unit,name,crew\n\"Doc\" Smith,\"U, 1\",a,North\n",
+           "\n\"Flood\" roster\nname,owner\na,\"Lee, Ann\"\nname,owner\nb,x\n",
+       }) {
+    EXPECT_THAT(parse_roster(text, "name"),
+                IsError(ErrorCode::kCorruptData, "row 2: a quotation mark"))
+        << text;
+  }
+}
+
+TEST(RosterTest, ReadsQuotedCellsAndConcatenatedLists) {
+  for (const char* text : {
+           "name,note\na,\"5\"\" screen,\nBerlin, Germany\"\nb,\"\"\"Doc\"\", Smith\"\n",
+           "\xef\xbb\xbf\"Name\"\r\n\"a\"\r\n\xef\xbb\xbf\"Name\"\r\n\"b\"\r\n",
+           "North,\nName,Owner\na,Jose\n,\nSouth,\nName,Owner\nb,Zoe\n",
+           "Crew,North\n\nOwner,Name\nJose,a\n\nCrew,South\n\nOwner,Name\nZoe,b\n",
+           "Roster\nName\na\nRoster\nName\nb\n",
+           "Name;Surname, first name\na;Garcia, Jose\nb;Adams, Zoe\n",
+           "Name;\"Surname, name\"\na;Garcia, Jose\nb;Adams, Zoe\n",
+           "Name,Damage\na,Total\nb,Sum\n",
+       }) {
+    const auto enrollments = parse_roster(text, "name");
+    ASSERT_THAT(enrollments, IsOk()) << text;
+    EXPECT_THAT(*enrollments, ElementsAre(Enrollment{"a"}, Enrollment{"b"})) << text;
+  }
+}
+
+TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"Name;Surname, name\na;Garcia, Jose\n", "both ',' and ';'"},
+      {"Call sign\tSurname, name\na\tGarcia, Jose\n", "both ',' and '\\t'"},
+      {"Name,Owner\na,Jose\nSouth,\nName,Owner\nb,Zoe\n", "row 3: it may be a title"},
+      {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
+      {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
+      {"Crew,Name\nNorth,7\nGrand total:,12\n", "row 3: '12' looks like a summary"},
+      {"Crew,Name\nNorth,a\nSouth,b\nGesamt,2\n", "row 4: '2' looks like a summary"},
+  };
+  for (const auto& [text, message] : cases) {
+    EXPECT_THAT(parse_roster(text, "name"), IsError(ErrorCode::kCorruptData, message)) << text;
+  }
+}
+
+TEST(RosterTest, IgnoresAnyWhiteSpaceInColumnNames) {
+  for (const char* space : {"\n", "\r\n", "\xc2\xa0", "\xa0"}) {
+    EXPECT_THAT(
+        parse_roster(fmt::format("name,\"Emergency{}priority\"\na,yes", space), "name").value(),
+        ElementsAre(Enrollment{"a", {}, {.allows_emergency = true}}));
+  }
+}
+
 TEST(PublicKeyTextTest, DetectsEveryChangedOrMissingCharacter) {
   const PublicKey key{0xab, 0xcd};
   const std::string text = format_public_key(key);
