@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time_util.h"
+#include "certificate_import.h"
 #include "command.h"
 #include "common/output.h"
 #include "crypto/random_sources.h"
@@ -17,7 +18,7 @@
 namespace roamlink {
 namespace {
 
-/// An enrollment is safe without the check, and often precedes the servers, so it waits less.
+/// An enrollment often precedes the servers, so it waits less.
 constexpr Duration kEnrollmentCheckTimeout = 300ms;
 constexpr Duration kRevocationCheckTimeout = 1s;
 
@@ -62,7 +63,7 @@ Result<void> run_init(const InitOptions& options) {
 }
 
 Result<void> sign_revocation(const RevokeOptions& options) {
-  auto fleet = open_fleet(options, options.names);
+  auto fleet = open_fleet(options, options.names, /*is_revocation=*/true);
   if (!fleet) return tl::unexpected(fleet.error());
   return fleet->revoke_devices(options.names).map([&] {
     const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
@@ -126,16 +127,18 @@ void add_publication_flag(CLI::App& command, RevocationOptions& options) {
 }
 
 Result<FleetDirectory> open_fleet(const RevocationOptions& options,
-                                  std::span<const std::string> revoked_names) {
+                                  std::span<const std::string> names, bool is_revocation) {
   if (options.skips_publication) return FleetDirectory::open(options.fleet_directory);
-  return open_current_fleet(
-      options.fleet_directory,
-      revoked_names.empty() ? kEnrollmentCheckTimeout : kRevocationCheckTimeout, revoked_names);
+  return open_current_fleet(options.fleet_directory,
+                            is_revocation ? kRevocationCheckTimeout : kEnrollmentCheckTimeout,
+                            names);
 }
 
 Result<void> publish_revocation(const RevocationOptions& options) {
   if (options.skips_publication) return {};
-  return deliver_revocation(options.fleet_directory, options.is_json);
+  return deliver_revocation(options.fleet_directory, options.is_json).and_then([&] {
+    return verify_revocations(options.fleet_directory);
+  });
 }
 
 void add_fleet_command(CLI::App& app) {

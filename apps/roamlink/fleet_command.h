@@ -22,9 +22,10 @@ struct RevocationOptions : FleetOptions {
 /// Adds `--no-publish`.
 void add_publication_flag(CLI::App& command, RevocationOptions& options);
 /// Opens the directory, and checks it against the pool unless `--no-publish` was given.
-/// `revoked_names` are the devices that the command will revoke.
+/// `names` are the devices that the command will enroll or revoke.
 [[nodiscard]] Result<FleetDirectory> open_fleet(const RevocationOptions& options,
-                                                std::span<const std::string> revoked_names);
+                                                std::span<const std::string> names,
+                                                bool is_revocation);
 /// Gives the pool the map that was just signed, unless `--no-publish` was given.
 [[nodiscard]] Result<void> publish_revocation(const RevocationOptions& options);
 

@@ -91,15 +91,13 @@ Result<void> issue_certificates(const EnrollOptions& options) {
   if (options.skips_enrolled) policy = ExistingNamePolicy::kSkip;
   if (options.is_replacement) policy = ExistingNamePolicy::kReplace;
 
-  std::vector<std::string> revoked_names;
-  if (options.is_replacement) {
-    std::ranges::transform(*enrollments, std::back_inserter(revoked_names), &Enrollment::name);
-  }
-  auto fleet = open_fleet(options, revoked_names);
+  std::vector<std::string> names;
+  std::ranges::transform(*enrollments, std::back_inserter(names), &Enrollment::name);
+  auto fleet = open_fleet(options, names, options.is_replacement);
   if (!fleet) return tl::unexpected(fleet.error());
   SystemRandom random;
-  return fleet->enroll_devices(*enrollments, policy, random).map([&](const auto& names) {
-    print_enrollment(options, names, *enrollments,
+  return fleet->enroll_devices(*enrollments, policy, random).map([&](const auto& enrolled_names) {
+    print_enrollment(options, enrolled_names, *enrollments,
                      fleet->get_authority().get_pool_map()->get_epoch());
   });
 }

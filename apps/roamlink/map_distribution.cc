@@ -57,16 +57,16 @@ Result<PoolSnapshot> distribute_map(const std::string& fleet_directory, Duration
 }
 
 Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Duration timeout,
-                                          std::span<const std::string> revoked_names) {
+                                          std::span<const std::string> names) {
   Result<FleetDirectory> fleet = FleetDirectory::open(fleet_directory);
   if (!fleet) return fleet;
-  return distribute_map(fleet->get_authority(), timeout)
-      .and_then(&PoolSnapshot::check_directory_is_current)
+  const Result<PoolSnapshot> pool = distribute_map(fleet->get_authority(), timeout);
+  return pool.and_then(&PoolSnapshot::check_directory_is_current)
       .and_then([&] {
         return find_registered_certificates(get_operator_identity(fleet->get_authority()),
-                                            revoked_names, timeout);
+                                            pool->statuses, names, timeout);
       })
-      .and_then([&](const auto& certificates) { return fleet->import_certificates(certificates); })
+      .and_then([&](const auto& found) { return fleet->import_certificates(found.certificates); })
       .map([&] { return *std::move(fleet); });
 }
 

@@ -28,11 +28,11 @@ struct PoolSnapshot {
                                                   Duration timeout);
 
 /// Opens the directory for a change. Fails if a server that answers within `timeout` shows that it
-/// is outdated. Also records the certificates that the pool has registered for `revoked_names`,
+/// is outdated. Also records the certificates that the pool has registered for `names`,
 /// which another copy of the directory may have issued.
-[[nodiscard]] Result<FleetDirectory> open_current_fleet(
-    const std::string& fleet_directory, Duration timeout,
-    std::span<const std::string> revoked_names = {});
+[[nodiscard]] Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory,
+                                                        Duration timeout,
+                                                        std::span<const std::string> names = {});
 
 /// The servers, other than lost ones, by whether they have the current map.
 struct MapDelivery {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time_util.h"
+#include "certificate_import.h"
 #include "common/output.h"
 #include "common/termination_signal.h"
 #include "map_distribution.h"
@@ -165,6 +166,9 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
 Result<void> run_pool_publish(const PoolOptions& options) {
   const Result<MapDelivery> delivery = deliver_map(options.fleet_directory);
   if (!delivery) return tl::unexpected(delivery.error());
+  if (!delivery->confirmed_names.empty()) {
+    if (Result<void> result = verify_revocations(options.fleet_directory); !result) return result;
+  }
   if (!delivery->unconfirmed_names.empty()) {
     return make_error(
         ErrorCode::kUnavailable,
@@ -209,7 +213,11 @@ Result<void> sign_merged_map(const PoolOptions& options) {
 }
 
 Result<void> run_pool_sync(const PoolOptions& options) {
-  return sign_merged_map(options).and_then([&] { return run_pool_publish(options); });
+  return sign_merged_map(options).and_then([&] {
+    // The merged map is published even if a server did not list its certificates.
+    const Result<void> imported = import_pool_certificates(options.fleet_directory);
+    return run_pool_publish(options).and_then([&] { return imported; });
+  });
 }
 
 }  // namespace
@@ -253,7 +261,8 @@ void add_membership_subcommands(CLI::App& pool) {
       run_pool_publish);
   add_pool_subcommand(
       pool,
-      {"sync", "Update a restored fleet directory with the pool's servers and revocations.",
+      {"sync",
+       "Update a restored fleet directory with the pool's servers, devices and revocations.",
        "roamlink pool sync --fleet-dir fleet"},
       run_pool_sync);
 }

@@ -7,6 +7,7 @@
 #include "base/paced_rounds.h"
 #include "base/random.h"
 #include "registry/map_exchange.h"
+#include "registry/operator_requests.h"
 #include "registry/request_handler.h"
 #include "wire/stun_responder.h"
 
@@ -80,7 +81,7 @@ class RegistryServer::Implementation {
             route, header->sender,
             replication::StatusReply{request->request_id, encode_registry_status(get_status())});
       } else if (header->sender == kOperatorId) {
-        answer_operator_read(route, message, now);
+        answer_operator_request(context_, synchronizer_, route, message, now);
       } else if (is_from_peer) {
         dispatch_message(header->sender, message, now);
       }
@@ -162,17 +163,6 @@ class RegistryServer::Implementation {
   }
 
  private:
-  /// Gives an operator's command this server's copy of a record, for its certificate.
-  void answer_operator_read(const Route& route, const ReplicationMessage& message, TimePoint now) {
-    const auto* read = std::get_if<replication::Read>(&message);
-    if (read == nullptr) return;
-    replication::ReadReply reply{.request_id = read->request_id};
-    if (const RecordEntry* entry = table_.find_entry(read->device)) {
-      reply.newer_record = entry->get_view(now);
-    }
-    transport_.send_reply(route, kOperatorId, reply);
-  }
-
   void dispatch_message(ServerId peer, const ReplicationMessage& message, TimePoint now) {
     std::visit(
         Overloaded{

@@ -88,6 +88,22 @@ void visit_fields(ConstOrMutable<StatusReply> auto& message, auto& codec) {
   codec.code_fixed(message.request_id);
   codec.code_bytes(message.status, kMaxEncodedStatusSize);
 }
+void visit_fields(ConstOrMutable<CertificatePageRequest> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.start_id);
+  codec.code_value(message.cursor);
+}
+void visit_fields(ConstOrMutable<ByteView> auto& certificate, auto& codec) {
+  codec.code_bytes(certificate, kMaxRecordCertificateSize);
+}
+void visit_fields(ConstOrMutable<CertificatePage> auto& message, auto& codec) {
+  codec.code_fixed(message.request_id);
+  codec.code_fixed(message.start_id);
+  codec.code_value(message.begin_cursor);
+  codec.code_value(message.end_cursor);
+  codec.code_fixed(message.end);
+  codec.code_list(message.certificates, kMaxPageCertificateCount);
+}
 
 struct FieldWriter {
   ByteWriter& writer;

@@ -115,6 +115,21 @@ struct StatusReply {
   std::uint64_t request_id = 0;
   ByteView status;  ///< See `encode_registry_status`.
 };
+/// An operator's request for the certificates of the records that changed after `cursor`. The
+/// fields have the meaning of those of `ListRequest` and `ListPage`.
+struct CertificatePageRequest {
+  std::uint64_t request_id = 0;
+  std::uint64_t start_id = 0;
+  std::uint64_t cursor = 0;
+};
+struct CertificatePage {
+  std::uint64_t request_id = 0;
+  std::uint64_t start_id = 0;
+  std::uint64_t begin_cursor = 0;
+  std::uint64_t end_cursor = 0;
+  PageEnd end{};
+  std::vector<ByteView> certificates;
+};
 
 }  // namespace replication
 
@@ -124,7 +139,8 @@ using ReplicationMessage =
                  replication::ReadReply, replication::ListRequest, replication::ListPage,
                  replication::FetchRequest, replication::RecordCopy, replication::FetchEnd,
                  replication::EpochNotice, replication::MapRequest, replication::MapReply,
-                 replication::StatusRequest, replication::StatusReply>;
+                 replication::StatusRequest, replication::StatusReply,
+                 replication::CertificatePageRequest, replication::CertificatePage>;
 
 /// In the position of a message type, this ends the messages.
 inline constexpr std::uint8_t kReplicationPadding = 0xff;
@@ -134,6 +150,7 @@ inline constexpr std::size_t kMaxReplicationDatagramSize = 1232;
 /// Limits that make a message fit in one datagram whatever its values are.
 inline constexpr std::size_t kMaxListEntryCount = 45;
 inline constexpr std::size_t kMaxFetchDeviceCount = 128;
+inline constexpr std::size_t kMaxPageCertificateCount = 4;
 inline constexpr std::size_t kMaxEncodedStatusSize = 1170;
 
 void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer);

@@ -105,6 +105,42 @@ TEST_F(FleetDirectoryTest, OpenInstallsOnlyCommittedStagedDirectories) {
   EXPECT_THAT(enroll({{"bob"}, {"carol"}}), IsOk());
 }
 
+TEST_F(FleetDirectoryTest, FailedReplacementRevokesNothing) {
+  const Certificate certificate = load_device("alice").certificate;
+  for (const std::string_view blocked_name : {"certificates", "staging"}) {
+    FleetDirectory fleet = FleetDirectory::open(path).value();
+    // A file cannot replace a directory, and a directory cannot be created over a file.
+    const fs::path blocked_path = path / blocked_name;
+    const bool is_file = fs::exists(blocked_path);
+    if (is_file) fs::rename(blocked_path, path / "saved");
+    is_file ? void(fs::create_directory(blocked_path)) : fs::create_symlink("absent", blocked_path);
+    EXPECT_FALSE(fleet.enroll_devices({{{"alice"}}}, ExistingNamePolicy::kReplace, random));
+    fs::remove(blocked_path);
+    if (is_file) fs::rename(path / "saved", blocked_path);
+  }
+  const FleetDirectory fleet = FleetDirectory::open(path).value();
+  EXPECT_FALSE(fleet.get_authority().get_pool_map()->is_revoked(certificate));
+  EXPECT_THAT(fleet.list_unverified_revocations(), testing::IsEmpty());
+  EXPECT_EQ(load_device("alice").certificate, certificate);
+}
+
+TEST_F(FleetDirectoryTest, OpenCompletesCommittedReplacement) {
+  const Certificate certificate = load_device("alice").certificate;
+  {
+    FleetDirectory fleet = FleetDirectory::open(path).value();
+    fs::rename(path / "pool-map", path / "saved");
+    fs::create_directory(path / "pool-map");
+    EXPECT_THAT(fleet.enroll_devices({{{"alice"}}}, ExistingNamePolicy::kReplace, random),
+                IsError(ErrorCode::kIo, "the enrollment is committed"));
+    fs::remove(path / "pool-map");
+    fs::rename(path / "saved", path / "pool-map");
+  }
+  const FleetDirectory fleet = FleetDirectory::open(path).value();
+  EXPECT_TRUE(fleet.get_authority().get_pool_map()->is_revoked(certificate));
+  EXPECT_THAT(fleet.list_unverified_revocations(), ElementsAre("alice"));
+  EXPECT_GT(load_device("alice").certificate.serial, certificate.serial);
+}
+
 TEST_F(FleetDirectoryTest, PublishesMapWithNewServer) {
   FleetDirectory fleet = FleetDirectory::open(path).value();
   PoolMapContents contents = fleet.get_authority().get_pool_map()->get_contents();

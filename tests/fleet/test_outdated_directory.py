@@ -71,3 +71,50 @@ def test_devices_enrolled_after_the_backup_keep_working_and_can_be_revoked(
 
     run_operator(backup, "fleet", "revoke", "carol")
     expect_revoked(carol)
+
+
+def list_devices(run_operator, directory):
+    lines = run_operator(directory, "fleet", "list", "--json").stdout.splitlines()
+    return {record["name"]: record for record in map(json.loads, lines)}
+
+
+def test_sync_imports_every_registered_certificate(loopback_pool, backup, run_operator):
+    names = [f"{index}-{'x' * 60}" for index in range(60)]  # More than one reply of each server.
+    for name in names:
+        loopback_pool.add_device(name).start_up().terminate()
+    run_operator(loopback_pool.fleet_directory, "fleet", "revoke", names[0])
+    run_operator(backup, "pool", "sync")
+    expected = list_devices(run_operator, loopback_pool.fleet_directory)
+    assert list_devices(run_operator, backup) == expected
+
+    key = expected[names[0]]["public_key"]
+    result = run_operator(backup, "fleet", "enroll", "eve", "--public-key", key, expected_status=1)
+    assert "already belongs" in result.stderr
+
+
+def test_registered_name_is_not_certified_twice(loopback_pool, backup, run_operator):
+    loopback_pool.add_device("carol").start_up().terminate()
+    result = run_operator(backup, "fleet", "enroll", "carol", expected_status=1)
+    assert "already enrolled" in result.stderr
+    result = run_operator(backup, "fleet", "enroll", "--skip-enrolled", "carol", "dave")
+    assert "1 enrolled, 1 skipped" in result.stdout
+
+
+@pytest.mark.parametrize("syncs_first", [False, True])
+@pytest.mark.parametrize("command", [["revoke"], ["enroll", "--replace"]], ids=" ".join)
+def test_offline_revocation_does_not_miss_a_replacement_phone(
+    loopback_pool, bob, backup, run_operator, command, syncs_first
+):
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    bob.start_up().terminate()
+
+    if syncs_first:
+        run_operator(backup, "pool", "sync")
+    run_operator(backup, "fleet", *command, "--no-publish", "bob")
+    if not syncs_first:
+        result = run_operator(backup, "pool", "sync", expected_status=1)
+        assert "'roamlink fleet revoke' for each" in result.stderr
+        assert "bob" in result.stderr
+        run_operator(backup, "fleet", *command, "bob")
+    run_operator(backup, "pool", "publish")
+    expect_revoked(bob)

@@ -42,7 +42,10 @@ std::vector<Bytes> encode_largest_messages() {
       MapRequest{kMax},
       MapReply{{kMax, kMax, bytes.first(kMaxPoolMapChunkSize)}},
       StatusRequest{kMax},
-      StatusReply{kMax, bytes}};
+      StatusReply{kMax, bytes},
+      CertificatePageRequest{kMax, kMax, kMax},
+      CertificatePage{kMax, kMax, kMax, kMax, PageEnd::kLog,
+                      std::vector(kMaxPageCertificateCount, record.certificate)}};
   std::vector<Bytes> encoded(messages.size());
   std::ranges::transform(messages, encoded.begin(), encode_message);
   return encoded;

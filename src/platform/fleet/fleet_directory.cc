@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/random.h"
@@ -13,7 +14,8 @@
 
 // A change has three steps. New state directories are written under staging/ and synchronized.
 // Replacing the certificates file (for devices) or the pool map (for servers) commits them. They
-// are then renamed into devices/ or servers/, which `open` repeats after a crash.
+// are then renamed into devices/ or servers/, which `open` repeats after a crash. The map that
+// revokes the predecessors of replacements is staged and renamed with them.
 
 namespace roamlink {
 namespace {
@@ -23,6 +25,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kServersDirectoryName = "servers";
 constexpr std::string_view kDevicesDirectoryName = "devices";
 constexpr std::string_view kStagingDirectoryName = "staging";
+// Within staging/. No device or server has this name.
+constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
 
@@ -113,7 +117,17 @@ Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
   const Result<FleetAuthority> authority = load_fleet_authority(directory);
   if (!authority) return tl::unexpected(authority.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, *std::move(certificates));
-  return fleet.install_staged_directories().map([&] { return std::move(fleet); });
+  // The installation can replace both files.
+  return fleet.install_staged_directories()
+      .and_then([&] { return load_fleet_authority(directory); })
+      .and_then([&](FleetAuthority installed_authority) {
+        fleet.authority_ = std::move(installed_authority);
+        return load_unverified_revocations(directory);
+      })
+      .map([&](UnverifiedRevocations revocations) {
+        fleet.unverified_revocations_ = std::move(revocations);
+        return std::move(fleet);
+      });
 }
 
 Result<std::vector<std::string>> FleetDirectory::enroll_devices(
@@ -127,17 +141,31 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
     names.push_back(enrollment.name);
   }
   if (selected.empty()) return names;
-  return validate_enrollments(selected, policy)
+  const bool is_replacement = policy == ExistingNamePolicy::kReplace;
+  const Result<void> committed =
+      validate_enrollments(selected, policy)
+          .and_then([&] { return is_replacement ? sign_revocations(names) : Result<void>(); })
+          .and_then([&] { return stage_devices(selected, random); })
+          .and_then([&] { return is_replacement ? stage_revocations(names) : Result<void>(); })
+          .and_then([&] { return store_certificates(directory_, certificates_); });
+  if (!committed) return tl::unexpected(committed.error());
+  return install_staged_directories()
       .and_then([&] {
-        return policy == ExistingNamePolicy::kReplace ? revoke_devices(names) : Result<void>();
+        return is_replacement ? commit_pool_map(authority_.get_pool_map().get()) : Result<void>();
       })
-      .and_then([&] { return stage_devices(selected, random); })
-      .and_then([&] { return store_certificates(directory_, certificates_); })
-      .and_then([&] { return install_staged_directories(); })
+      .map_error([&](Error error) {
+        error.message +=
+            "; the enrollment is committed, and the next 'roamlink fleet' command "
+            "completes it";
+        return error;
+      })
       .map([&] { return std::move(names); });
 }
 
 Result<void> FleetDirectory::import_certificates(std::span<const Certificate> certificates) {
+  const auto get_rank = [&](const Certificate& certificate) {
+    return std::pair(!authority_.get_pool_map()->is_revoked(certificate), certificate.serial);
+  };
   bool has_change = false;
   for (Certificate certificate : certificates) {
     const auto [entry, is_new] = certificates_.newest.try_emplace(certificate.name, certificate);
@@ -146,7 +174,7 @@ Result<void> FleetDirectory::import_certificates(std::span<const Certificate> ce
         std::ranges::count(certificates_.earlier, certificate) > 0) {
       continue;
     }
-    if (certificate.serial > entry->second.serial) std::swap(certificate, entry->second);
+    if (get_rank(certificate) > get_rank(entry->second)) std::swap(certificate, entry->second);
     certificates_.earlier.push_back(std::move(certificate));
     has_change = true;
   }
@@ -154,22 +182,64 @@ Result<void> FleetDirectory::import_certificates(std::span<const Certificate> ce
 }
 
 Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) {
-  const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
+  // With nothing to revoke, the commit still completes one that a crash interrupted.
+  return sign_revocations(names)
+      .and_then([&] { return store_unverified_revocations(directory_, unverified_revocations_); })
+      .and_then([&] { return commit_pool_map(authority_.get_pool_map().get()); });
+}
+
+Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
+  const PoolMap& pool_map = *authority_.get_pool_map();
   std::vector<std::uint32_t> serials;
   for (const std::string& name : names) {
     const auto entry = certificates_.newest.find(name);
     if (entry == certificates_.newest.end()) return make_not_enrolled_error(name);
-    if (!previous_map->is_revoked(entry->second)) serials.push_back(entry->second.serial);
+    if (!pool_map.is_revoked(entry->second)) serials.push_back(entry->second.serial);
   }
   const std::set<std::string_view> revoked_names(names.begin(), names.end());
   for (const Certificate& certificate : certificates_.earlier) {
-    if (revoked_names.contains(certificate.name) && !previous_map->is_revoked(certificate)) {
+    if (revoked_names.contains(certificate.name) && !pool_map.is_revoked(certificate)) {
       serials.push_back(certificate.serial);
     }
   }
-  // With nothing to revoke, the commit still completes one that a crash interrupted.
   const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
-  return result.and_then([&] { return commit_pool_map(previous_map.get()); });
+  return result.map([&] {
+    for (const std::string& name : names) unverified_revocations_[name] = 0;
+  });
+}
+
+Result<void> FleetDirectory::stage_revocations(std::span<const std::string> names) {
+  for (const std::string& name : names) {
+    unverified_revocations_[name] = certificates_.newest.at(name).serial;
+  }
+  const fs::path path = directory_ / kStagingDirectoryName / kStagedRevocationsDirectoryName;
+  return create_private_directories(path)
+      .and_then([&] { return store_unverified_revocations(path, unverified_revocations_); })
+      .and_then([&] { return store_pool_map(path, *authority_.get_pool_map()); });
+}
+
+std::vector<std::string> FleetDirectory::list_unverified_revocations() const {
+  const auto names = std::views::keys(unverified_revocations_);
+  return {names.begin(), names.end()};
+}
+
+Result<std::vector<std::string>> FleetDirectory::verify_revocations(
+    const std::set<std::string>& names) {
+  std::set<std::string> missed_names;
+  const auto check_certificate = [&](const Certificate& certificate) {
+    const auto revocation = unverified_revocations_.find(certificate.name);
+    if (revocation != unverified_revocations_.end() && names.contains(certificate.name) &&
+        certificate.serial != revocation->second &&
+        !authority_.get_pool_map()->is_revoked(certificate)) {
+      missed_names.insert(certificate.name);
+    }
+  };
+  std::ranges::for_each(std::views::values(certificates_.newest), check_certificate);
+  std::ranges::for_each(certificates_.earlier, check_certificate);
+  for (const std::string& name : names) unverified_revocations_.erase(name);
+  return store_unverified_revocations(directory_, unverified_revocations_).map([&] {
+    return std::vector(missed_names.begin(), missed_names.end());
+  });
 }
 
 Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
@@ -262,12 +332,17 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
     used_serials.insert(certificate.serial);
   for (const Certificate& certificate : certificates_.earlier)
     used_serials.insert(certificate.serial);
+  absl::flat_hash_map<std::string, std::uint32_t> max_earlier_serials;
+  for (const Certificate& certificate : certificates_.earlier) {
+    std::uint32_t& max_serial = max_earlier_serials[certificate.name];
+    max_serial = std::max(max_serial, certificate.serial);
+  }
   std::uint32_t serial =
       kMinFirstSerial + generate_random<std::uint32_t>(random) % kFirstSerialRange;
   for (const auto& [name, public_key, permissions] : enrollments) {
     if (const auto replaced = certificates_.newest.find(name);
         replaced != certificates_.newest.end()) {
-      serial = std::max(replaced->second.serial, kMinFirstSerial) +
+      serial = std::max({replaced->second.serial, max_earlier_serials[name], kMinFirstSerial}) +
                generate_random<std::uint32_t>(random) % kReplacementSerialRange;
       certificates_.earlier.push_back(replaced->second);
     }
@@ -307,8 +382,10 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
 Result<void> FleetDirectory::install_staged_directories() const try {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (!path_exists(staging_directory)) return {};
+  const fs::path revocations_directory = staging_directory / kStagedRevocationsDirectoryName;
   const std::vector<fs::path> staged_paths(fs::directory_iterator(staging_directory), {});
   for (const fs::path& path : staged_paths) {
+    if (path == revocations_directory) continue;
     const Result<Certificate> certificate = load_certificate(path);
     if (!certificate) {
       // Only a directory that was never committed can be incomplete.
@@ -317,6 +394,16 @@ Result<void> FleetDirectory::install_staged_directories() const try {
       return tl::unexpected(certificate.error());
     }
     if (!is_committed(*certificate)) continue;
+    if (path_exists(revocations_directory)) {
+      for (const std::string_view name : {kUnverifiedRevocationsFileName, kPoolMapFileName}) {
+        if (path_exists(revocations_directory / name)) {
+          fs::rename(revocations_directory / name, directory_ / name);
+        }
+      }
+      // A power loss must not keep the renamed replacements and lose these files.
+      if (auto result = sync_file_system(directory_); !result) return result;
+      fs::remove(revocations_directory);
+    }
     const bool is_device = certificate->role == CertificateRole::kDevice;
     const fs::path target = is_device ? get_device_directory(directory_, certificate->name)
                                       : get_server_directory(directory_, certificate->name);

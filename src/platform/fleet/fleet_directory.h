@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,11 +53,18 @@ class FleetDirectory {
   /// Enrolls all of the devices or none, and returns the names that were not skipped.
   [[nodiscard]] Result<std::vector<std::string>> enroll_devices(
       std::span<const Enrollment> enrollments, ExistingNamePolicy policy, RandomSource& random);
-  /// Records trusted certificates that another copy of this directory may have issued.
+  /// Records authentic certificates, revoked or not, that another copy of this directory may have
+  /// issued.
   [[nodiscard]] Result<void> import_certificates(std::span<const Certificate> certificates);
   /// Revokes every certificate of all of the devices, or none. The epoch is unchanged if all were
   /// already revoked.
   [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
+  /// Returns the names that were revoked or replaced since their last `verify_revocations`.
+  [[nodiscard]] std::vector<std::string> list_unverified_revocations() const;
+  /// Marks the revocations of `names`, whose certificates were just imported from the pool, as
+  /// verified. Returns the names that have a valid certificate which their revocation missed.
+  [[nodiscard]] Result<std::vector<std::string>> verify_revocations(
+      const std::set<std::string>& names);
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
   /// writes the map to the fleet directory and to each server's state directory within it.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);
@@ -71,9 +79,14 @@ class FleetDirectory {
   [[nodiscard]] std::map<PublicKey, std::string> list_key_owners() const;
   [[nodiscard]] Result<void> stage_devices(std::span<const Enrollment> enrollments,
                                            RandomSource& random);
+  /// Signs, in memory, a map that revokes every certificate of `names`, and marks them unverified.
+  [[nodiscard]] Result<void> sign_revocations(std::span<const std::string> names);
+  /// Stages the files that must change together with the certificates of the replaced `names`.
+  [[nodiscard]] Result<void> stage_revocations(std::span<const std::string> names);
   /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
   [[nodiscard]] Result<void> commit_pool_map(const PoolMap* previous_map);
   /// Moves each staged state directory whose certificate is committed, and deletes the others.
+  /// The staged revocations follow the directories of their replacements.
   [[nodiscard]] Result<void> install_staged_directories() const;
   [[nodiscard]] bool is_committed(const Certificate& certificate) const;
 
@@ -81,6 +94,7 @@ class FleetDirectory {
   FileDescriptor lock_;
   FleetAuthority authority_;
   IssuedCertificates certificates_;
+  UnverifiedRevocations unverified_revocations_;
 };
 
 }  // namespace roamlink

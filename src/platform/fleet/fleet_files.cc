@@ -13,6 +13,9 @@ namespace {
 constexpr TaggedFormat kAuthorityFormat{"authority", 1, sizeof(SymmetricKey)};
 constexpr TaggedFormat kCertificatesFormat{
     "certificates", 1, (kMaxDeviceCount + 2 * kMaxRevokedSerialCount) * kMaxCertificateSize};
+constexpr std::size_t kMaxRevocationEntrySize = sizeof(std::uint32_t) + 1 + kMaxNameSize;
+constexpr TaggedFormat kUnverifiedRevocationsFormat{
+    kUnverifiedRevocationsFileName, 1, kMaxRevokedSerialCount* kMaxRevocationEntrySize};
 
 }  // namespace
 
@@ -57,6 +60,34 @@ Result<void> store_certificates(const std::filesystem::path& directory,
     encode_certificate(certificate, writer);
   return write_file_atomically(directory / kCertificatesFileName,
                                encode_tagged_file(kCertificatesFormat, writer.get_written()));
+}
+
+Result<UnverifiedRevocations> load_unverified_revocations(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kUnverifiedRevocationsFileName;
+  const Result<Bytes> body = read_tagged_file(path, kUnverifiedRevocationsFormat);
+  UnverifiedRevocations revocations;
+  if (!body && body.error().code == ErrorCode::kNotFound) return revocations;
+  if (!body) return tl::unexpected(body.error());
+  for (ByteReader reader(*body); !reader.is_complete();) {
+    const auto serial = reader.read<std::uint32_t>();
+    const ByteView name = reader.read_sized_bytes(kMaxNameSize);
+    if (!reader.is_valid()) return make_corrupt_file_error(path, kUnverifiedRevocationsFormat);
+    revocations.emplace(as_string_view(name), serial);
+  }
+  return revocations;
+}
+
+Result<void> store_unverified_revocations(const std::filesystem::path& directory,
+                                          const UnverifiedRevocations& revocations) {
+  Bytes body(revocations.size() * kMaxRevocationEntrySize);
+  ByteWriter writer(body);
+  for (const auto& [name, serial] : revocations) {
+    writer.write(serial);
+    writer.write_sized_bytes(as_byte_view(name));
+  }
+  return write_file_atomically(
+      directory / kUnverifiedRevocationsFileName,
+      encode_tagged_file(kUnverifiedRevocationsFormat, writer.get_written()));
 }
 
 }  // namespace roamlink

@@ -88,6 +88,20 @@ class PoolQuery {
   TimePoint deadline_;
 };
 
+/// Verifies each distinct certificate once. Servers store certificates without verifying them.
+std::vector<Certificate> decode_device_certificates(
+    const std::set<std::string>& encoded_certificates, const AuthorityKey& authority_key) {
+  std::vector<Certificate> certificates;
+  for (const std::string& encoded : encoded_certificates) {
+    const std::optional<Certificate> certificate = decode_certificate(as_byte_view(encoded));
+    if (certificate && certificate->role == CertificateRole::kDevice &&
+        verify_certificate(*certificate, authority_key)) {
+      certificates.push_back(*certificate);
+    }
+  }
+  return certificates;
+}
+
 template <typename Function>
 auto run_query(const ServerIdentity& identity, Duration timeout, const Function& function) {
   return open_client_sockets(*identity.pool_map).map([&](PortSockets sockets) {
@@ -148,43 +162,102 @@ Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, Du
   });
 }
 
-Result<std::vector<Certificate>> find_registered_certificates(const ServerIdentity& identity,
-                                                              std::span<const std::string> names,
-                                                              Duration timeout) {
+Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity& identity,
+                                                            const ServerStatuses& statuses,
+                                                            std::span<const std::string> names,
+                                                            Duration timeout) {
+  const PoolMap& map = *identity.pool_map;
   return run_query(identity, timeout, [&](PoolQuery& query) {
-    std::map<ServerId, std::map<std::uint64_t, DeviceId>> pending_reads;  // By request id.
-    for (const std::string& name : names) {
-      const DeviceId device = compute_device_id(name);
-      for (const ServerId home : identity.pool_map->get_home_servers(device)) {
-        pending_reads[home].emplace(query.generate_request_id(), device);
+    struct ServerReads {  // Of indexes into `names`.
+      std::vector<std::size_t> unsent;
+      std::map<std::uint64_t, std::size_t> in_flight;  // By request id.
+    };
+    std::map<ServerId, ServerReads> reads_by_server;
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      for (const ServerId home : map.get_home_servers(compute_device_id(names[index]))) {
+        if (statuses[map.find_server(home) - map.get_servers().data()]) {
+          reads_by_server[home].unsent.push_back(index);
+        }
       }
     }
-    std::vector<Certificate> certificates;
+    const auto send_read = [&](const ServerInfo& server, const auto& read) {
+      query.send_request(server,
+                         replication::Read{read.first, compute_device_id(names[read.second])});
+    };
+    const auto fill_window = [&](const ServerInfo& server) {
+      auto& [unsent, in_flight] = reads_by_server[server.id];
+      for (; !unsent.empty() && in_flight.size() < kMaxReadCountPerServer; unsent.pop_back()) {
+        send_read(server, *in_flight.emplace(query.generate_request_id(), unsent.back()).first);
+      }
+    };
+    std::set<std::string> certificates;
+    std::vector<bool> is_answered(names.size());
     query.run(
         [&](const ServerInfo& server) {
-          const auto& reads = pending_reads[server.id];
-          std::for_each_n(reads.begin(), std::min(reads.size(), kMaxReadCountPerServer),
-                          [&](const auto& read) {
-                            query.send_request(server, replication::Read{read.first, read.second});
-                          });
+          for (const auto& read : reads_by_server[server.id].in_flight) send_read(server, read);
+          fill_window(server);
         },
         [&](const ServerInfo& server, const auto&, const ReplicationMessage& message) {
           const auto* reply = std::get_if<replication::ReadReply>(&message);
           if (reply == nullptr) return;
-          const auto read = pending_reads[server.id].extract(reply->request_id);
+          const auto read = reads_by_server[server.id].in_flight.extract(reply->request_id);
           if (!read) return;
           query.record_progress();
-          const std::optional<Certificate> certificate =
-              reply->newer_record ? decode_certificate(reply->newer_record->certificate)
-                                  : std::nullopt;
-          if (certificate && compute_device_id(certificate->name) == read.mapped() &&
-              is_trusted_certificate(*certificate, CertificateRole::kDevice, identity.authority_key,
-                                     *identity.pool_map)) {
-            certificates.push_back(*certificate);
+          is_answered[read.mapped()] = true;
+          if (const std::optional<RecordView>& record = reply->newer_record) {
+            certificates.emplace(as_string_view(record->certificate));
           }
+          fill_window(server);
         },
-        [&](const ServerInfo& server) { return pending_reads[server.id].empty(); });
-    return certificates;
+        [&](const ServerInfo& server) {
+          const ServerReads& reads = reads_by_server[server.id];
+          return reads.unsent.empty() && reads.in_flight.empty();
+        });
+    RegisteredCertificates result{decode_device_certificates(certificates, identity.authority_key)};
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (!is_answered[index]) result.unanswered_names.push_back(names[index]);
+    }
+    return result;
+  });
+}
+
+Result<RegisteredCertificates> list_registered_certificates(const ServerIdentity& identity,
+                                                            Duration timeout) {
+  return run_query(identity, timeout, [&](PoolQuery& query) {
+    const std::uint64_t request_id = query.generate_request_id();
+    std::map<ServerId, replication::CertificatePageRequest> requests;
+    std::set<ServerId> finished_servers;
+    std::set<std::string> certificates;
+    const auto request_pages = [&](const ServerInfo& server) {
+      requests[server.id].request_id = request_id;
+      query.send_request(server, requests[server.id]);
+    };
+    const auto is_complete = [&](const ServerInfo& server) {
+      return server.state == ServerState::kLost || finished_servers.contains(server.id);
+    };
+    query.run(
+        request_pages,
+        [&](const ServerInfo& server, const auto&, const ReplicationMessage& message) {
+          const auto* page = std::get_if<replication::CertificatePage>(&message);
+          if (page == nullptr || page->request_id != request_id) return;
+          replication::CertificatePageRequest& request = requests[server.id];
+          if (page->begin_cursor != (page->start_id == request.start_id ? request.cursor : 0)) {
+            return;
+          }
+          query.record_progress();
+          request = {request_id, page->start_id, page->end_cursor};
+          for (const ByteView certificate : page->certificates) {
+            certificates.emplace(as_string_view(certificate));
+          }
+          if (page->end == replication::PageEnd::kLog) finished_servers.insert(server.id);
+          if (page->end == replication::PageEnd::kBurst) request_pages(server);
+        },
+        is_complete);
+    RegisteredCertificates result{decode_device_certificates(certificates, identity.authority_key)};
+    for (const ServerInfo& server : identity.pool_map->get_servers()) {
+      if (!is_complete(server)) result.unanswered_names.push_back(server.name);
+    }
+    return result;
   });
 }
 

@@ -22,9 +22,21 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
 /// Returns the encoded map, unverified, of each server that answers within `timeout`.
 [[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
                                                             Duration timeout);
-/// Returns the trusted certificate in each copy of the records of `names`, from the home servers
-/// that answer within `timeout`.
-[[nodiscard]] Result<std::vector<Certificate>> find_registered_certificates(
-    const ServerIdentity& identity, std::span<const std::string> names, Duration timeout);
+
+/// The device certificates in the records of the pool, revoked ones included.
+struct RegisteredCertificates {
+  std::vector<Certificate> certificates;
+  /// The devices or servers for which `certificates` may be incomplete.
+  std::vector<std::string> unanswered_names;
+};
+
+/// Reads each copy of the records of `names`, from the home servers that have an entry in
+/// `statuses`, until none has answered for `timeout`. A name is unanswered if no home answered.
+[[nodiscard]] Result<RegisteredCertificates> find_registered_certificates(
+    const ServerIdentity& identity, const ServerStatuses& statuses,
+    std::span<const std::string> names, Duration timeout);
+/// Reads all records of every server that is not lost, until none has answered for `timeout`.
+[[nodiscard]] Result<RegisteredCertificates> list_registered_certificates(
+    const ServerIdentity& identity, Duration timeout);
 
 }  // namespace roamlink

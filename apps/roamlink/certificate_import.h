@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "roamlink/error.h"
+
+// A restored fleet directory lacks the certificates that were issued after its backup. The pool has
+// those of the devices that have registered.
+
+namespace roamlink {
+
+/// Records every certificate of the pool. Fails, after recording the others, if a server does not
+/// answer.
+[[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
+
+/// Compares the unverified revocations with the certificates in the pool. Fails if one has missed a
+/// phone, or if no home server of its name answers.
+[[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
+
+}  // namespace roamlink

@@ -1,0 +1,52 @@
+#include "registry/operator_requests.h"
+
+namespace roamlink {
+namespace {
+
+using replication::PageEnd;
+
+/// About 10 KB per round trip.
+constexpr std::size_t kMaxPageCountPerRequest = 16;
+
+void send_certificate_pages(ReplicaContext& context, const Route& route,
+                            const replication::CertificatePageRequest& request) {
+  replication::CertificatePage page{
+      .request_id = request.request_id,
+      .start_id = context.start_id,
+      .begin_cursor = request.start_id == context.start_id ? request.cursor : 0};
+  std::size_t page_count = 0;
+  for (const RecordEntry& entry : context.table.get_changes(page.begin_cursor)) {
+    if (!entry.record) continue;
+    page.certificates.push_back(entry.record->get_view().certificate);
+    if (page.certificates.size() < kMaxPageCertificateCount) continue;
+    page.end_cursor = entry.sequence;
+    page.end = ++page_count == kMaxPageCountPerRequest ? PageEnd::kBurst : PageEnd::kMore;
+    context.transport.send_reply(route, kOperatorId, page);
+    if (page.end == PageEnd::kBurst) return;
+    page.begin_cursor = page.end_cursor;
+    page.certificates.clear();
+  }
+  page.end_cursor = context.table.get_last_sequence();
+  page.end = PageEnd::kLog;
+  context.transport.send_reply(route, kOperatorId, page);
+}
+
+}  // namespace
+
+void answer_operator_request(ReplicaContext& context, const Synchronizer& synchronizer,
+                             const Route& route, const ReplicationMessage& message, TimePoint now) {
+  if (const auto* read = std::get_if<replication::Read>(&message)) {
+    replication::ReadReply reply{.request_id = read->request_id};
+    if (const RecordEntry* entry = context.table.find_entry(read->device)) {
+      reply.newer_record = entry->get_view(now);
+    } else if (!synchronizer.is_caught_up(context.pool.compute_placement(read->device))) {
+      return;
+    }
+    context.transport.send_reply(route, kOperatorId, reply);
+  } else if (const auto* request = std::get_if<replication::CertificatePageRequest>(&message);
+             request != nullptr && context.log.is_loaded()) {
+    send_certificate_pages(context, route, *request);
+  }
+}
+
+}  // namespace roamlink
