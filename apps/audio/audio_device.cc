@@ -3,7 +3,13 @@
 #include <alsa/asoundlib.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <optional>
 #include <thread>
+
+#include "roamlink/call_types.h"
 
 namespace roamlink {
 namespace {
@@ -18,6 +24,51 @@ constexpr microseconds kPlaybackBufferDuration = milliseconds(20);
 constexpr std::size_t kPlaybackBlockSampleCount = kFrameSampleCount / 4;
 /// Above the start time of a Bluetooth headset or a suspended sound server.
 constexpr milliseconds kDeviceTimeout{3000};
+/// A timeout is counted in these steps, so that a suspension of this process takes only one.
+constexpr milliseconds kWaitStep{100};
+constexpr int kWaitStepCount = kDeviceTimeout / kWaitStep;
+
+/// Runs `work` on a new thread, and returns its result unless `kDeviceTimeout` passes first. ALSA
+/// blocks for 30 s to open or close a device of a sound server that hangs.
+template <typename Work>
+auto run_with_timeout(Work work) -> std::optional<decltype(work())> {
+  std::packaged_task<decltype(work())()> task(std::move(work));
+  auto result = task.get_future();
+  std::thread thread(std::move(task));
+  for (int step = 0; step < kWaitStepCount; ++step) {
+    if (result.wait_for(kWaitStep) == std::future_status::ready) {
+      thread.join();
+      return result.get();
+    }
+  }
+  thread.detach();
+  return std::nullopt;
+}
+
+void close_device(snd_pcm_t* handle) {
+  std::ignore = run_with_timeout([handle] { return snd_pcm_close(handle); });
+}
+
+using PcmHandle = std::unique_ptr<snd_pcm_t, void (*)(snd_pcm_t*)>;
+
+/// Returns the handle, and 0 or a negative error number.
+std::pair<PcmHandle, int> open_device(const std::string& name, snd_pcm_stream_t direction,
+                                      microseconds buffer_duration) {
+  snd_pcm_t* handle = nullptr;
+  int status = snd_pcm_open(&handle, name.c_str(), direction, SND_PCM_NONBLOCK);
+  // The previous call may still play its last frames on a device that has one user at a time.
+  for (int step = 0; status == -EBUSY && step < kMaxFrameDeadline / kWaitStep + 2; ++step) {
+    std::this_thread::sleep_for(kWaitStep);
+    status = snd_pcm_open(&handle, name.c_str(), direction, SND_PCM_NONBLOCK);
+  }
+  if (status != 0) {
+    return {PcmHandle(nullptr, close_device), status};
+  }
+  status = snd_pcm_set_params(handle, SND_PCM_FORMAT_FLOAT, SND_PCM_ACCESS_RW_INTERLEAVED, 1,
+                              kSampleRate, /*soft_resample=*/1,
+                              static_cast<unsigned>(buffer_duration.count()));
+  return {PcmHandle(handle, close_device), status};
+}
 
 /// Replaces ALSA's handler, which prints several lines to stderr for each error that it returns.
 void ignore_alsa_message(const char* /*file*/, int /*line*/,  // NOLINT(cert-dcl50-cpp)
@@ -32,17 +83,11 @@ class PcmStream {
     PcmStream stream;
     stream.description_ = fmt::format(
         "{} '{}'", direction == SND_PCM_STREAM_CAPTURE ? "microphone" : "speaker", name);
-    snd_pcm_t* handle = nullptr;
-    int status = snd_pcm_open(&handle, name.c_str(), direction, SND_PCM_NONBLOCK);
-    if (status == 0) {
-      stream.handle_.reset(handle);
-      status = snd_pcm_set_params(handle, SND_PCM_FORMAT_FLOAT, SND_PCM_ACCESS_RW_INTERLEAVED, 1,
-                                  kSampleRate, /*soft_resample=*/1,
-                                  static_cast<unsigned>(buffer_duration.count()));
-    }
-    if (status < 0) {
+    auto device = run_with_timeout([=] { return open_device(name, direction, buffer_duration); });
+    if (const int status = device ? device->second : -ETIMEDOUT; status < 0) {
       return stream.make_device_error(status);
     }
+    stream.handle_ = std::move(device->first);
     return stream;
   }
 
@@ -53,7 +98,10 @@ class PcmStream {
           snd_pcm_state(handle_.get()) == SND_PCM_STATE_PREPARED) {
         snd_pcm_start(handle_.get());
       }
-      const int status = snd_pcm_wait(handle_.get(), static_cast<int>(kDeviceTimeout.count()));
+      int status = 0;
+      for (int step = 0; status == 0 && step < kWaitStepCount; ++step) {
+        status = snd_pcm_wait(handle_.get(), static_cast<int>(kWaitStep.count()));
+      }
       if (status == 0) {
         return make_device_error(-ETIMEDOUT);
       }
@@ -88,6 +136,14 @@ class PcmStream {
     return to_duration(static_cast<std::size_t>(std::max(snd_pcm_avail(handle_.get()), 0L)));
   }
 
+  /// Returns the device's latency plus the duration of all unread samples, which a sound server
+  /// also keeps outside the ALSA buffer. It is zero for a device that has no clock.
+  [[nodiscard]] Duration get_delay() const {
+    snd_pcm_sframes_t sample_count = 0;
+    const int status = snd_pcm_delay(handle_.get(), &sample_count);
+    return to_duration(static_cast<std::size_t>(status < 0 ? 0 : std::max(sample_count, 0L)));
+  }
+
  private:
   Result<void> recover_from_error(snd_pcm_sframes_t error) {
     const int status =
@@ -105,7 +161,7 @@ class PcmStream {
   }
 
   std::string description_;
-  std::unique_ptr<snd_pcm_t, int (*)(snd_pcm_t*)> handle_{nullptr, snd_pcm_close};
+  PcmHandle handle_{nullptr, close_device};
 };
 
 /// Limits a device that has no clock, such as "null", to about real time.
@@ -129,15 +185,37 @@ class Microphone final : public AudioSource {
   explicit Microphone(PcmStream stream) : stream_(std::move(stream)) {}
 
   Result<CapturedFrame> read_frame(std::span<float> samples) override {
-    rate_limit_.wait_for_samples(samples.size());
+    if (!has_backlog_) {
+      rate_limit_.wait_for_samples(samples.size());
+    }
     return stream_.transfer_samples(samples, snd_pcm_readi).map([this] {
-      return CapturedFrame{std::chrono::steady_clock::now() - stream_.get_available_duration()};
+      const Duration unread_duration = measure_unread_duration();
+      return CapturedFrame{std::chrono::steady_clock::now() - unread_duration};
     });
   }
 
  private:
+  /// Excludes the device's own latency, which no deadline covers.
+  Duration measure_unread_duration() {
+    constexpr std::size_t kLatencySampleCount = 50;
+    const Duration available = stream_.get_available_duration();
+    const Duration delay = stream_.get_delay();
+    has_backlog_ = available >= kFrameDuration && delay >= kFrameDuration;
+    if (available < kFrameDuration) {
+      latencies_.push_back(std::max(delay - available, {}));
+    }
+    if (latencies_.size() > kLatencySampleCount) {
+      latencies_.pop_front();
+    }
+    const Duration backlog = latencies_.empty() ? available : delay - std::ranges::min(latencies_);
+    // Less than a full buffer is the jitter of the sound server's estimate.
+    return backlog > kCaptureBufferDuration ? backlog : available;
+  }
+
   PcmStream stream_;
   RateLimit rate_limit_;
+  bool has_backlog_ = false;
+  std::deque<Duration> latencies_;  ///< At the latest reads that left no frame unread.
 };
 
 class Speaker final : public AudioSink {

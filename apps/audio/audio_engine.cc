@@ -3,33 +3,99 @@
 #include <algorithm>
 #include <array>
 #include <cassert>
+#include <condition_variable>
 #include <vector>
 
 namespace roamlink {
+namespace {
 
-AudioEngine::AudioEngine(std::unique_ptr<AudioSource> source, std::unique_ptr<AudioSink> sink,
+constexpr std::chrono::seconds kReopenInterval{1};
+
+/// Returns false if a stop is requested first.
+bool wait_for_reopening(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, kReopenInterval, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+}  // namespace
+
+AudioEngine::AudioEngine(AudioChannel<AudioSource> source, AudioChannel<AudioSink> sink,
                          Callbacks callbacks)
     : source_(std::move(source)), sink_(std::move(sink)), callbacks_(std::move(callbacks)) {}
 
-void AudioEngine::start() {
+template <typename Stream>
+std::jthread AudioEngine::start_channel(AudioChannel<Stream>& channel,
+                                        Result<void> (AudioEngine::*run)(const std::stop_token&)) {
+  if (!channel.stream && !channel.reopen) {
+    return {};
+  }
+  return std::jthread([this, &channel, run](const std::stop_token& stop_token) {
+    while (true) {
+      if (channel.stream) {
+        const Result<void> result = (this->*run)(stop_token);
+        if (result) {
+          return;
+        }
+        (channel.reopen ? callbacks_.handle_device_loss : callbacks_.handle_error)(result.error());
+        channel.stream.reset();
+      }
+      if (!channel.reopen || !wait_for_reopening(stop_token)) {
+        return;
+      }
+      channel.stream = channel.reopen().value_or(nullptr);
+    }
+  });
+}
+
+void AudioEngine::start_capture() {
   assert(!capture_thread_.joinable());
-  if (source_) {
-    capture_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-      run_capture(stop_token).or_else(callbacks_.handle_error);
-    });
-  }
-  if (sink_) {
-    playback_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-      run_playback(stop_token).or_else(callbacks_.handle_error);
-    });
-  }
+  capture_thread_ = start_channel(source_, &AudioEngine::run_capture);
+}
+
+void AudioEngine::start_playback() {
+  assert(!playback_thread_.joinable());
+  playback_thread_ = start_channel(sink_, &AudioEngine::run_playback);
 }
 
 void AudioEngine::add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame) {
-  if (sink_) {
-    const std::scoped_lock lock(mutex_);
-    buffers_.try_emplace(speaker, deadline).first->second.add_frame(std::move(frame));
+  const std::scoped_lock lock(mutex_);
+  if (!is_playing_) {
+    return;
   }
+  // The call with the lowest id keeps a copy, so that one decoder gets consecutive frames.
+  for (auto entry = buffers_.lower_bound({speaker.first, CallId{}});
+       entry != buffers_.end() && entry->first.first == speaker.first; ++entry) {
+    if (entry->first.second > speaker.second) {
+      entry->second.remove_copy(frame);
+    }
+    if (entry->first != speaker && entry->second.has_copy(frame)) {
+      return;
+    }
+  }
+  PlayoutBuffer& buffer = buffers_.try_emplace(speaker, deadline).first->second;
+  buffer.set_deadline(deadline);
+  buffer.add_frame(std::move(frame));
+}
+
+void AudioEngine::set_playing(bool is_playing) {
+  const std::scoped_lock lock(mutex_);
+  is_playing_ = is_playing;
+  if (!is_playing) {
+    buffers_.clear();
+  }
+}
+
+Result<void> AudioEngine::finish() {
+  const bool has_started = playback_thread_.joinable();
+  request_stop();
+  capture_thread_ = {};
+  playback_thread_ = {};
+  if (playback_error_ && !sink_.reopen) {
+    return tl::unexpected(*playback_error_);
+  }
+  return has_started && sink_.stream ? sink_.stream->finish() : Result<void>();
 }
 
 void AudioEngine::request_stop() {
@@ -41,7 +107,7 @@ Result<void> AudioEngine::run_capture(const std::stop_token& stop_token) {
   SpeechEncoder encoder;
   std::array<float, kFrameSampleCount> samples{};
   while (!stop_token.stop_requested()) {
-    const Result<CapturedFrame> frame = source_->read_frame(samples);
+    const Result<CapturedFrame> frame = source_.stream->read_frame(samples);
     if (!frame) {
       return tl::unexpected(frame.error());
     }
@@ -54,15 +120,25 @@ Result<void> AudioEngine::run_capture(const std::stop_token& stop_token) {
 }
 
 Result<void> AudioEngine::run_playback(const std::stop_token& stop_token) {
+  set_playing(true);
+  Result<void> result = play_blocks(stop_token);
+  set_playing(false);
+  if (!result) {
+    playback_error_ = result.error();
+  }
+  return result;
+}
+
+Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
   std::vector<float> samples;
   for (bool has_audio = false; has_audio || !stop_token.stop_requested();) {
-    const Result<PlaybackBlock> block = sink_->wait_for_block();
+    const Result<PlaybackBlock> block = sink_.stream->wait_for_block();
     if (!block) {
       return tl::unexpected(block.error());
     }
     samples.assign(block->sample_count, 0);
     has_audio = mix_calls(block->start_time, samples);
-    if (Result<void> result = sink_->write_block(samples); !result) {
+    if (Result<void> result = sink_.stream->write_block(samples); !result) {
       return result;
     }
   }

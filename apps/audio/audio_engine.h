@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
@@ -14,45 +15,64 @@
 
 namespace roamlink {
 
+/// One direction of an AudioEngine.
+template <typename Stream>
+struct AudioChannel {
+  std::unique_ptr<Stream> stream;  ///< Null if the direction is unused, or its device is missing.
+  /// Set for a device. After an error, it is called every second until it succeeds.
+  std::function<Result<std::unique_ptr<Stream>>()> reopen;
+};
+
 /// Encodes a source, and mixes the frames of any number of calls into a sink. Each direction has
 /// its own thread, so a slow sink never delays the source. Thread-safe.
 class AudioEngine {
  public:
-  /// A call and, in a group call, the name of a member.
-  using Speaker = std::pair<CallId, std::string>;
+  /// A device's name, and the call on which it speaks.
+  using Speaker = std::pair<std::string, CallId>;
 
   /// Called on the engine's threads.
   struct Callbacks {
     std::function<void(ByteView packet, const CapturedFrame& frame)> send_packet;
     /// Reports that one direction stopped.
     std::function<void(const Error& error)> handle_error;
+    /// Reports that a device failed and will be opened again.
+    std::function<void(const Error& error)> handle_device_loss;
   };
 
-  /// `source` and `sink` may be null.
-  AudioEngine(std::unique_ptr<AudioSource> source, std::unique_ptr<AudioSink> sink,
-              Callbacks callbacks);
+  AudioEngine(AudioChannel<AudioSource> source, AudioChannel<AudioSink> sink, Callbacks callbacks);
 
-  /// Precondition: called at most once.
-  void start();
+  /// Precondition for both: called at most once, and not after `request_stop`.
+  void start_capture();
+  void start_playback();
   /// Applies from the next frame that is encoded.
   void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
+  /// A frame that one device sends on several calls is played once.
   void add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame);
   /// Returns at once. Frames that were already added are still played; the destructor waits for
   /// that, for about one deadline.
   void request_stop();
+  /// Stops, waits for both directions and completes the recording, if it has started.
+  Result<void> finish();
 
  private:
+  template <typename Stream>
+  std::jthread start_channel(AudioChannel<Stream>& channel,
+                             Result<void> (AudioEngine::*run)(const std::stop_token&));
+  void set_playing(bool is_playing);
   Result<void> run_capture(const std::stop_token& stop_token);
   Result<void> run_playback(const std::stop_token& stop_token);
+  Result<void> play_blocks(const std::stop_token& stop_token);
   /// Returns false if every call is idle.
   bool mix_calls(TimePoint start_time, std::span<float> output);
 
-  std::unique_ptr<AudioSource> source_;
-  std::unique_ptr<AudioSink> sink_;
+  AudioChannel<AudioSource> source_;
+  AudioChannel<AudioSink> sink_;
   Callbacks callbacks_;
   std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
   std::mutex mutex_;
-  std::map<Speaker, PlayoutBuffer> buffers_;  // Guarded by `mutex_`.
+  std::map<Speaker, PlayoutBuffer> buffers_;   // Guarded by `mutex_`.
+  bool is_playing_ = sink_.stream != nullptr;  // Guarded by `mutex_`.
+  std::optional<Error> playback_error_;
   std::jthread capture_thread_;
   std::jthread playback_thread_;
 };

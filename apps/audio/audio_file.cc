@@ -1,12 +1,15 @@
 #include "audio/audio_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <samplerate.h>
 #include <sndfile.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -17,6 +20,12 @@ namespace roamlink {
 namespace {
 
 using SoundFile = std::unique_ptr<SNDFILE, int (*)(SNDFILE*)>;
+using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+/// Covers the time from a call's connection until the callee's refusal arrives.
+constexpr std::chrono::seconds kMaxDeferredSilence{10};
+/// Samples of 16 bits that fit the format's 32-bit sizes, with room for the header.
+constexpr std::size_t kMaxWavSampleCount = (std::size_t{1} << 31) - 4096;
 
 /// Divides real time into frames, from the first call of `wait_for_frame_end`.
 class FrameClock {
@@ -31,11 +40,44 @@ class FrameClock {
   std::optional<TimePoint> end_time_;
 };
 
+/// Returns fewer than `size` bytes at the end of the file or after an error.
+std::string read_bytes(int descriptor, off_t offset, std::size_t size) {
+  std::string bytes(size, '\0');
+  bytes.resize(static_cast<std::size_t>(
+      std::max<ssize_t>(pread(descriptor, bytes.data(), size, offset), 0)));
+  return bytes;
+}
+
+/// Returns true if a stream begins after a page that begins none (RFC 3533).
+bool has_chained_ogg_stream(int descriptor) {
+  constexpr std::size_t kHeaderSize = 27;
+  constexpr std::size_t kFlagsOffset = 5;
+  bool has_data_page = false;
+  for (off_t offset = 0;;) {
+    const std::string page = read_bytes(descriptor, offset, kHeaderSize + UINT8_MAX);
+    if (page.size() < kHeaderSize || !page.starts_with("OggS")) {
+      return false;
+    }
+    const bool begins_stream = (static_cast<std::uint8_t>(page[kFlagsOffset]) & 2U) != 0;
+    if (begins_stream && has_data_page) {
+      return true;
+    }
+    has_data_page |= !begins_stream;
+    offset += kHeaderSize;
+    for (const char segment_size :
+         page.substr(kHeaderSize, static_cast<std::uint8_t>(page[kHeaderSize - 1]))) {
+      offset += 1 + static_cast<std::uint8_t>(segment_size);
+    }
+  }
+}
+
 class FileSource final : public AudioSource {
  public:
-  FileSource(std::string path, SoundFile file, const SF_INFO& info, bool is_looping)
+  FileSource(std::string path, Stream stream, SoundFile file, const SF_INFO& info, bool is_looping)
       : path_(std::move(path)),
+        stream_(std::move(stream)),
         file_(std::move(file)),
+        format_(info.format),
         channel_count_(info.channels),
         ratio_(static_cast<double>(kSampleRate) / info.samplerate),
         is_looping_(is_looping),
@@ -52,6 +94,12 @@ class FileSource final : public AudioSource {
       return make_error(ErrorCode::kIo, fmt::format("cannot read audio file '{}': {}", path_,
                                                     sf_strerror(file_.get())));
     }
+    if (has_undecoded_audio_) {
+      return make_error(ErrorCode::kIo,
+                        fmt::format("cannot decode audio file '{}' to its end: it is several files "
+                                    "joined, or an MP3 without a length; convert it to WAV or FLAC",
+                                    path_));
+    }
     return CapturedFrame{clock_.wait_for_frame_end(), /*is_last=*/read_count < sample_count};
   }
 
@@ -65,6 +113,7 @@ class FileSource final : public AudioSource {
   /// Fills the start of `buffer_` with the mean of all channels. Returns the sample count.
   sf_count_t read_mono_samples() {
     sf_count_t sample_count = sf_readf_float(file_.get(), buffer_.data(), kFrameSampleCount);
+    has_undecoded_audio_ |= sample_count == 0 && !is_fully_decoded();
     if (sample_count == 0 && is_looping_ && sf_seek(file_.get(), 0, SEEK_SET) == 0) {
       sample_count = sf_readf_float(file_.get(), buffer_.data(), kFrameSampleCount);
     }
@@ -76,8 +125,28 @@ class FileSource final : public AudioSource {
     return sample_count;
   }
 
+  /// libsndfile ends an MP3 file at its estimated length, and an Ogg file after its first stream.
+  /// Precondition: `file_` is at its end.
+  [[nodiscard]] bool is_fully_decoded() const {
+    const int descriptor = fileno(stream_.get());
+    if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_MPEG) {
+      // A complete file ends with up to two frames of padding, and tags.
+      constexpr std::size_t kMaxTrailerSize = 3072;
+      const std::string rest =
+          read_bytes(descriptor, lseek(descriptor, 0, SEEK_CUR), kMaxTrailerSize);
+      return rest.size() < kMaxTrailerSize || absl::StrContains(rest, "APETAGEX");
+    }
+    if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) {
+      return !has_chained_ogg_stream(descriptor);
+    }
+    return true;
+  }
+
   std::string path_;
+  Stream stream_;
   SoundFile file_;
+  int format_;
+  bool has_undecoded_audio_ = false;
   int channel_count_;
   double ratio_;
   bool is_looping_;
@@ -88,38 +157,78 @@ class FileSource final : public AudioSource {
 
 class FileSink final : public AudioSink {
  public:
-  FileSink(std::string path, int format) : path_(std::move(path)), format_(format) {}
+  FileSink(std::string path, int format) : path_(std::move(path)), format_(format) {
+    std::error_code error;
+    is_reserved_ = std::filesystem::file_size(path_, error) == 0;
+  }
 
   Result<PlaybackBlock> wait_for_block() override {
-    if (!file_) {
-      SF_INFO info{.samplerate = kSampleRate, .channels = 1, .format = format_};
-      file_.reset(sf_open(path_.c_str(), SFM_WRITE, &info));
-      if (!file_) {
-        return make_write_error();
-      }
-      sf_command(file_.get(), SFC_SET_CLIPPING, nullptr, SF_TRUE);
-      if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_WAV) {
-        sf_command(file_.get(), SFC_SET_UPDATE_HEADER_AUTO, nullptr, SF_TRUE);
-      }
-    }
     return PlaybackBlock{clock_.wait_for_frame_end() - kFrameDuration, kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {
+    if (!file_ && !is_reserved_ && to_duration(deferred_sample_count_) < kMaxDeferredSilence &&
+        std::ranges::all_of(samples, [](float sample) { return sample == 0; })) {
+      deferred_sample_count_ += samples.size();
+      return {};
+    }
+    return ensure_file_is_open().and_then([&] { return write_samples(samples); });
+  }
+
+  Result<void> finish() override {
+    return ensure_file_is_open().and_then([this]() -> Result<void> {
+      if (const int status = sf_close(file_.release()); status != SF_ERR_NO_ERROR) {
+        return make_write_error(sf_error_number(status));
+      }
+      return {};
+    });
+  }
+
+ private:
+  Result<void> ensure_file_is_open() {
+    if (file_) {
+      return {};
+    }
+    SF_INFO info{.samplerate = kSampleRate, .channels = 1, .format = format_};
+    file_.reset(sf_open(path_.c_str(), SFM_WRITE, &info));
+    if (!file_) {
+      return make_write_error(sf_strerror(nullptr));
+    }
+    sf_command(file_.get(), SFC_SET_CLIPPING, nullptr, SF_TRUE);
+    if (is_wav()) {
+      sf_command(file_.get(), SFC_SET_UPDATE_HEADER_AUTO, nullptr, SF_TRUE);
+    }
+    const std::vector<float> silence(kFrameSampleCount);
+    Result<void> result;
+    while (result && written_sample_count_ < deferred_sample_count_) {
+      result = write_samples(silence);
+    }
+    return result;
+  }
+
+  Result<void> write_samples(std::span<const float> samples) {
+    written_sample_count_ += samples.size();
+    if (is_wav() && written_sample_count_ > kMaxWavSampleCount) {
+      return make_write_error("a WAV file holds at most 4 GiB, or 12 hours; record as .flac");
+    }
     if (sf_writef_float(file_.get(), samples.data(), std::ssize(samples)) != std::ssize(samples)) {
-      return make_write_error();
+      return make_write_error(sf_strerror(file_.get()));
     }
     return {};
   }
 
- private:
-  [[nodiscard]] tl::unexpected<Error> make_write_error() const {
-    return make_error(ErrorCode::kIo, fmt::format("cannot write audio file '{}': {}", path_,
-                                                  sf_strerror(file_.get())));
+  [[nodiscard]] bool is_wav() const { return (format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_WAV; }
+
+  [[nodiscard]] tl::unexpected<Error> make_write_error(std::string_view cause) const {
+    return make_error(ErrorCode::kIo,
+                      fmt::format("cannot write audio file '{}': {}", path_, cause));
   }
 
   std::string path_;
   int format_;
+  bool is_reserved_;  ///< The file exists and is empty, so replacing it loses nothing.
+  std::size_t deferred_sample_count_ = 0;
+  std::size_t written_sample_count_ = 0;
   SoundFile file_{nullptr, sf_close};
   FrameClock clock_;
 };
@@ -137,7 +246,14 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
     return make_read_error(error ? error.message() : "not a regular file");
   }
   SF_INFO info{};
-  SoundFile file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
+  Stream stream(std::fopen(path.c_str(), "rbe"), std::fclose);
+  if (!stream) {
+    return make_read_error(std::generic_category().message(errno));
+  }
+  // libsndfile closes the descriptor after an error in any case. The copy shares the file offset.
+  SoundFile file(
+      sf_open_fd(fcntl(fileno(stream.get()), F_DUPFD_CLOEXEC, 0), SFM_READ, &info, SF_TRUE),
+      sf_close);
   if (!file) {
     return make_read_error(
         fmt::format("{} Supported formats include WAV, FLAC, Ogg and MP3.", sf_strerror(nullptr)));
@@ -145,7 +261,8 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
   if (src_is_valid_ratio(static_cast<double>(kSampleRate) / info.samplerate) == 0) {
     return make_read_error(fmt::format("unsupported sample rate {} Hz", info.samplerate));
   }
-  return std::make_unique<FileSource>(path.string(), std::move(file), info, is_looping);
+  return std::make_unique<FileSource>(path.string(), std::move(stream), std::move(file), info,
+                                      is_looping);
 }
 
 Result<std::unique_ptr<AudioSink>> open_audio_file_sink(const std::filesystem::path& path) {

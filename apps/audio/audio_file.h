@@ -8,12 +8,13 @@
 namespace roamlink {
 
 /// Opens a regular file in any format of libsndfile, at any sample rate and channel count. If
-/// `is_looping`, the file repeats forever.
+/// `is_looping`, the file repeats forever. Reading fails where libsndfile would end it early.
 [[nodiscard]] Result<std::unique_ptr<AudioSource>> open_audio_file_source(
     const std::filesystem::path& path, bool is_looping);
 
 /// Checks that `path` is writable and ends in .wav, .flac, .ogg or .opus. The file is created or
-/// replaced only when the playback starts. A WAV file is valid at all times.
+/// replaced only at the first sound, after 10 s of silence, or by `finish`. From then on, a WAV
+/// file is valid at all times.
 [[nodiscard]] Result<std::unique_ptr<AudioSink>> open_audio_file_sink(
     const std::filesystem::path& path);
 

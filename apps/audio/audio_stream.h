@@ -48,6 +48,8 @@ class AudioSink {
   /// Blocks until the sink needs samples. The first call starts the playback.
   [[nodiscard]] virtual Result<PlaybackBlock> wait_for_block() = 0;
   virtual Result<void> write_block(std::span<const float> samples) = 0;
+  /// Completes a recording. Without it, a recording of a short silence is discarded.
+  virtual Result<void> finish() { return {}; }
 };
 
 }  // namespace roamlink

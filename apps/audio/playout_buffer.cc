@@ -20,6 +20,13 @@ constexpr Duration kConcealedAdvance = kFrameDuration / 2;
 constexpr int kMaxConcealedFrameCount = 5;
 /// Above the longest deadline at 2.5 ms per frame. Bounds memory if the sink stalls.
 constexpr std::size_t kMaxQueuedFrameCount = 1024;
+/// Covers the time by which a frame may play before its deadline.
+constexpr std::size_t kMaxPlayedFrameCount = 8;
+
+bool is_copy(const EncodedFrame& first, const EncodedFrame& second) {
+  return std::chrono::abs(first.submit_time - second.submit_time) < kFrameDuration / 2 &&
+         first.packet == second.packet;
+}
 
 }  // namespace
 
@@ -29,6 +36,15 @@ void PlayoutBuffer::add_frame(EncodedFrame frame) {
     frames_.pop_front();
   }
   frames_.push_back(std::move(frame));
+}
+
+bool PlayoutBuffer::has_copy(const EncodedFrame& frame) const {
+  const auto matches = [&](const EncodedFrame& other) { return is_copy(frame, other); };
+  return std::ranges::any_of(frames_, matches) || std::ranges::any_of(played_frames_, matches);
+}
+
+void PlayoutBuffer::remove_copy(const EncodedFrame& frame) {
+  std::erase_if(frames_, [&](const EncodedFrame& other) { return is_copy(frame, other); });
 }
 
 void PlayoutBuffer::mix_samples(TimePoint start_time, std::span<float> output) {
@@ -67,6 +83,10 @@ void PlayoutBuffer::produce_samples(TimePoint time, std::size_t max_silence_coun
       samples_.assign(decoded.begin(), decoded.end());
       contiguous_sequence_ = frame.sequence + 1;
       remaining_concealment_count_ = kMaxConcealedFrameCount;
+      played_frames_.push_back(std::move(frames_.front()));
+      if (played_frames_.size() > kMaxPlayedFrameCount) {
+        played_frames_.pop_front();
+      }
       frames_.pop_front();
       return;
     }

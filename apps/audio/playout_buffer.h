@@ -24,6 +24,12 @@ class PlayoutBuffer {
 
   /// Precondition: sequences increase.
   void add_frame(EncodedFrame frame);
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
+  /// Returns true if a frame with the packet and the submit time of `frame` waits or was just
+  /// played.
+  [[nodiscard]] bool has_copy(const EncodedFrame& frame) const;
+  /// Removes such a frame if it still waits.
+  void remove_copy(const EncodedFrame& frame);
   /// Adds the audio from `start_time` onward to `output`.
   void mix_samples(TimePoint start_time, std::span<float> output);
   /// Returns true if no received or concealed audio remains to be played.
@@ -41,6 +47,7 @@ class PlayoutBuffer {
   Duration deadline_;
   SpeechDecoder decoder_;
   std::deque<EncodedFrame> frames_;
+  std::deque<EncodedFrame> played_frames_;  ///< The latest few.
   std::deque<float> samples_;
   /// The sequence that continues the audio with no gap; empty unless a frame was just decoded.
   std::optional<std::uint64_t> contiguous_sequence_;

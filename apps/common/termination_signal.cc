@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <system_error>
+#include <tuple>
 
 namespace roamlink {
 namespace {
@@ -38,6 +39,11 @@ TerminationSignal::~TerminationSignal() { close(descriptor_); }
 bool TerminationSignal::wait_for(std::chrono::milliseconds timeout) const {
   pollfd request{.fd = descriptor_, .events = POLLIN};
   return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
+}
+
+void TerminationSignal::consume_signal() const {
+  signalfd_siginfo info{};
+  std::ignore = read(descriptor_, &info, sizeof(info));
 }
 
 void TerminationSignal::wait() const {

@@ -20,6 +20,8 @@ class TerminationSignal {
   /// Returns true if a signal has arrived or arrives within `timeout`.
   [[nodiscard]] bool wait_for(std::chrono::milliseconds timeout) const;
   void wait() const;
+  /// Waits for a signal and removes it, so that the descriptor reports only the next one.
+  void consume_signal() const;
 
  private:
   int descriptor_;

@@ -44,11 +44,7 @@ CallManager::CallManager(DaemonContext context, const DaemonOptions& options,
 
 std::weak_ptr<Conversation> CallManager::start_conversation(ConversationOptions options,
                                                             EventSink emit) {
-  const auto conversation = create_conversation(std::move(options), std::move(emit));
-  if (permanent_conversation_ && options_.answer_media.udp_bridge.empty()) {
-    conversation->merge_calls(*permanent_conversation_);
-  }
-  return conversation;
+  return create_conversation(std::move(options), std::move(emit));
 }
 
 void CallManager::hang_up(const std::weak_ptr<Conversation>& conversation) {
@@ -103,7 +99,8 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {
   if (!uses_audio(options_) && options_.answer_media.udp_bridge.empty()) {
     const auto crew_call = std::ranges::find_if(conversations_, [&](const auto& candidate) {
-      return candidate->can_merge(call.peer, call.options.label);
+      return candidate->can_merge(call.peer, call.options.label) &&
+             (candidate->has_media() || !permanent_conversation_);
     });
     return crew_call != conversations_.end() ? *crew_call : permanent_conversation_;
   }
@@ -129,7 +126,13 @@ std::shared_ptr<Conversation> CallManager::create_conversation(ConversationOptio
                                                                EventSink emit) {
   auto conversation = conversations_.emplace_back(
       std::make_shared<Conversation>(context_, std::move(options), std::move(emit)));
-  conversation->load_media([this] { remove_finished_conversations(); });
+  conversation->load_media([this, &loaded = *conversation] {
+    // Only now, so that a command with an unusable file hangs up no answered call.
+    if (permanent_conversation_ && options_.answer_media.udp_bridge.empty()) {
+      loaded.merge_calls(*permanent_conversation_);
+    }
+    remove_finished_conversations();
+  });
   return conversation;
 }
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "audio/opus_codec.h"
 #include "platform/control/protocol.h"
@@ -21,6 +22,8 @@ constexpr std::string_view kResumedMessage = "Call with {} resumed";
 /// After the input ends, the call lasts two deadlines and this margin, so that an echo of the last
 /// frame still arrives.
 constexpr std::chrono::milliseconds kInputEndMargin{200};
+/// After the first connection, the input file waits this long for the other peers.
+constexpr std::chrono::milliseconds kMaxInputDelay{1000};
 
 /// Returns a message with one placeholder for the peer's name.
 std::string_view describe_close_reason(CloseReason reason) {
@@ -59,6 +62,31 @@ Result<std::string> reserve_recording_path(const std::string& prefix) {
   }
 }
 
+/// Removes the file of `reserve_recording_path`, for a call that ended before its recording began.
+void release_recording_path(const ConversationOptions& options) {
+  if (!options.recording_prefix.empty()) {
+    std::error_code error;
+    std::filesystem::remove(options.media.output_path, error);
+  }
+}
+
+/// `error` has ended the calls, and `finished` is the result of Media::finish.
+std::optional<Json> make_final_event(const ConversationOptions& options, bool has_recording,
+                                     const std::optional<Error>& error,
+                                     const Result<void>& finished) {
+  if (!options.peers.empty()) {
+    return error || !finished ? make_error_event(error ? *error : finished.error())
+                              : Json{{"event", "conversation_ended"}};
+  }
+  const std::string& path = options.media.output_path;
+  if (error || !has_recording || path.empty()) {
+    return std::nullopt;
+  }
+  return finished
+             ? Json{{"event", "call_recorded"}, {"path", path}, {"message", "Recorded " + path}}
+             : make_warning_event(finished.error().message);
+}
+
 /// Returns the output path and the Media. Blocks.
 std::pair<std::string, Result<std::shared_ptr<Media>>> open_conversation_media(
     ConversationOptions options) {
@@ -78,35 +106,39 @@ Conversation::Conversation(DaemonContext context, ConversationOptions options, E
     : context_(context), options_(std::move(options)), emit_(std::move(emit)) {}
 
 Conversation::~Conversation() {
-  std::optional<Json> final_event;
-  if (is_outgoing()) {
-    final_event = error_ ? make_error_event(*error_) : Json{{"event", "conversation_ended"}};
-  } else if (is_media_started_ && !error_ && !options_.media.output_path.empty()) {
-    final_event = Json{{"event", "call_recorded"},
-                       {"path", options_.media.output_path},
-                       {"message", "Recorded " + options_.media.output_path}};
-  }
   if (media_) {
     media_->stop();
   }
-  context_.worker.post(
-      [&loop = context_.loop, media = std::move(media_), emit = emit_, final_event]() mutable {
-        media.reset();
-        if (final_event) {
-          loop.post([emit, final_event] { emit(*final_event); });
-        }
-      });
+  // The callee's refusal follows the connection, and must not replace an earlier recording.
+  const bool has_recording = is_media_started_ && !(is_outgoing() && is_declined_);
+  context_.tasks.start_task([&loop = context_.loop, media = std::move(media_), options = options_,
+                             error = error_, emit = emit_, has_recording]() mutable {
+    const Result<void> finished = has_recording ? media->finish() : Result<void>();
+    media.reset();
+    if (!has_recording) {
+      release_recording_path(options);
+    }
+    if (const auto event = make_final_event(options, has_recording, error, finished)) {
+      loop.post([emit, event] { emit(*event); });
+    }
+  });
 }
 
 void Conversation::load_media(Callback on_loaded) {
   context_.run_in_background(
       [options = options_] { return open_conversation_media(options); },
-      [weak_self = weak_from_this(), notify_loaded = std::move(on_loaded)](auto result) {
+      [weak_self = weak_from_this(), &tasks = context_.tasks, options = options_,
+       notify_loaded = std::move(on_loaded)](auto result) {
         if (const auto self = weak_self.lock()) {
           self->options_.media.output_path = result.first;
           self->set_media(std::move(result.second));
           notify_loaded();
+          return;
         }
+        ConversationOptions unused = options;
+        unused.media.output_path = result.first;
+        tasks.start_task(
+            [unused, media = std::move(result.second)] { release_recording_path(unused); });
       });
 }
 
@@ -157,6 +189,30 @@ void Conversation::start_media() {
     update_bitrate();
     media_->start(context_.loop, *this);
   }
+  if (!is_media_started_ || is_input_started_ || options_.media.input_path.empty()) {
+    return;
+  }
+  const auto is_connecting = [](const auto& entry) {
+    const Member& member = entry.second;
+    return member.is_outgoing &&
+           (member.is_group ? std::ranges::count(std::views::values(member.group_states),
+                                                 MemberState::kConnecting) > 0
+                            : !member.is_connected);
+  };
+  if (std::ranges::none_of(members_, is_connecting)) {
+    start_input();
+  } else if (!input_timer_) {
+    input_timer_.emplace(context_.loop, [this] { start_input(); });
+    input_timer_->set_deadline(
+        read_clock() +
+        std::min<Duration>(kMaxInputDelay, options_.duration.value_or(Duration::max()) / 2));
+  }
+}
+
+void Conversation::start_input() {
+  if (!is_ending_ && !std::exchange(is_input_started_, true)) {
+    media_->start_input();
+  }
 }
 
 void Conversation::add_incoming_call(const IncomingCallEvent& call) {
@@ -173,7 +229,17 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   event["is_group"] = call.is_group;
   event["priority"] = to_string(call.options.priority);
   report_event(event);
+  invite_group_owner(members_[call.call]);
   handle_connection();
+}
+
+void Conversation::invite_group_owner(const Member& merged) {
+  for (auto& [id, own] : members_) {
+    if (merged.is_group && own.is_outgoing && own.is_group &&
+        context_.endpoint.get_group_call(id).add_member(merged.peer)) {
+      own.group_states.try_emplace(merged.peer, MemberState::kConnecting);
+    }
+  }
 }
 
 void Conversation::merge_calls(Conversation& other) {
@@ -211,17 +277,19 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
   if (!media_) {
     return;  // The frames wait in the Endpoint until `set_media`.
   }
-  for (TimePoint take_time = read_clock(); const std::optional<Frame> frame = call.receive_frame();
+  for (TimePoint take_time = read_clock(); std::optional<Frame> frame = call.receive_frame();
        take_time = read_clock()) {
     // Releasing the Endpoint's lock can deschedule this thread after the deadline was checked.
     if (frame->age + (read_clock() - take_time) > members_.at(event.call).deadline) {
       continue;
     }
     const Member& member = members_.at(event.call);
+    if (!member.is_group) {
+      frame->speaker = member.peer;
+    }
     media_->deliver_frame(event.call, member.deadline, *frame);
     if (context_.trace != nullptr) {
-      context_.trace->record_frame(member.is_group ? frame->speaker : member.peer, frame->age,
-                                   member.deadline, read_clock());
+      context_.trace->record_frame(frame->speaker, frame->age, member.deadline, read_clock());
     }
   }
 }
@@ -291,12 +359,24 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     return;
   }
   if (reason) {
-    if (group.group_states.erase(peer) == 0) {
-      return;
+    // The group invites a member again after a restart or an outage, so the call waits for it.
+    const auto entry = group.group_states.find(peer);
+    const bool is_reported = entry == group.group_states.end();
+    if (state == MemberState::kLeft) {
+      group.lost_peers.erase(peer);
+    } else if (group.is_outgoing && !is_reported && entry->second != MemberState::kConnecting) {
+      group.lost_peers.insert(peer);
     }
-    report_closure(event.call, peer, *reason, group.group_states.empty() && members_.size() == 1);
-    if (group.group_states.empty()) {
+    group.group_states.erase(peer);
+    const bool is_empty = group.group_states.empty() && group.lost_peers.empty();
+    if (!is_reported) {
+      is_declined_ = reason == CloseReason::kDeclined;
+      report_closure(event.call, peer, *reason, is_empty && members_.size() == 1);
+    }
+    if (is_empty) {
       context_.endpoint.get_call(event.call).close();
+    } else if (has_connected_) {
+      start_media();
     }
     return;
   }
@@ -306,6 +386,7 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
   const MemberState previous = std::exchange(group.group_states[peer], state);
   if (previous == MemberState::kConnecting) {
     report_event(make_call_event("call_connected", event.call, "Connected to {}", peer));
+    start_media();
   } else if (state != previous) {
     report_event(state == MemberState::kHeld
                      ? make_call_event("call_held", event.call, kHeldMessage, peer)
@@ -322,8 +403,9 @@ void Conversation::handle_event(const CallClosedEvent& event) {
   }
   if (!member.is_group) {
     const bool is_unanswered = event.reason == CloseReason::kPeerClose && !member.is_connected;
-    report_closure(event.call, member.peer, is_unanswered ? CloseReason::kDeclined : event.reason,
-                   is_last);
+    const CloseReason reason = is_unanswered ? CloseReason::kDeclined : event.reason;
+    is_declined_ = reason == CloseReason::kDeclined;
+    report_closure(event.call, member.peer, reason, is_last);
   }
   members_.erase(event.call);
 }
@@ -344,9 +426,25 @@ bool Conversation::has_outgoing_call(const std::string& peer) const {
   });
 }
 
-bool Conversation::sends_to(const Member& member) const {
+bool Conversation::sends_to(CallId call, const Member& member) const {
+  if (member.is_outgoing || !is_outgoing()) {
+    return true;
+  }
   // A merged call only receives while this device has its own call to the same peer.
-  return member.is_outgoing || !is_outgoing() || !has_outgoing_call(member.peer);
+  if (has_outgoing_call(member.peer)) {
+    return false;
+  }
+  const auto is_listed = [this](const MemberStatus& status) {
+    return status.state == MemberState::kLeft ||
+           std::ranges::count(options_.peers, status.name) > 0;
+  };
+  // The owner of a merged group chooses its members, and only the listed peers may hear this
+  // device.
+  return !member.is_group ||
+         context_.endpoint.get_group_call(call)
+             .list_members()
+             .map([&](const auto& all) { return std::ranges::all_of(all, is_listed); })
+             .value_or(false);
 }
 
 void Conversation::update_bitrate() {
@@ -356,7 +454,7 @@ void Conversation::update_bitrate() {
   std::optional<std::uint32_t> lowest_bitrate;
   for (const auto& [id, member] : members_) {
     const std::uint32_t target = context_.endpoint.get_call(id).get_target_bitrate().value_or(0);
-    if (target != 0 && sends_to(member)) {
+    if (target != 0 && sends_to(id, member)) {
       lowest_bitrate = std::min(lowest_bitrate.value_or(target), target);
     }
   }
@@ -365,7 +463,7 @@ void Conversation::update_bitrate() {
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
   for (const auto& [id, member] : members_) {
-    if (sends_to(member)) {
+    if (sends_to(id, member)) {
       (void)context_.endpoint.get_call(id).send_frame(payload, options);  // Fails once closed.
     }
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -58,6 +59,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool has_call(CallId call) const { return members_.contains(call); }
   /// Returns true if an incoming call is a peer's side of the same crew call.
   [[nodiscard]] bool can_merge(const std::string& peer, std::string_view label) const;
+  [[nodiscard]] bool has_media() const { return media_ != nullptr; }
   [[nodiscard]] bool is_ending() const { return is_ending_; }
   [[nodiscard]] bool is_finished() const {
     return members_.empty() && (media_ || is_ending_ || !is_outgoing());
@@ -73,6 +75,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     bool is_group = false;
     /// Of a group call: the devices whose `call_closed` is still to come, with their last state.
     std::map<std::string, MemberState> group_states;
+    /// Of an outgoing group call: the devices that were connected, and that it invites again.
+    std::set<std::string> lost_peers;
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
@@ -82,11 +86,14 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
 
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
-  [[nodiscard]] bool sends_to(const Member& member) const;
+  [[nodiscard]] bool sends_to(CallId call, const Member& member) const;
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
   void open_calls();
   void start_media();
+  void start_input();
+  /// Returns a peer that has left this device's group and called again to that group.
+  void invite_group_owner(const Member& merged);
   void handle_connection();
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last) const;
   void report_event(const Json& event) const;
@@ -100,9 +107,12 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
   bool is_media_started_ = false;
+  bool is_input_started_ = false;
+  bool is_declined_ = false;  ///< The last peer to leave has declined.
   bool has_connected_ = false;
   bool is_ending_ = false;
   std::optional<Error> error_;
+  std::optional<Timer> input_timer_;
   std::optional<Timer> hang_up_timer_;
 };
 

@@ -1,6 +1,7 @@
 #include "daemon/daemon.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@ namespace {
 
 /// Lets the loop read the bridges between batches of a long event queue.
 constexpr int kMaxEventsPerWakeup = 64;
+constexpr std::chrono::milliseconds kAcceptRetryInterval{200};
 
 /// Creates `directory` if it is set, and checks that it is writable.
 Result<void> prepare_output_directory(const std::string& directory, std::string_view option_name) {
@@ -76,10 +78,14 @@ Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, File
       options.role == DaemonRole::kPrivate
           ? FileDescriptor()
           : listen_on_control_socket(options.endpoint.state_directory);
-  return listener.map([&](FileDescriptor& descriptor) {
-    return std::unique_ptr<Daemon>(new Daemon(options, std::move(lock), std::move(*endpoint),
-                                              std::move(descriptor), std::move(*media)));
-  });
+  if (!listener) {
+    // A device with a full disk must still make calls and send its files.
+    spdlog::warn("{}; other commands cannot use this Endpoint",
+                 escape_text(listener.error().message));
+    listener = FileDescriptor();
+  }
+  return std::unique_ptr<Daemon>(new Daemon(options, std::move(lock), std::move(*endpoint),
+                                            std::move(*listener), std::move(*media)));
 }
 
 Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
@@ -100,9 +106,7 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
   }
   owner_socket_ = FileDescriptor(sockets[0]);
   owner_ = add_client(FileDescriptor(sockets[1]));
-  if (listener_.is_valid()) {
-    listener_watcher_.emplace(loop_, listener_.get(), [this] { accept_clients(); });
-  }
+  watch_listener();
   emit_device_event({{"event", "ready"},
                      {"name", endpoint_.get_name()},
                      {"message", fmt::format("Device {} is up", endpoint_.get_name())}});
@@ -110,7 +114,9 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
   loop_thread_.emplace(loop_, "roamlink-media");
 }
 
-Daemon::~Daemon() {
+Daemon::~Daemon() { close(); }
+
+void Daemon::close() {
   loop_thread_.reset();
   worker_thread_.reset();
   stop_listening();
@@ -135,10 +141,20 @@ std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
              context_, calls_, sends_, std::move(socket), [this, key] { clients_.erase(key); });
 }
 
+void Daemon::watch_listener() {
+  if (listener_.is_valid()) {
+    listener_watcher_.emplace(loop_, listener_.get(), [this] { accept_clients(); });
+  }
+}
+
 void Daemon::accept_clients() {
   while (true) {
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket.is_valid()) {
+      if (errno == EMFILE || errno == ENFILE) {
+        listener_watcher_.reset();
+        accept_retry_timer_.set_deadline(read_clock() + kAcceptRetryInterval);
+      }
       return;
     }
     add_client(std::move(socket));

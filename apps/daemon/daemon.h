@@ -32,12 +32,16 @@ class Daemon {
   [[nodiscard]] FileDescriptor take_owner_socket() { return std::move(owner_socket_); }
   /// If no client needs the Endpoint, stops accepting clients and returns true.
   [[nodiscard]] bool stop_if_unused();
+  /// Stops serving, closes the Endpoint and waits until its transfers are stored. The destructor
+  /// then waits only for audio. Does nothing the second time.
+  void close();
 
  private:
   Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint, FileDescriptor listener,
          std::shared_ptr<Media> permanent_media);
 
   std::shared_ptr<ClientHandler> add_client(FileDescriptor socket);
+  void watch_listener();
   void accept_clients();
   void stop_listening();
   [[nodiscard]] bool has_active_client() const;
@@ -51,7 +55,8 @@ class Daemon {
   std::unique_ptr<TraceWriter> trace_writer_;
   EventLoop loop_;
   EventLoop worker_;
-  DaemonContext context_{endpoint_, loop_, worker_,
+  BackgroundTasks tasks_;
+  DaemonContext context_{endpoint_, loop_, worker_, tasks_,
                          trace_writer_ ? &trace_writer_->get_recorder() : nullptr};
   TransferDescriber transfer_describer_{endpoint_};
   std::weak_ptr<ClientHandler> owner_;
@@ -61,6 +66,7 @@ class Daemon {
   FileDescriptor owner_socket_;
   FileDescriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
+  Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};
   DescriptorWatcher event_watcher_;
   std::optional<LoopThread> worker_thread_;
   std::optional<LoopThread> loop_thread_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/output.h"
+#include "daemon/background_tasks.h"
 #include "daemon/trace_recorder.h"
 #include "platform/io/event_loop.h"
 #include "roamlink/endpoint.h"
@@ -15,14 +16,15 @@ using EventSink = std::function<void(const Json& event)>;
 /// What the parts of a Daemon share.
 struct DaemonContext {
   Endpoint& endpoint;
-  EventLoop& loop;       ///< Carries frames, so nothing that runs on it may block.
-  EventLoop& worker;     ///< For work that blocks or takes long.
-  TraceRecorder* trace;  ///< Null without `--trace`.
+  EventLoop& loop;         ///< Carries frames, so nothing that runs on it may block.
+  EventLoop& worker;       ///< For computations that take long.
+  BackgroundTasks& tasks;  ///< For work that blocks.
+  TraceRecorder* trace;    ///< Null without `--trace`.
 
-  /// Runs `work` on the worker, then passes its result to `complete` on the main loop.
+  /// Runs `work` on a thread of its own, then passes its result to `complete` on the main loop.
   template <typename Work, typename Complete>
   void run_in_background(Work work, Complete complete) const {
-    worker.post([&main_loop = loop, work = std::move(work), complete = std::move(complete)] {
+    tasks.start_task([&main_loop = loop, work = std::move(work), complete = std::move(complete)] {
       main_loop.post([complete, result = std::make_tuple(work())]() mutable {
         complete(std::get<0>(std::move(result)));
       });

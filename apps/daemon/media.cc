@@ -11,8 +11,8 @@ namespace roamlink {
 namespace {
 
 struct AudioStreams {
-  std::unique_ptr<AudioSource> source;
-  std::unique_ptr<AudioSink> sink;
+  AudioChannel<AudioSource> source;
+  AudioChannel<AudioSink> sink;
   std::vector<std::string> warnings;
 };
 
@@ -21,9 +21,11 @@ class AudioMedia final : public Media {
  public:
   explicit AudioMedia(AudioStreams streams)
       : warnings_(std::move(streams.warnings)),
+        has_microphone_(streams.source.reopen),
         engine_(std::move(streams.source), std::move(streams.sink),
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
-                 .handle_error = std::bind_front(&AudioMedia::post_error, this)}) {}
+                 .handle_error = std::bind_front(&AudioMedia::post_error, this),
+                 .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this)}) {}
 
   void start(EventLoop& loop, MediaObserver& observer) override {
     loop_ = &loop;
@@ -31,8 +33,19 @@ class AudioMedia final : public Media {
     for (const std::string& warning : warnings_) {
       observer.handle_media_warning(warning);
     }
-    engine_.start();
+    engine_.start_playback();
+    if (has_microphone_) {
+      engine_.start_capture();
+    }
   }
+
+  void start_input() override {
+    if (!has_microphone_) {
+      engine_.start_capture();
+    }
+  }
+
+  Result<void> finish() override { return engine_.finish(); }
 
   void stop() override {
     *observer_ = nullptr;
@@ -40,7 +53,7 @@ class AudioMedia final : public Media {
   }
 
   void deliver_frame(CallId call, Duration deadline, const Frame& frame) override {
-    engine_.add_frame({call, frame.speaker}, deadline,
+    engine_.add_frame({frame.speaker, call}, deadline,
                       {.sequence = frame.sequence,
                        .submit_time = std::chrono::steady_clock::now() - frame.age,
                        .packet = frame.payload});
@@ -63,6 +76,13 @@ class AudioMedia final : public Media {
     post_to_observer([error](MediaObserver& target) { target.handle_media_error(error); });
   }
 
+  void post_device_loss(const Error& error) {
+    post_to_observer([error](MediaObserver& target) {
+      target.handle_media_warning(error.message +
+                                  "; the call goes on, and uses it once it returns");
+    });
+  }
+
   void post_to_observer(std::function<void(MediaObserver&)> notify) {
     loop_->post([observer = observer_, notify_observer = std::move(notify)] {
       if (*observer != nullptr) {
@@ -72,6 +92,7 @@ class AudioMedia final : public Media {
   }
 
   std::vector<std::string> warnings_;
+  bool has_microphone_;
   EventLoop* loop_ = nullptr;
   /// Shared with posted tasks, which may run after `stop`.
   std::shared_ptr<MediaObserver*> observer_ = std::make_shared<MediaObserver*>(nullptr);
@@ -97,15 +118,17 @@ Result<AudioStreams> open_audio_streams(const MediaOptions& options) {
   std::vector<std::string>* warnings = options.are_devices_optional ? &streams.warnings : nullptr;
   Result<void> result;
   if (!options.input_path.empty()) {
-    result = assign_stream(streams.source,
+    result = assign_stream(streams.source.stream,
                            open_audio_file_source(options.input_path, options.loops_input));
   } else if (!options.microphone.empty()) {
-    result = assign_stream(streams.source, open_microphone(options.microphone), warnings);
+    streams.source.reopen = std::bind_front(open_microphone, options.microphone);
+    result = assign_stream(streams.source.stream, streams.source.reopen(), warnings);
   }
   if (result && !options.output_path.empty()) {
-    result = assign_stream(streams.sink, open_audio_file_sink(options.output_path));
+    result = assign_stream(streams.sink.stream, open_audio_file_sink(options.output_path));
   } else if (result && !options.speaker.empty()) {
-    result = assign_stream(streams.sink, open_speaker(options.speaker), warnings);
+    streams.sink.reopen = std::bind_front(open_speaker, options.speaker);
+    result = assign_stream(streams.sink.stream, streams.sink.reopen(), warnings);
   }
   return result.map([&] { return std::move(streams); });
 }

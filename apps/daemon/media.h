@@ -27,8 +27,13 @@ class Media {
   virtual ~Media() = default;
   /// Precondition: called at most once. `observer` must stay valid until `stop`.
   virtual void start(EventLoop& loop, MediaObserver& observer) = 0;
+  /// Starts to play the input file, if there is one. Precondition: called once, after `start`.
+  virtual void start_input() {}
   /// Ends all use of the loop and the observer.
   virtual void stop() = 0;
+  /// Completes the recording. Blocks. Precondition: called after `stop`.
+  virtual Result<void> finish() { return {}; }
+  /// `frame.speaker` must be set, also outside a group call.
   virtual void deliver_frame(CallId call, Duration deadline, const Frame& frame) = 0;
   /// Sets the bitrate, in bit/s, of the next frames. A source that does not encode ignores it.
   virtual void set_bitrate(std::uint32_t /*bitrate*/) {}

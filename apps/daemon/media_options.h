@@ -14,7 +14,7 @@ struct MediaOptions {
   std::string output_path;
   std::string microphone;
   std::string speaker;
-  /// Makes an unusable `microphone` or `speaker` a warning instead of an error.
+  /// Makes an unusable `microphone` or `speaker` at the start a warning instead of an error.
   bool are_devices_optional = false;
 };
 

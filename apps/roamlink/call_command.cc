@@ -62,17 +62,32 @@ Result<std::pair<std::uint32_t, std::uint32_t>> select_bitrates(const CallComman
 }
 
 /// Prints events until the conversation ends. Fails if any call ended other than by a hang-up.
-Result<void> follow_conversation(DeviceSession& session, bool is_json) {
+Result<void> follow_conversation(DeviceSession& session, const std::vector<std::string>& peers,
+                                 bool is_json) {
   std::vector<std::string> failures;
+  Json call_id = 0;  // Of the latest event.
+  std::set<std::string> open_peers(peers.begin(), peers.end());
   while (true) {
     const Result<Json> event = session.receive_event();
     if (!event) {
-      if (is_json && event.error().code == ErrorCode::kClosed) {
-        print_line(format_json({{"event", "call_closed"}, {"reason", "endpoint_stopped"}}));
+      for (const std::string& peer : open_peers) {
+        if (is_json && event.error().code == ErrorCode::kClosed) {
+          print_line(format_json({{"event", "call_closed"},
+                                  {"peer", peer},
+                                  {"call", call_id},
+                                  {"message", event.error().message},
+                                  {"reason", "endpoint_stopped"}}));
+        }
       }
       return tl::unexpected(event.error());
     }
     const std::string name = get_event_name(*event);
+    if (name == "call_closed") {
+      open_peers.erase(event->at("peer"));
+    } else if (name == "call_connected" || name == "incoming_call") {
+      open_peers.insert(event->at("peer").get<std::string>());
+    }
+    call_id = event->value("call", call_id);
     if (name == "interrupted") {
       session.send_request({{"command", "hang_up"}});
     } else if (name == "conversation_ended") {
@@ -116,7 +131,7 @@ Result<void> run_call(CallCommandOptions options) {
          {"max_bitrate", bitrates->second},
          {"duration_ms",
           std::chrono::ceil<milliseconds>(convert_seconds(options.duration_seconds)).count()}});
-    return follow_conversation(*session, options.device.is_json);
+    return follow_conversation(*session, options.peers, options.device.is_json);
   });
 }
 

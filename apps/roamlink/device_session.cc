@@ -23,6 +23,14 @@ constexpr std::chrono::seconds kLockTimeout{30};
 constexpr milliseconds kRetryInterval{20};
 /// Covers closing the calls and finishing their recordings.
 constexpr std::chrono::seconds kExitTimeout{5};
+/// Covers finishing the recordings once the Endpoint is closed.
+constexpr std::chrono::seconds kExitMargin{3};
+
+/// Returns true if `descriptor` is readable or becomes so within `timeout`.
+bool wait_for_descriptor(int descriptor, milliseconds timeout) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
+}
 
 tl::unexpected<Error> make_interruption_error() {
   return make_error(ErrorCode::kClosed, "interrupted by a signal");
@@ -48,28 +56,59 @@ Result<std::unique_ptr<DeviceSession>> DeviceSession::open(const DeviceOptions& 
   return session->connect(options).map([&] { return std::move(session); });
 }
 
-DeviceSession::DeviceSession() : exit_thread_([this] { enforce_exit_timeout(); }) {}
+DeviceSession::DeviceSession() : exit_thread_([this] { handle_first_signal(); }) {}
 
 DeviceSession::~DeviceSession() {
-  socket_ = {};
-  for (int attempt = 0; daemon_ && !termination_signal_.wait_for({}) && !daemon_->stop_if_unused();
+  close_session();
+  {
+    std::unique_lock lock(close_mutex_);
+    const std::unique_ptr<Daemon> daemon = std::move(daemon_);
+    lock.unlock();  // The destructor of `daemon` may wait for an audio device.
+  }
+  is_closed_.set();
+}
+
+void DeviceSession::close_session() {
+  const std::scoped_lock lock(close_mutex_);
+  shutdown(socket_.get(), SHUT_RDWR);
+  if (!daemon_ || std::exchange(is_daemon_closed_, true)) {
+    return;
+  }
+  // The signal that ended the command leaves the other commands running; a further one does not.
+  const auto is_stop_requested = [this] {
+    return wait_for_descriptor(has_signal_.get_descriptor(), {}) &&
+           (!is_interrupted_ || termination_signal_.wait_for({}));
+  };
+  for (int attempt = 0; is_shared_ && !is_stop_requested() && !daemon_->stop_if_unused();
        ++attempt) {
     if (attempt == std::chrono::seconds(1) / kRetryInterval) {
-      spdlog::info("finished; waiting for other commands that use this process's Endpoint");
+      spdlog::info(
+          "finished; waiting for other commands that use this process's Endpoint, or for "
+          "a signal to end them");
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
-  daemon_.reset();
-  is_closing_.set();
+  daemon_->close();
 }
 
-// Ends the process after a signal even if the main thread is blocked on a full stdout.
-void DeviceSession::enforce_exit_timeout() const {
-  std::array<pollfd, 2> requests{{{.fd = is_closing_.get_descriptor(), .events = POLLIN},
+// Ends the process after a signal even if the main thread is blocked on stdout or on an audio
+// device.
+void DeviceSession::handle_first_signal() {
+  std::array<pollfd, 2> requests{{{.fd = is_closed_.get_descriptor(), .events = POLLIN},
                                   {.fd = termination_signal_.get_descriptor(), .events = POLLIN}}};
   while (poll(requests.data(), requests.size(), -1) <= 0) {
   }
-  if (poll(requests.data(), 1, milliseconds(kExitTimeout).count()) == 0) {
+  if (requests[0].revents != 0) {
+    return;
+  }
+  termination_signal_.consume_signal();
+  has_signal_.set();
+  if (wait_for_descriptor(is_closed_.get_descriptor(), kExitTimeout)) {
+    return;
+  }
+  is_interrupted_ = true;
+  close_session();
+  if (!wait_for_descriptor(is_closed_.get_descriptor(), kExitMargin)) {
     std::_Exit(EXIT_FAILURE);
   }
 }
@@ -84,6 +123,8 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
   if (const Result<DeviceIdentity> identity = load_device_identity(directory); !identity) {
     return make_error(ErrorCode::kIo, identity.error().message);
   }
+  const std::scoped_lock close_lock(close_mutex_);
+  is_shared_ = daemon_options->role == DaemonRole::kShared;
   const TimePoint deadline = steady_clock::now() + kLockTimeout;
   while (true) {
     Result<FileDescriptor> socket = connect_to_control_socket(directory);
@@ -109,7 +150,7 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
     if (lock.error().code != ErrorCode::kUnavailable || steady_clock::now() > deadline) {
       return tl::unexpected(lock.error());
     }
-    if (termination_signal_.wait_for(kRetryInterval)) {
+    if (wait_for_descriptor(has_signal_.get_descriptor(), kRetryInterval)) {
       return make_interruption_error();
     }
   }
@@ -179,7 +220,7 @@ Result<Json> DeviceSession::read_event(std::optional<Duration> timeout) {
     }
     std::array<pollfd, 2> requests{
         {{.fd = socket_.get(), .events = POLLIN},
-         {.fd = is_interrupted_ ? -1 : termination_signal_.get_descriptor(), .events = POLLIN}}};
+         {.fd = is_interrupted_ ? -1 : has_signal_.get_descriptor(), .events = POLLIN}}};
     const Duration elapsed = steady_clock::now() - start_time;
     const auto timeout_ms =
         timeout ? std::chrono::ceil<milliseconds>(std::max(*timeout - elapsed, {})).count() : -1;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -48,15 +50,21 @@ class DeviceSession {
   DeviceSession();
   Result<void> connect(const DeviceOptions& options);
   Result<Json> read_event(std::optional<Duration> timeout);
-  void enforce_exit_timeout() const;
+  /// Ends this command's calls, waits for the other commands and closes the Endpoint. Thread-safe.
+  void close_session();
+  void handle_first_signal();
 
   TerminationSignal termination_signal_;
-  bool is_interrupted_ = false;
+  Notification has_signal_;
+  std::atomic<bool> is_interrupted_ = false;  ///< The first signal was taken to end this command.
+  std::mutex close_mutex_;
+  bool is_shared_ = false;
+  bool is_daemon_closed_ = false;
   std::unique_ptr<Daemon> daemon_;
   FileDescriptor socket_;
   MessageReader reader_;
   std::deque<Json> queued_events_;
-  Notification is_closing_;
+  Notification is_closed_;
   std::jthread exit_thread_;
 };
 
