@@ -85,7 +85,10 @@ class SoundServer:
             f"native-protocol-unix auth-anonymous=1 socket={socket_path}",
         ]
         options = ["-n", "--exit-idle-time=-1", "--disable-shm", "--use-pid-file=no"]
-        self._start_program("pulseaudio", *options, *(f"--load=module-{m}" for m in modules))
+        socket_path.unlink(missing_ok=True)
+        self.process = self._start_program(
+            "pulseaudio", *options, *(f"--load=module-{module}" for module in modules)
+        )
         wait_until(socket_path.exists, "the sound server")
 
     def start_clicks(self, duration_s: float) -> float:

@@ -54,8 +54,11 @@ void AudioEngine::start_capture() {
   capture_thread_ = start_channel(source_, &AudioEngine::run_capture);
 }
 
-void AudioEngine::start_playback() {
+void AudioEngine::start_playback(TimePoint start_time) {
   assert(!playback_thread_.joinable());
+  if (sink_.stream) {
+    sink_.stream->set_start_time(start_time);
+  }
   playback_thread_ = start_channel(sink_, &AudioEngine::run_playback);
 }
 

@@ -43,7 +43,7 @@ class AudioEngine {
 
   /// Precondition for both: called at most once, and not after `request_stop`.
   void start_capture();
-  void start_playback();
+  void start_playback(TimePoint start_time);
   /// Applies from the next frame that is encoded.
   void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
   /// A frame that one device sends on several calls is played once.

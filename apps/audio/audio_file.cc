@@ -27,9 +27,11 @@ constexpr std::chrono::seconds kMaxDeferredSilence{10};
 /// Samples of 16 bits that fit the format's 32-bit sizes, with room for the header.
 constexpr std::size_t kMaxWavSampleCount = (std::size_t{1} << 31) - 4096;
 
-/// Divides real time into frames, from the first call of `wait_for_frame_end`.
+/// Divides real time into frames, by default from the first call of `wait_for_frame_end`.
 class FrameClock {
  public:
+  void set_start_time(TimePoint time) { end_time_ = time; }
+
   TimePoint wait_for_frame_end() {
     end_time_ = end_time_.value_or(std::chrono::steady_clock::now()) + kFrameDuration;
     std::this_thread::sleep_until(*end_time_);
@@ -161,6 +163,8 @@ class FileSink final : public AudioSink {
     std::error_code error;
     is_reserved_ = std::filesystem::file_size(path_, error) == 0;
   }
+
+  void set_start_time(TimePoint time) override { clock_.set_start_time(time); }
 
   Result<PlaybackBlock> wait_for_block() override {
     return PlaybackBlock{clock_.wait_for_frame_end() - kFrameDuration, kFrameSampleCount};

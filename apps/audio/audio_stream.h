@@ -45,6 +45,8 @@ struct PlaybackBlock {
 class AudioSink {
  public:
   virtual ~AudioSink() = default;
+  /// Makes a recording begin at `time`, which may be in the past. Call it first.
+  virtual void set_start_time(TimePoint /*time*/) {}
   /// Blocks until the sink needs samples. The first call starts the playback.
   [[nodiscard]] virtual Result<PlaybackBlock> wait_for_block() = 0;
   virtual Result<void> write_block(std::span<const float> samples) = 0;

@@ -1,5 +1,6 @@
 #include "common/output.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <bit>
 #include <cstdio>
 #include <mutex>
+#include <vector>
 
 namespace roamlink {
 namespace {
@@ -66,7 +68,19 @@ std::string escape_text(std::string_view text) {
 }
 
 std::string format_json(const Json& value) {
-  return value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+  // The encoder escapes only the controls below U+0020.
+  static const auto kEscapes = [] {
+    std::vector<std::pair<std::string, std::string>> escapes{{"\x7f", "\\u007f"}};
+    for (int code_point = 0x80; code_point < 0xa0; ++code_point) {
+      escapes.emplace_back(std::string{'\xc2', static_cast<char>(code_point)},
+                           fmt::format("\\u{:04x}", code_point));
+    }
+    return escapes;
+  }();
+  const std::string text =
+      value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+  return text.find_first_of("\x7f\xc2") == std::string::npos ? text
+                                                             : absl::StrReplaceAll(text, kEscapes);
 }
 
 void print_line(std::string_view text) {

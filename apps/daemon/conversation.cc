@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "audio/opus_codec.h"
@@ -24,6 +25,8 @@ constexpr std::string_view kResumedMessage = "Call with {} resumed";
 constexpr std::chrono::milliseconds kInputEndMargin{200};
 /// After the first connection, the input file waits this long for the other peers.
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
+/// 20 s of one speaker.
+constexpr std::size_t kMaxEarlyFrameCount = 1000;
 
 /// Returns a message with one placeholder for the peer's name.
 std::string_view describe_close_reason(CloseReason reason) {
@@ -152,11 +155,13 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
     return;
   }
   open_calls();
-  for (const auto& [id, member] : members_) {
-    handle_event(FrameReadyEvent{id});
+  for (auto& [call, take_time, frame] : std::exchange(early_frames_, {})) {
+    frame.age += read_clock() - take_time;
+    media_->deliver_frame(call, frame);
   }
   // Files wait for the connection, so that the peer hears the start of the input.
-  if (has_connected_ || (options_.media.input_path.empty() && options_.media.output_path.empty())) {
+  if (connection_time_ ||
+      (options_.media.input_path.empty() && options_.media.output_path.empty())) {
     start_media();
   }
 }
@@ -175,10 +180,8 @@ void Conversation::open_calls() {
     handle_media_error(call.error());
     return;
   }
-  Member& member = members_[*call] = {.peer = absl::StrJoin(peers, ", "),
-                                      .deadline = options_.call.deadline,
-                                      .is_outgoing = true,
-                                      .is_group = is_group};
+  Member& member = members_[*call] = {
+      .peer = absl::StrJoin(peers, ", "), .is_outgoing = true, .is_group = is_group};
   for (const std::string& peer : std::span(peers).first(is_group ? peers.size() : 0)) {
     member.group_states[peer] = MemberState::kConnecting;
   }
@@ -187,7 +190,7 @@ void Conversation::open_calls() {
 void Conversation::start_media() {
   if (media_ && !is_ending_ && !std::exchange(is_media_started_, true)) {
     update_bitrate();
-    media_->start(context_.loop, *this);
+    media_->start(context_.loop, *this, connection_time_.value_or(read_clock()));
   }
   if (!is_media_started_ || is_input_started_ || options_.media.input_path.empty()) {
     return;
@@ -218,7 +221,6 @@ void Conversation::start_input() {
 void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   members_[call.call] = {.peer = call.peer,
                          .label = call.options.label,
-                         .deadline = call.options.deadline,
                          .is_connected = true,
                          .is_group = call.is_group};
   if (call.is_group) {
@@ -264,32 +266,43 @@ void Conversation::hang_up() {
   }
 }
 
+void Conversation::schedule_hang_up(Duration delay) {
+  hang_up_timer_.emplace(context_.loop, [this] {
+    has_timed_out_ = !is_ending_;
+    hang_up();
+  });
+  hang_up_timer_->set_deadline(read_clock() + delay);
+}
+
 void Conversation::handle_connection() {
-  if (!std::exchange(has_connected_, true) && options_.duration) {
-    hang_up_timer_.emplace(context_.loop, [this] { hang_up(); });
-    hang_up_timer_->set_deadline(read_clock() + *options_.duration);
+  if (!connection_time_) {
+    connection_time_ = read_clock();
+    if (options_.duration) {
+      schedule_hang_up(*options_.duration);
+    }
   }
   start_media();
 }
 
 void Conversation::handle_event(const FrameReadyEvent& event) {
   const Call call = context_.endpoint.get_call(event.call);
-  if (!media_) {
-    return;  // The frames wait in the Endpoint until `set_media`.
-  }
   for (TimePoint take_time = read_clock(); std::optional<Frame> frame = call.receive_frame();
        take_time = read_clock()) {
     // Releasing the Endpoint's lock can deschedule this thread after the deadline was checked.
-    if (frame->age + (read_clock() - take_time) > members_.at(event.call).deadline) {
+    if (frame->age + (read_clock() - take_time) > frame->deadline) {
       continue;
     }
     const Member& member = members_.at(event.call);
     if (!member.is_group) {
       frame->speaker = member.peer;
     }
-    media_->deliver_frame(event.call, member.deadline, *frame);
+    if (media_) {
+      media_->deliver_frame(event.call, *frame);
+    } else if (early_frames_.size() < kMaxEarlyFrameCount) {
+      early_frames_.emplace_back(event.call, take_time, *frame);
+    }
     if (context_.trace != nullptr) {
-      context_.trace->record_frame(frame->speaker, frame->age, member.deadline, read_clock());
+      context_.trace->record_frame(frame->speaker, frame->age, frame->deadline, read_clock());
     }
   }
 }
@@ -375,7 +388,7 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     }
     if (is_empty) {
       context_.endpoint.get_call(event.call).close();
-    } else if (has_connected_) {
+    } else if (connection_time_) {
       start_media();
     }
     return;
@@ -397,13 +410,18 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
 void Conversation::handle_event(const CallClosedEvent& event) {
   const Member& member = members_.at(event.call);
   const bool is_last = members_.size() == 1;
+  // A peer that has not answered by the end of --input or --duration has heard nothing.
+  const auto get_reason = [&](bool is_connected) {
+    return has_timed_out_ && !is_connected ? CloseReason::kPeerUnreachable : event.reason;
+  };
   for (const auto& [peer, state] : member.group_states) {
-    report_closure(event.call, peer, event.reason,
+    report_closure(event.call, peer, get_reason(state != MemberState::kConnecting),
                    is_last && peer == member.group_states.rbegin()->first);
   }
   if (!member.is_group) {
     const bool is_unanswered = event.reason == CloseReason::kPeerClose && !member.is_connected;
-    const CloseReason reason = is_unanswered ? CloseReason::kDeclined : event.reason;
+    const CloseReason reason =
+        is_unanswered ? CloseReason::kDeclined : get_reason(member.is_connected);
     is_declined_ = reason == CloseReason::kDeclined;
     report_closure(event.call, member.peer, reason, is_last);
   }
@@ -463,8 +481,15 @@ void Conversation::update_bitrate() {
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
   for (const auto& [id, member] : members_) {
-    if (sends_to(id, member)) {
-      (void)context_.endpoint.get_call(id).send_frame(payload, options);  // Fails once closed.
+    if (!sends_to(id, member)) {
+      continue;
+    }
+    const Result<void> result = context_.endpoint.get_call(id).send_frame(payload, options);
+    // It also fails once the call is closed.
+    if (!result && result.error().code == ErrorCode::kLimitExceeded &&
+        std::has_single_bit(++rejected_frame_count_)) {
+      handle_media_warning(fmt::format("dropped a frame for {} ({} so far): {}", member.peer,
+                                       rejected_frame_count_, result.error().message));
     }
   }
   update_bitrate();
@@ -472,8 +497,7 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
 
 void Conversation::handle_input_end() {
   if (is_outgoing() && !options_.duration) {
-    hang_up_timer_.emplace(context_.loop, [this] { hang_up(); });
-    hang_up_timer_->set_deadline(read_clock() + 2 * options_.call.deadline + kInputEndMargin);
+    schedule_hang_up(2 * options_.call.deadline + kInputEndMargin);
   }
 }
 

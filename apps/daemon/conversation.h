@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "daemon/daemon_context.h"
@@ -69,7 +70,6 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   struct Member {
     std::string peer;
     std::string label;
-    Duration deadline{};
     bool is_outgoing = false;
     bool is_connected = false;
     bool is_group = false;
@@ -94,6 +94,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void start_input();
   /// Returns a peer that has left this device's group and called again to that group.
   void invite_group_owner(const Member& merged);
+  void schedule_hang_up(Duration delay);
   void handle_connection();
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last) const;
   void report_event(const Json& event) const;
@@ -108,8 +109,12 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::shared_ptr<Media> media_;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
-  bool is_declined_ = false;  ///< The last peer to leave has declined.
-  bool has_connected_ = false;
+  bool is_declined_ = false;                  ///< The last peer to leave has declined.
+  std::optional<TimePoint> connection_time_;  ///< Of the first peer.
+  /// Received before the Media was open, with the time of that.
+  std::vector<std::tuple<CallId, TimePoint, Frame>> early_frames_;
+  std::uint64_t rejected_frame_count_ = 0;
+  bool has_timed_out_ = false;  ///< The input or the duration has ended.
   bool is_ending_ = false;
   std::optional<Error> error_;
   std::optional<Timer> input_timer_;

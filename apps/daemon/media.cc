@@ -27,13 +27,13 @@ class AudioMedia final : public Media {
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
                  .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this)}) {}
 
-  void start(EventLoop& loop, MediaObserver& observer) override {
+  void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) override {
     loop_ = &loop;
     *observer_ = &observer;
     for (const std::string& warning : warnings_) {
       observer.handle_media_warning(warning);
     }
-    engine_.start_playback();
+    engine_.start_playback(start_time);
     if (has_microphone_) {
       engine_.start_capture();
     }
@@ -52,8 +52,8 @@ class AudioMedia final : public Media {
     engine_.request_stop();
   }
 
-  void deliver_frame(CallId call, Duration deadline, const Frame& frame) override {
-    engine_.add_frame({frame.speaker, call}, deadline,
+  void deliver_frame(CallId call, const Frame& frame) override {
+    engine_.add_frame({frame.speaker, call}, frame.deadline,
                       {.sequence = frame.sequence,
                        .submit_time = std::chrono::steady_clock::now() - frame.age,
                        .packet = frame.payload});

@@ -25,8 +25,9 @@ class MediaObserver {
 class Media {
  public:
   virtual ~Media() = default;
-  /// Precondition: called at most once. `observer` must stay valid until `stop`.
-  virtual void start(EventLoop& loop, MediaObserver& observer) = 0;
+  /// Precondition: called at most once. `observer` must stay valid until `stop`. A recording
+  /// begins at `start_time`, which may be in the past.
+  virtual void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) = 0;
   /// Starts to play the input file, if there is one. Precondition: called once, after `start`.
   virtual void start_input() {}
   /// Ends all use of the loop and the observer.
@@ -34,7 +35,7 @@ class Media {
   /// Completes the recording. Blocks. Precondition: called after `stop`.
   virtual Result<void> finish() { return {}; }
   /// `frame.speaker` must be set, also outside a group call.
-  virtual void deliver_frame(CallId call, Duration deadline, const Frame& frame) = 0;
+  virtual void deliver_frame(CallId call, const Frame& frame) = 0;
   /// Sets the bitrate, in bit/s, of the next frames. A source that does not encode ignores it.
   virtual void set_bitrate(std::uint32_t /*bitrate*/) {}
 };

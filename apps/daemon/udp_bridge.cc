@@ -25,17 +25,28 @@ class UdpBridge final : public Media {
     (void)read_datagram_age();  // The first request makes the kernel record arrival times.
   }
 
-  void start(EventLoop& loop, MediaObserver& observer) override {
+  void start(EventLoop& loop, MediaObserver& observer, TimePoint /*start_time*/) override {
     assert(!watcher_);
+    observer_ = &observer;
     watcher_.emplace(loop, socket_.get(), [this, &observer] { read_datagrams(observer); });
   }
 
-  void stop() override { watcher_.reset(); }
+  void stop() override {
+    watcher_.reset();
+    observer_ = nullptr;
+  }
 
-  void deliver_frame(CallId /*call*/, Duration /*deadline*/, const Frame& frame) override {
+  void deliver_frame(CallId /*call*/, const Frame& frame) override {
     // A frame that cannot be sent now is lost, because it would be late afterwards.
-    sendto(socket_.get(), frame.payload.data(), frame.payload.size(), MSG_DONTWAIT,
-           &forward_address_.generic, forward_address_.get_size());
+    if (sendto(socket_.get(), frame.payload.data(), frame.payload.size(), MSG_DONTWAIT,
+               &forward_address_.generic, forward_address_.get_size()) >= 0) {
+      return;
+    }
+    const std::string cause = std::generic_category().message(errno);
+    if (observer_ != nullptr && std::has_single_bit(++unsent_count_)) {
+      observer_->handle_media_warning(fmt::format(
+          "cannot send a frame to FORWARD of --udp-bridge ({} so far): {}", unsent_count_, cause));
+    }
   }
 
  private:
@@ -72,9 +83,20 @@ class UdpBridge final : public Media {
 
   FileDescriptor socket_;
   NativeAddress forward_address_;
+  MediaObserver* observer_ = nullptr;
   std::uint64_t oversize_count_ = 0;
+  std::uint64_t unsent_count_ = 0;
   std::optional<DescriptorWatcher> watcher_;
 };
+
+/// Returns true if LISTEN is on loopback and FORWARD is no address of this host.
+bool is_forward_unreachable(const BridgeAddresses& addresses) {
+  const AddressFamily family = addresses.forward.get_family();
+  const NativeAddress address = to_native_address(addresses.forward.with_port(0), family);
+  const FileDescriptor probe(socket(to_native_family(family), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return addresses.listen.get_scope() == AddressScope::kLoopback &&
+         bind(probe.get(), &address.generic, address.get_size()) != 0 && errno == EADDRNOTAVAIL;
+}
 
 }  // namespace
 
@@ -108,6 +130,12 @@ Result<BridgeAddresses> parse_bridge_addresses(std::string_view text) {
 }
 
 Result<std::shared_ptr<Media>> open_udp_bridge(const BridgeAddresses& addresses) {
+  if (is_forward_unreachable(addresses)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      fmt::format("--udp-bridge cannot send from loopback address {} to {} on "
+                                  "another host; use a LISTEN address on that host's network",
+                                  addresses.listen.to_string(), addresses.forward.to_string()));
+  }
   // UdpSocket is not used because it coalesces datagrams, which then share one arrival time.
   const AddressFamily family = addresses.listen.get_family();
   const NativeAddress address = to_native_address(addresses.listen, family);

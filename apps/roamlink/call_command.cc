@@ -32,6 +32,14 @@ struct CallCommandOptions {
 Result<MediaOptions> select_media(const CallCommandOptions& options) {
   MediaOptions media = options.media;
   std::error_code error;
+  if (!media.input_path.empty()) {
+    // In the Endpoint's process, a path such as /dev/stdin names another file.
+    media.input_path = std::filesystem::canonical(media.input_path, error);
+    if (error) {
+      return make_error(ErrorCode::kIo, fmt::format("cannot read audio file '{}': {}",
+                                                    options.media.input_path, error.message()));
+    }
+  }
   if (std::filesystem::equivalent(media.input_path, media.output_path, error)) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("--output '{}' would overwrite --input", media.output_path));

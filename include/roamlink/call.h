@@ -23,6 +23,8 @@ struct Frame {
   bool is_fallback = false;
   /// The member that sent the frame of a group call, else empty.
   std::string speaker;
+  /// The call's deadline, which either end may have changed.
+  Duration deadline{};
 };
 
 /// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it

@@ -69,6 +69,8 @@ struct ReceivedFrame {
   bool is_fallback = false;
   /// The member that sent the frame of a group call, else empty. Valid as long as `payload`.
   std::string_view speaker;
+  /// The call's deadline, which either end may have changed.
+  Duration deadline{};
 };
 
 struct CallStats {

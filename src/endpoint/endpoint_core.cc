@@ -191,7 +191,9 @@ std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint 
     return group->receive_frame(implementation_->received_payload, now);
   const Result<OpenCall> open = find_open_call(implementation_->get_connections(), call);
   if (!open) return std::nullopt;
-  return open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
+  auto frame = open->call.reorder_buffer.take_frame(implementation_->received_payload, now);
+  if (frame) frame->deadline = open->call.entry.options.deadline;
+  return frame;
 }
 
 Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint now) const {

@@ -152,6 +152,7 @@ std::optional<ReceivedFrame> GroupMember::receive_frame(FramePayload& storage, T
   if (frame) {
     frame->sequence += sequence_base_;
     frame->speaker = status_.name;
+    frame->deadline = open->call.entry.options.deadline;
     sequence_limit_ = frame->sequence + 1;
   }
   return frame;

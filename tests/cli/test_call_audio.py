@@ -1,10 +1,11 @@
 """Calls with audio files and devices. A busy machine may drop frames, so half a tone suffices."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from tests.support.audio_signals import measure_tone_duration_s, write_tone
+from tests.support.audio_signals import measure_amplitudes, measure_tone_duration_s, write_tone
 
 
 @pytest.mark.parametrize(
@@ -157,3 +158,52 @@ def test_invited_members_hear_each_other(alice, bob, carol, tmp_path):
     assert {event["peer"] for event in call.get_events("call_connected")} == {"bob", "carol"}
     assert up.wait_for_event("incoming_call")["is_group"]
     assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 1.5
+
+
+def test_declined_call_keeps_an_existing_output(alice, bob, tmp_path):
+    alice.start_up()
+    bob.start_up("--allow-caller=carol")
+    output = tmp_path / "output.wav"
+    output.write_text("earlier")
+    for _ in range(40):
+        alice.run_command("call", "bob", "--output", output, expected_status=1)
+        assert output.read_bytes() == b"earlier"
+
+
+def test_silent_call_replaces_the_output(alice, bob, tmp_path):
+    bob.start_up()
+    output = write_tone(tmp_path / "output.wav", 400, 10)
+    alice.run_command("call", "bob", "--output", output, "--duration=1")
+    amplitudes = measure_amplitudes(output, 400)
+    assert len(amplitudes) > 25
+    assert not amplitudes.any()
+
+
+def test_draining_call_delays_no_other_recording(alice, bob, carol, tmp_path):
+    tone = write_tone(tmp_path / "tone.wav", 400, 1)
+    alice.start_up()
+    up = bob.start_up("--record-dir", tmp_path)
+    carol.start_up("--input", tone, "--loop")
+    options = ["--deadline=2000", "--output", tmp_path / "carol.wav", "--duration=1"]
+    bob.start_command("call", "carol", *options).wait_for_event("call_closed")
+    alice.run_command("call", "bob", "--input", tone)
+    assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 0.5
+
+
+@pytest.mark.parametrize(
+    ("command", "status"),
+    [
+        ("{encode} -q:a 4 -f mp3 - > input", 1),
+        ("{encode} a.mp3 && cat a.mp3 a.mp3 > input", 1),
+        ("{encode} a.ogg && {encode} b.ogg && cat a.ogg b.ogg > input", 1),
+        ("{encode} -q:a 4 -write_id3v1 1 -metadata title=tone -f mp3 input", 0),
+        ("{encode} -b:a 320k -f mp3 - > input", 0),
+        ("{encode} -f ogg input", 0),
+    ],
+)
+def test_input_that_is_decoded_only_in_part_is_a_failure(alice, bob, tmp_path, command, status):
+    bob.start_up()
+    encode = "ffmpeg -v error -f lavfi -i sine=400 -t 2"
+    subprocess.run(command.format(encode=encode), shell=True, check=True, cwd=tmp_path)
+    call = alice.run_command("call", "bob", "--input", tmp_path / "input", expected_status=status)
+    assert ("to its end" in call.read_stderr()) == bool(status)

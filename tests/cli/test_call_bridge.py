@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -189,3 +190,26 @@ def test_trace_page_has_links_paths_frames_and_events(alice, bob, near, far, tmp
     assert lanes["Active path"]["spans"][-1]["label"].startswith("lo ")
     assert (lanes["Frame delay"]["limit"], len(lanes["Frame delay"]["points"]) > 0) == (110, True)
     assert "alice" in timeline["markers"][0]["label"]
+
+
+def test_frames_pass_after_the_peer_raises_the_deadline(alice, bob, far):
+    bob.start_up(far.option)
+    program = """if True:
+        import time, roamlink
+        with roamlink.Endpoint() as endpoint:
+            call = endpoint.open_call("bob")
+            while not isinstance(endpoint.wait_event(), roamlink.events.CallConnected):
+                pass
+            call.set_deadline(2)
+            while True:
+                call.send_frame(b"old", age_s=0.5)
+                time.sleep(0.02)
+    """
+    alice.start_application(sys.executable, "-c", program)
+    assert next(far.iterate_frames(20), None) == b"old"
+
+
+def test_loopback_bridge_to_another_host_is_refused(alice, near):
+    option = f"--udp-bridge=127.0.0.1:{near.listen_port}=192.0.2.1:5006"
+    call = alice.run_command("call", "nobody", option, expected_status=2)
+    assert "another host" in call.read_stderr()

@@ -117,3 +117,39 @@ def test_doctor_gives_a_remedy_for_each_fault(stopped_pool):
     doctor = stopped_pool.add_device("alice").run_command("doctor", "bob", expected_status=1)
     faults = {event["event"]: event["remedy"] for event in doctor.events if "remedy" in event}
     assert faults.keys() == {"link", "device", "registry", "peer"}
+
+
+@pytest.mark.parametrize("arguments", [["call", "bob", "--silent"], ["status", "--watch"]])
+def test_first_signal_leaves_the_calls_of_other_commands_running(alice, bob, carol, arguments):
+    bob.start_up()
+    carol.start_up()
+    first = alice.start_command(*arguments)
+    wait_until(lambda: first.events, "the first command's output")
+    second = alice.start_call("carol", "--silent")
+    first.send_signal(signal.SIGINT)
+    wait_until(lambda: "waiting for other commands" in first.read_stderr(), "the first command")
+    assert second.get_events("call_closed") == []
+
+    assert first.terminate() == 0
+    closure = second.wait_for_event("call_closed")
+    assert (closure["reason"], closure["peer"]) == ("endpoint_stopped", "carol")
+    assert closure["call"] == second.get_events("call_connected")[0]["call"]
+    assert closure["message"]
+
+
+def test_request_of_control_version_1_is_refused(alice, monkeypatch):
+    alice.start_up()
+    monkeypatch.chdir(alice.state_directory)
+    body = b"\xa2gversion\x01gcommanddping"
+    with socket.socket(socket.AF_UNIX) as client:
+        client.settimeout(20)
+        client.connect("control.sock")
+        client.sendall(len(body).to_bytes(4, "big") + body)
+        assert b"restart its process" in client.recv(1000)
+
+
+def test_endpoint_runs_without_its_control_socket(alice, bob):
+    bob.start_up()
+    (alice.state_directory / "control.sock").mkdir()
+    call = alice.run_command("call", "bob", "--silent", "--duration=0.1")
+    assert "cannot listen" in call.read_stderr()

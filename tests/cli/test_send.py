@@ -294,3 +294,9 @@ def test_file_arguments_are_taken_literally(alice, bob, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     alice.run_command("send", "bob", *names)
     assert sorted(map(str, read_tree(bob.receive_directory))) == sorted(names)
+
+
+def test_json_escapes_delete_and_c1_controls(alice, bob, tmp_path):
+    bob.start_receiver()
+    send = alice.run_command("send", "bob", write_random_file(tmp_path / "a\x7f\x9b", 10))
+    assert '"a\\u007f\\u009b"' in send.read_stdout()

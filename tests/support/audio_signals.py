@@ -19,10 +19,14 @@ def read_samples(path):
     return np.frombuffer(subprocess.check_output(command), np.float32)
 
 
-def measure_tone_duration_s(path, frequency_hz):
-    """Return for how long `path` has `frequency_hz`, a multiple of 50, at half a tone's level."""
+def measure_amplitudes(path, frequency_hz):
+    """Return the amplitude of `frequency_hz`, a multiple of 50, in each 20 ms of `path`."""
     block_size = SAMPLE_RATE // 50
     samples = read_samples(path)
     blocks = samples[: len(samples) // block_size * block_size].reshape(-1, block_size)
-    amplitudes = np.abs(np.fft.rfft(blocks)[:, frequency_hz // 50]) * 2 / block_size
-    return np.count_nonzero(amplitudes > 0.15) / 50
+    return np.abs(np.fft.rfft(blocks)[:, frequency_hz // 50]) * 2 / block_size
+
+
+def measure_tone_duration_s(path, frequency_hz):
+    """Return for how long `path` has `frequency_hz` at half a tone's level."""
+    return np.count_nonzero(measure_amplitudes(path, frequency_hz) > 0.15) / 50

@@ -57,9 +57,12 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
   wait_with_timeout(has_call_activity_, lock, timeout, [&] {
     if (!core_) return true;
     if (const std::optional<ReceivedFrame> received = core_->receive_frame(call, read_clock())) {
-      frame = {received->sequence, received->age,
-               Bytes(received->payload.begin(), received->payload.end()), received->is_fallback,
-               std::string(received->speaker)};
+      frame = {received->sequence,
+               received->age,
+               Bytes(received->payload.begin(), received->payload.end()),
+               received->is_fallback,
+               std::string(received->speaker),
+               received->deadline};
       return true;
     }
     return !core_->get_call_stats(call).has_value();

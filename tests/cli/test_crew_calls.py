@@ -1,0 +1,99 @@
+"""Who hears whom when the calls of several commands and devices meet."""
+
+import time
+
+import numpy as np
+import pytest
+
+from lab.process import wait_until
+from tests.support.audio_signals import measure_amplitudes, measure_tone_duration_s, write_tone
+
+TONE_AMPLITUDE = 0.3
+
+
+@pytest.fixture
+def tone(tmp_path):
+    return write_tone(tmp_path / "tone.wav", 400, 2)
+
+
+def assert_tone_is_played_once(path):
+    """Two copies add up or cancel, by their offset. Lost frames only lower some blocks."""
+    amplitudes = measure_amplitudes(path, 400)[-100:]
+    assert 0.85 < np.percentile(amplitudes, 80) / TONE_AMPLITUDE < 1.15
+
+
+def test_declined_call_reaches_no_member_of_an_answered_group(alice, bob, carol, tone, tmp_path):
+    alice_up = alice.start_up()
+    bob.start_up("--allow-caller=dispatcher")
+    carol_up = carol.start_up("--record-dir", tmp_path)
+    bob.start_call("alice", "carol", "--silent")
+    alice_up.wait_for_event("group_member")
+    alice.run_command("call", "bob", "--input", tone, expected_status=1)
+    carol_up.terminate()
+    assert measure_tone_duration_s(tmp_path / "bob-1.wav", 400) == 0
+
+
+def test_unusable_input_hangs_up_no_answered_call(alice, bob, tmp_path):
+    up = alice.start_up()
+    bob.start_call("alice", "--silent")
+    up.wait_for_event("incoming_call")
+    (tmp_path / "text.wav").write_text("text")
+    alice.run_command("call", "bob", "--input", tmp_path / "text.wav", expected_status=1)
+    assert alice.get_status()["peers"][0]["calls"]
+
+
+def test_everybody_hears_a_speaker_once_after_a_member_rejoins(alice, bob, carol, tone, tmp_path):
+    for device in (alice, bob, carol):
+        device.start_up()
+    speaker = alice.start_call("bob", "carol", "--input", tone, "--loop")
+    first_call = bob.start_call("alice", "carol", "--silent")
+    carol_call = carol.start_call("alice", "bob", "--output", tmp_path / "carol.wav")
+    wait_until(lambda: len(speaker.get_events("call_connected")) >= 2, "both members")
+    first_call.terminate()
+    speaker.wait_for_event("call_closed")
+    bob_call = bob.start_call("alice", "carol", "--output", tmp_path / "bob.wav")
+    time.sleep(4)
+    for call, name in [(carol_call, "carol.wav"), (bob_call, "bob.wav")]:
+        call.terminate()
+        assert_tone_is_played_once(tmp_path / name)
+
+
+def test_microphone_that_serves_two_groups_is_played_once(alice, bob, carol, tmp_path, monkeypatch):
+    microphone = write_tone(tmp_path / "microphone.wav", 400, 60)
+    monkeypatch.setenv("ALSA_CONFIG_PATH", str(tmp_path / "alsa.conf"))
+    (tmp_path / "alsa.conf").write_text(f"""
+        pcm.microphone {{ type plug; slave {{ format S16_LE; pcm {{
+            type file; slave.pcm {{ type null }}; file "/dev/null"; infile "{microphone}" }} }} }}
+    """)
+    alice.start_up()
+    bob.start_up()
+    carol.start_up("--microphone=microphone", "--allow-caller=alice,bob")
+    bob.start_call("alice", "carol", "--silent")
+    alice.run_command("call", "bob", "carol", "--output", tmp_path / "mix.wav", "--duration=4")
+    assert_tone_is_played_once(tmp_path / "mix.wav")
+
+
+def test_only_connected_member_is_invited_again_after_its_restart(alice, bob):
+    up = bob.start_up()
+    call = alice.start_call("bob", "nobody", "--silent")
+    call.wait_for_event("call_closed")
+    up.kill()
+    bob.start_up().wait_for_event("incoming_call", timeout_s=60)
+    wait_until(lambda: len(call.get_events("call_connected")) == 2, "the second connection")
+    assert call.is_running
+
+
+def test_member_that_was_never_reached_is_a_failure(alice, bob, carol, tone):
+    bob.start_up()
+    carol.start_up().terminate()
+    call = alice.run_command("call", "bob", "carol", "--input", tone, expected_status=1)
+    reasons = {event["peer"]: event["reason"] for event in call.get_events("call_closed")}
+    assert reasons == {"bob": "local_close", "carol": "peer_unreachable"}
+
+
+def test_input_waits_for_a_member_that_is_still_connecting(alice, bob, carol, tone, tmp_path):
+    up = bob.start_up("--record-dir", tmp_path)
+    carol.start_up().pause()
+    alice.start_call("bob", "carol", "--input", tone).wait_for_exit()
+    amplitudes = measure_amplitudes(up.wait_for_event("call_recorded")["path"], 400)
+    assert np.flatnonzero(amplitudes > TONE_AMPLITUDE / 2)[0] / 50 > 0.5
