@@ -118,7 +118,8 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
   if (!daemon_options) {
     return tl::unexpected(daemon_options.error());
   }
-  const std::filesystem::path& directory = daemon_options->endpoint.state_directory;
+  const std::filesystem::path& directory = state_directory_ =
+      daemon_options->endpoint.state_directory;
   // Leaves a directory that is no state directory unchanged.
   if (const Result<DeviceIdentity> identity = load_device_identity(directory); !identity) {
     return make_error(ErrorCode::kIo, identity.error().message);

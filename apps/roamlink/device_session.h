@@ -45,6 +45,9 @@ class DeviceSession {
                                                            Json request);
 
   [[nodiscard]] bool owns_endpoint() const { return daemon_ != nullptr; }
+  [[nodiscard]] const std::filesystem::path& get_state_directory() const {
+    return state_directory_;
+  }
 
  private:
   DeviceSession();
@@ -61,6 +64,7 @@ class DeviceSession {
   bool is_shared_ = false;
   bool is_daemon_closed_ = false;
   std::unique_ptr<Daemon> daemon_;
+  std::filesystem::path state_directory_;
   FileDescriptor socket_;
   MessageReader reader_;
   std::deque<Json> queued_events_;

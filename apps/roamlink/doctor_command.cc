@@ -1,5 +1,7 @@
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 
@@ -8,6 +10,7 @@
 #include "diagnosis.h"
 #include "loss_measurement.h"
 #include "mtu_measurement.h"
+#include "platform/fleet/file_io.h"
 
 namespace roamlink {
 namespace {
@@ -19,6 +22,7 @@ constexpr milliseconds kPollInterval{100};
 constexpr milliseconds kProbeTimeout{4000};
 /// After the first answers, lets slower servers and paths answer too.
 constexpr milliseconds kSettleDuration{500};
+constexpr std::chrono::seconds kLockTimeout{120};
 
 struct DoctorOptions {
   DeviceOptions device;
@@ -76,6 +80,27 @@ bool has_link_results(const Json& status) {
                      [](const Json& link) { return !link.at("server_rtt_ms").is_null(); });
 }
 
+/// The Endpoint counts the probes of all commands together, so one measures at a time. The lock is
+/// on the state directory itself, which needs no free space.
+Result<FileDescriptor> lock_probes(DeviceSession& session) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  Result<FileDescriptor> directory =
+      open_file(session.get_state_directory(), O_RDONLY | O_DIRECTORY);
+  while (directory && flock(directory->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kUnavailable,
+                        fmt::format("another 'roamlink doctor' has measured for {} s; check "
+                                    "whether it is paused",
+                                    kLockTimeout.count()));
+    }
+    if (const Result<Json> reply = session.execute_request({{"command", "ping"}}); !reply) {
+      return tl::unexpected(reply.error());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return directory;
+}
+
 /// Returns `status` with "loss_ratio" and "path_mtu" in each link.
 Result<Json> measure_links(DeviceSession& session, Json status) {
   Result<Json> links = add_loss_ratios(session, status.at("links"));
@@ -105,8 +130,13 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
     }
   };
   Result<void> result =
-      wait_for_status(session, has_link_results)
-          .and_then([&](const Json& status) { return measure_links(session, status); })
+      lock_probes(session)
+          .and_then([&](FileDescriptor lock) {
+            return wait_for_status(session, has_link_results)
+                .and_then([&, held_lock = std::move(lock)](const Json& status) {
+                  return measure_links(session, status);
+                });
+          })
           .and_then([&](const Json& status) {
             if (const Json error = status.value("pool_error", Json()); !error.is_null()) {
               print_finding({{"event", "pool"}, {"severity", "fault"}, {"message", error}});

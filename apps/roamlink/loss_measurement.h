@@ -5,8 +5,8 @@
 namespace roamlink {
 
 /// Returns `links`, the array of that name in a status, each with "loss_ratio": the share of round
-/// trips to a relay that fail, or null without a relay. Takes about 2 s.
-[[nodiscard]] Result<Json> add_loss_ratios(DeviceSession& session, Json links);
+/// trips to a relay that fail, or null without a relay. Takes about 3 s.
+[[nodiscard]] Result<Json> add_loss_ratios(DeviceSession& session, const Json& links);
 
 /// Sends 2 s of frames on the probe call. Returns the later status of `peer`, an element of a
 /// status's "peers", with "loss_ratio": the share of lost packets. Returns null if it disconnected.

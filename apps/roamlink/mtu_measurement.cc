@@ -16,9 +16,12 @@ constexpr double kMaxAttemptCount = 12;
 constexpr milliseconds kPollInterval{10};
 /// Added to two round trips, for the time that a full packet takes on a slow link.
 constexpr milliseconds kReplyMargin{60};
+/// For the last attempt: a full packet in both directions of a link of 32 kbit/s.
+constexpr milliseconds kFinalReplyMargin{750};
 
-Result<bool> wait_for_probe(DeviceSession& session, const Json& link, int packet_size) {
-  const TimePoint deadline = steady_clock::now() + kReplyMargin +
+Result<bool> wait_for_probe(DeviceSession& session, const Json& link, int packet_size,
+                            Duration margin) {
+  const TimePoint deadline = steady_clock::now() + margin +
                              2 * convert_seconds(link.at("server_rtt_ms").get<double>() / 1000);
   const auto has_returned = [&](const Json& entry) {
     return entry.at("id") == link.at("id") && entry.at("returned_probe_size") == packet_size;
@@ -42,12 +45,13 @@ Result<bool> try_packet_size(DeviceSession& session, const Json& link, int packe
       std::clamp(std::log(kMaxErrorProbability) / std::log(link.at("loss_ratio").get<double>()),
                  kMinAttemptCount, kMaxAttemptCount);
   for (int attempt = 0; attempt < attempt_count && has_passed && !*has_passed; ++attempt) {
+    const Duration margin = attempt + 1 < attempt_count ? kReplyMargin : kFinalReplyMargin;
     has_passed = session
                      .execute_request({{"command", "send_mtu_probe"},
                                        {"link", link.at("id")},
                                        {"packet_size", packet_size}})
                      .and_then([&](const Json& is_sent) {
-                       return is_sent ? wait_for_probe(session, link, packet_size) : false;
+                       return is_sent ? wait_for_probe(session, link, packet_size, margin) : false;
                      });
   }
   return has_passed;

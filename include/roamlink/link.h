@@ -13,7 +13,7 @@ namespace roamlink {
 
 inline constexpr std::size_t kMaxLinkCount = 16;
 /// The IP packet sizes that `send_mtu_probe` accepts.
-inline constexpr std::uint16_t kMinMtuProbeSize = 576;
+inline constexpr std::uint16_t kMinMtuProbeSize = 96;
 inline constexpr std::uint16_t kMaxMtuProbeSize = 1500;
 
 /// Identifies a link within one device. Less than `kMaxLinkCount`.

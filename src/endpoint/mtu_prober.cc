@@ -2,13 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <utility>
+#include <algorithm>
 
 #include "base/random.h"
 
 namespace roamlink {
+namespace {
 
-Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimePoint /*now*/) {
+constexpr std::chrono::milliseconds kRelayTimeout{700};
+constexpr std::size_t kMaxPendingProbeCount = 256;
+
+static_assert(kMinMtuProbeSize >= kIpv6UdpHeaderSize + kRelayHeaderSize + kMtuProbeOverhead);
+
+}  // namespace
+
+Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimePoint now) {
   if (packet_size < kMinMtuProbeSize || packet_size > kMaxMtuProbeSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("packet_size {} is not from {} to {}", packet_size,
@@ -16,19 +24,18 @@ Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimeP
   }
   const LocalLink* local_link = context_.links.find_link(link);
   if (local_link != nullptr && local_link->reaches_pool()) {
-    const RelayBinding& binding = local_link->candidates.bindings.front();
-    if (const auto relay = context_.directory.find_relay_address(link, binding.server)) {
+    LinkProbes& probes = probes_[link];
+    probes.packet_size = packet_size;
+    select_relay(*local_link, probes, now);
+    if (const auto relay = context_.directory.find_relay_address(link, probes.server)) {
       const std::size_t overhead =
           (relay->get_family() == AddressFamily::kIpv4 ? kIpv4UdpHeaderSize : kIpv6UdpHeaderSize) +
           kRelayHeaderSize + kMtuProbeOverhead;
-      SentProbe& sent = probes_[link];
-      // Probes of one size share a nonce, so that several can be in flight.
-      if (std::exchange(sent.packet_size, packet_size) != packet_size) {
-        sent.nonce = generate_random<std::uint64_t>(context_.random);
-      }
-      sent.has_returned = false;
-      const MtuProbe probe{sent.nonce, packet_size - overhead};
-      context_.directory.forward_packet(link, binding.server,
+      const MtuProbe probe{generate_random<std::uint64_t>(context_.random), packet_size - overhead};
+      if (probes.pending.size() == kMaxPendingProbeCount) probes.pending.pop_front();
+      probes.pending.push_back({probe.nonce, packet_size, probes.server});
+      probes.has_returned = false;
+      context_.directory.forward_packet(link, probes.server,
                                         {.traffic_class = TrafficClass::kCheck,
                                          .destination = make_binding_id(context_.own_id, link),
                                          .packet = encode_peer_datagram(probe)});
@@ -39,11 +46,30 @@ Result<void> MtuProber::send_probe(LinkId link, std::uint16_t packet_size, TimeP
                     fmt::format("link {} has no relay binding", to_underlying(link)));
 }
 
+void MtuProber::select_relay(const LocalLink& link, LinkProbes& probes, TimePoint now) {
+  const auto& bindings = link.candidates.bindings;
+  auto binding = std::ranges::find(bindings, probes.server, &RelayBinding::server);
+  const bool is_smallest = probes.packet_size == kMinMtuProbeSize;
+  const bool is_silent =
+      is_smallest && now - probes.silence_start_time.value_or(now) >= kRelayTimeout;
+  if (is_silent && binding != bindings.end()) ++binding;
+  probes.server = (binding != bindings.end() ? *binding : bindings.front()).server;
+  if (is_silent || (is_smallest && !probes.silence_start_time)) probes.silence_start_time = now;
+  // An idle device notices a new NAT mapping or a stopped server only at its next keepalive.
+  if (is_silent) context_.directory.refresh_bindings(link.get_id(), now);
+}
+
 bool MtuProber::handle_probe(LinkId link, const MtuProbe& probe) {
   const auto entry = probes_.find(link);
-  if (entry == probes_.end() || entry->second.nonce != probe.nonce) return false;
-  entry->second.has_returned = true;
-  ++entry->second.returned_count;
+  if (entry == probes_.end()) return false;
+  LinkProbes& probes = entry->second;
+  const auto sent = std::ranges::find(probes.pending, probe.nonce, &SentProbe::nonce);
+  if (sent == probes.pending.end()) return false;
+  probes.has_returned |= sent->packet_size == probes.packet_size;
+  probes.server = sent->server;
+  probes.silence_start_time.reset();
+  ++probes.returned_count;
+  probes.pending.erase(sent);
   return true;
 }
 

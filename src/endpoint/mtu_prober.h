@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -17,7 +18,7 @@ class MtuProber {
 
   /// See EndpointCore::send_mtu_probe.
   Result<void> send_probe(LinkId link, std::uint16_t packet_size, TimePoint now);
-  /// Returns false unless `probe` has the size of the last one sent on `link`.
+  /// Returns false unless `probe` was sent on `link` and returns for the first time.
   [[nodiscard]] bool handle_probe(LinkId link, const MtuProbe& probe);
   /// Returns the size of the last probe on `link` if it has returned.
   [[nodiscard]] std::optional<std::uint16_t> get_returned_size(LinkId link) const;
@@ -27,12 +28,24 @@ class MtuProber {
   struct SentProbe {
     std::uint64_t nonce = 0;
     std::uint16_t packet_size = 0;
-    bool has_returned = false;
-    std::uint64_t returned_count = 0;  ///< Includes the link's earlier probes.
+    ServerId server{};
   };
 
+  struct LinkProbes {
+    std::deque<SentProbe> pending;  ///< Sent and not yet returned, oldest first.
+    ServerId server{};
+    std::uint16_t packet_size = 0;  ///< Of the last probe.
+    bool has_returned = false;
+    std::uint64_t returned_count = 0;
+    /// When the first of the smallest probes that `server` has not returned was sent.
+    std::optional<TimePoint> silence_start_time;
+  };
+
+  /// Leaves a relay that returns not even the smallest probes.
+  void select_relay(const LocalLink& link, LinkProbes& probes, TimePoint now);
+
   const PathContext& context_;
-  std::map<LinkId, SentProbe> probes_;
+  std::map<LinkId, LinkProbes> probes_;
 };
 
 }  // namespace roamlink

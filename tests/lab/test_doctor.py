@@ -1,10 +1,24 @@
 """`roamlink doctor` against networks whose properties the lab sets."""
 
+import sys
+import time
 from dataclasses import replace
 
 import pytest
 
 from lab import LTE, WIFI, Direction, Nat
+
+DUPLICATOR = """
+import socket
+tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+tap.bind(("lan", 0))
+print('{"event": "ready"}', flush=True)
+while True:
+    frame, address = tap.recvfrom(2048)
+    if address[2] == socket.PACKET_OUTGOING:
+        tap.send(frame)
+"""
+"""Sends each packet that leaves a router's LAN interface a second time."""
 
 
 def run_doctor(phone):
@@ -53,3 +67,51 @@ def test_doctor_warns_of_loss_on_its_own_link_and_on_that_of_the_peer(lab, fleet
         doctor = bob.start_command("doctor", "alice")
         doctor.wait_for_success(60)
         assert doctor.get_events("peer")[0]["severity"] == "warning"
+
+
+def test_doctor_reports_no_loss_on_a_slow_link(lab, fleet):
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    alice.wifi.set_profile(replace(WIFI, rate_mbit_s=0.064))
+    link = run_doctor(alice)["wlan0"]
+    assert link["loss_ratio"] < 0.2
+    assert link["path_mtu"] == 1500
+
+
+@pytest.mark.parametrize("fault", ["stopped_relay", "nat_rebind"])
+def test_doctor_finds_a_working_relay(lab, fleet, fault):
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    time.sleep(2)
+    if fault == "nat_rebind":
+        alice.wifi.network.rebind_nat()
+    else:
+        candidates = alice.run_command("status")["links"][0]["candidates"]
+        relay = next(entry["address"] for entry in candidates if entry["kind"] == "relay")
+        (server,) = (each for each in fleet.servers if relay.startswith(f"{each.wired.ipv4}:"))
+        server.process.kill()
+    link = run_doctor(alice)["wlan0"]
+    assert link["reachable"]
+    assert link["loss_ratio"] < 0.2
+
+
+def test_concurrent_doctors_each_report_the_loss(lab, fleet):
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi())
+    alice.wifi.set_profile(replace(WIFI, loss_ratio=0.3), Direction.UPLINK)
+    for doctor in [alice.start_command("doctor") for _ in range(2)]:
+        assert 0.1 < doctor.wait_for_event("link", timeout_s=60)["loss_ratio"] < 0.55
+
+
+def test_duplicates_hide_no_loss(lab, fleet):
+    wifi = lab.add_wifi()
+    alice = fleet.add_phone("alice", wifi=wifi)
+    alice.wifi.set_profile(replace(WIFI, loss_ratio=0.3), Direction.UPLINK)
+    wifi.router.start_process(sys.executable, "-c", DUPLICATOR).wait_for_event("ready")
+    assert 0.1 < run_doctor(alice)["wlan0"]["loss_ratio"] < 0.55
+
+
+def test_doctor_reports_the_loss_to_a_peer_beyond_the_default_deadline(lab, fleet):
+    alice, bob = (fleet.add_phone(name, wifi=lab.add_wifi()) for name in ("alice", "bob"))
+    bob.wifi.set_profile(replace(WIFI, delay_ms=150))
+    alice.start_command("call", "bob", "--silent").wait_for_event("call_connected")
+    bob.wifi.set_profile(replace(WIFI, delay_ms=150, loss_ratio=0.25), Direction.DOWNLINK)
+    peer = alice.start_command("doctor", "bob").wait_for_event("peer", timeout_s=60)
+    assert 0.05 < peer["loss_ratio"] < 0.7

@@ -74,7 +74,9 @@ Result<void> InspectionHandler::start_probe(const Json& request) {
   const std::string peer = request.at("peer");
   close_probe_call();
   const auto open_call = [&](EndpointCore& core, TimePoint now) {
-    return core.open_call(peer, {.label = std::string(kProbeCallLabel)}, now).map([&](CallId call) {
+    // With a shorter deadline, no frame would be sent on a slow path.
+    const CallOptions options{.deadline = kMaxFrameDeadline, .label = std::string(kProbeCallLabel)};
+    return core.open_call(peer, options, now).map([&](CallId call) {
       driver_.get_core().get_event_filter().hide_call(call);
       probe_call_ = call;
     });
