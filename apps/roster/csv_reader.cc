@@ -76,6 +76,7 @@ void finish_row(int terminator, void* context) {
       state.previous_terminator == '\r' && terminator == '\n' && row.cells.empty();
   state.previous_terminator = terminator;
   if (completes_crlf) return;
+  row.written_cell_count = row.cells.size();
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
   if (!row.cells.empty()) state.handle_row(row);
   row.cells.clear();

@@ -15,6 +15,7 @@ struct CsvRow {
   std::size_t number = 1;  ///< As a spreadsheet shows it: from 1, counting empty rows.
   /// Without surrounding white space. Empty cells at the end of the row are omitted.
   std::vector<std::string> cells;
+  std::size_t written_cell_count = 0;  ///< With the omitted cells.
   /// An unmatched quotation mark has merged several cells or rows into one cell. Only the first
   /// such row is marked.
   bool has_merged_cells = false;

@@ -209,6 +209,18 @@ class RosterBuilder {
         next_header->first));
   }
 
+  // An unquoted delimiter in an earlier column moves the name right, and leaves extra empty cells.
+  [[nodiscard]] bool may_have_shifted_name(const CsvRow& row) const {
+    const std::size_t name_index = header_.name_indexes[0];
+    if (name_index == 0) return false;
+    for (std::size_t shift = 1; header_.row.written_cell_count + shift <= row.written_cell_count &&
+                                name_index + shift < row.cells.size();
+         ++shift) {
+      if (validate_device_name(row.cells[name_index + shift])) return true;
+    }
+    return false;
+  }
+
   // A summary has its label in the name column, or its count.
   [[nodiscard]] bool is_summary(const CsvRow& row, std::string_view name) const {
     if (!is_number(name)) return is_summary_label(name);
@@ -222,10 +234,12 @@ class RosterBuilder {
       return make_roster_error(fmt::format(
           "it looks like a header but differs from row {}; keep one of them", header_.row.number));
     }
-    if (row.cells.size() > header_.row.cells.size()) {
+    const bool is_shifted = may_have_shifted_name(row);
+    if (is_shifted || row.cells.size() > header_.row.cells.size()) {
       return make_roster_error(fmt::format(
           "it has {} cells but the header has {}; name every column, and quote cells with {:?}",
-          row.cells.size(), header_.row.cells.size(), header_.delimiter));
+          is_shifted ? row.written_cell_count : row.cells.size(), header_.row.cells.size(),
+          header_.delimiter));
     }
     if (name.empty()) return make_roster_error("the name is empty; fill it in or delete the row");
     if (auto result = validate_device_name(name); !result) return result;

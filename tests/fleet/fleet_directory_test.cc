@@ -192,6 +192,26 @@ TEST_F(FleetDirectoryTest, ReplacementHasHigherSerial) {
   }
 }
 
+TEST_F(FleetDirectoryTest, ReplacementsInTwoCopiesGetDistinctSerials) {
+  std::vector<Enrollment> enrollments(2000);
+  for (std::size_t index = 0; index < enrollments.size(); ++index) {
+    enrollments[index].name = std::to_string(index);
+  }
+  ASSERT_THAT(enroll(enrollments), IsOk());
+  fs::remove_all(path / "devices");
+  const fs::path backup_path = directory.get_path() / "backup";
+  fs::copy(path, backup_path, fs::copy_options::recursive);
+  std::set<std::uint32_t> serials;
+  for (const fs::path& copy_path : {path, backup_path}) {
+    FleetDirectory fleet = FleetDirectory::open(copy_path).value();
+    ASSERT_THAT(fleet.enroll_devices(enrollments, ExistingNamePolicy::kReplace, random), IsOk());
+    for (const Enrollment& enrollment : enrollments) {
+      serials.insert(fleet.get_certificates().at(enrollment.name).serial);
+    }
+  }
+  EXPECT_EQ(serials.size(), 2 * enrollments.size());
+}
+
 TEST_F(FleetDirectoryTest, NamesMustDifferInMoreThanLetterCase) {
   for (const auto policy : {ExistingNamePolicy::kFail, ExistingNamePolicy::kSkip}) {
     EXPECT_THAT(enroll({{"Alice"}}, policy), IsError(ErrorCode::kAlreadyExists, "letter case"));

@@ -79,6 +79,7 @@ TEST(RosterTest, ReadsQuotedCellsAndConcatenatedLists) {
            "Roster\nName\na\nRoster\nName\nb\n",
            "Name;Surname, first name\na;Garcia, Jose\nb;Adams, Zoe\n",
            "Name;\"Surname, name\"\na;Garcia, Jose\nb;Adams, Zoe\n",
+           "Owner,Name\nJose,a,\nZoe,b,,\n",
            "Name,Damage\na,Total\nb,Sum\n",
        }) {
     const auto enrollments = parse_roster(text, "name");
@@ -94,6 +95,7 @@ TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
       {"Name,Owner\na,Jose\nSouth,\nName,Owner\nb,Zoe\n", "row 3: it may be a title"},
       {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
+      {"Owner,Name,Notes\nZoe,a,\nSmith, John,b,\n", "row 3: it has 4 cells"},
       {"Crew,Name\nNorth,7\nGrand total:,12\n", "row 3: '12' looks like a summary"},
       {"Crew,Name\nNorth,a\nSouth,b\nGesamt,2\n", "row 4: '2' looks like a summary"},
   };

@@ -35,8 +35,11 @@ constexpr std::string_view kLockFileName = "lock";
 // are those of servers and of release 0.1.0; those from 0x30000000 are left to load generators.
 constexpr std::uint32_t kMinFirstSerial = 0x0100'0000;
 constexpr std::uint32_t kFirstSerialRange = 0x2000'0000;
-// A replacement needs a higher serial than its predecessor.
-constexpr std::uint32_t kReplacementSerialRange = 0x10'0000;
+constexpr std::uint32_t kSerialLimit = 0x3000'0000;
+// A replacement needs a higher serial than its predecessors, so it starts within this fraction of
+// the serials above them, which leaves room for hundreds of further replacements.
+constexpr std::uint32_t kReplacementRangeDivisor = 16;
+constexpr std::uint32_t kMinReplacementSerialRange = 0x10'0000;
 
 bool path_exists(const fs::path& path) {
   std::error_code ignored;
@@ -53,6 +56,28 @@ Result<void> check_holds_no_fleet(const fs::path& directory) {
                                   directory.string(), name));
   }
   return {};
+}
+
+std::uint32_t select_first_serial(std::span<const Enrollment> enrollments,
+                                  const IssuedCertificates& certificates, RandomSource& random) {
+  std::set<std::string_view> replaced_names;
+  std::uint32_t min_serial = kMinFirstSerial;
+  for (const Enrollment& enrollment : enrollments) {
+    const auto replaced = certificates.newest.find(enrollment.name);
+    if (replaced == certificates.newest.end()) continue;
+    replaced_names.insert(enrollment.name);
+    min_serial = std::max(min_serial, replaced->second.serial);
+  }
+  for (const Certificate& certificate : certificates.earlier) {
+    if (replaced_names.contains(certificate.name)) {
+      min_serial = std::max(min_serial, certificate.serial);
+    }
+  }
+  const std::uint32_t replacement_range =
+      std::max((kSerialLimit - std::min(min_serial, kSerialLimit)) / kReplacementRangeDivisor,
+               kMinReplacementSerialRange);
+  return min_serial + generate_random<std::uint32_t>(random) %
+                          (replaced_names.empty() ? kFirstSerialRange : replacement_range);
 }
 
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
@@ -332,18 +357,10 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
     used_serials.insert(certificate.serial);
   for (const Certificate& certificate : certificates_.earlier)
     used_serials.insert(certificate.serial);
-  absl::flat_hash_map<std::string, std::uint32_t> max_earlier_serials;
-  for (const Certificate& certificate : certificates_.earlier) {
-    std::uint32_t& max_serial = max_earlier_serials[certificate.name];
-    max_serial = std::max(max_serial, certificate.serial);
-  }
-  std::uint32_t serial =
-      kMinFirstSerial + generate_random<std::uint32_t>(random) % kFirstSerialRange;
+  std::uint32_t serial = select_first_serial(enrollments, certificates_, random);
   for (const auto& [name, public_key, permissions] : enrollments) {
     if (const auto replaced = certificates_.newest.find(name);
         replaced != certificates_.newest.end()) {
-      serial = std::max({replaced->second.serial, max_earlier_serials[name], kMinFirstSerial}) +
-               generate_random<std::uint32_t>(random) % kReplacementSerialRange;
       certificates_.earlier.push_back(replaced->second);
     }
     while (!used_serials.insert(serial).second) ++serial;
