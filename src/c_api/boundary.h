@@ -90,6 +90,11 @@ roamlink_status run_guarded(const Function& function) noexcept {
   }
 }
 
+/// Follows a listing, which `close` cuts short.
+inline roamlink_status check_is_open(const roamlink_endpoint& handle) {
+  return handle.is_closed ? record_failure(ROAMLINK_CLOSED, "the endpoint is closed") : ROAMLINK_OK;
+}
+
 /// Like `run_guarded`, passing the Endpoint of `handle`.
 template <typename Function>
 roamlink_status use_endpoint(roamlink_endpoint* handle, const Function& function) noexcept {

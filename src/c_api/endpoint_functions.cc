@@ -172,5 +172,6 @@ roamlink_status roamlink_list_paths(roamlink_endpoint* endpoint, const char* pee
                                     .has_lease = path.has_lease};
       visit(context, &converted);
     }
+    return check_is_open(*endpoint);
   });
 }

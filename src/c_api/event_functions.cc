@@ -181,7 +181,7 @@ roamlink_status roamlink_wait_event(roamlink_endpoint* endpoint, int64_t timeout
     std::optional<Event> received = self.wait_event(to_timeout(timeout_us));
     if (!received) {
       return endpoint->is_closed
-                 ? record_failure(ROAMLINK_CLOSED, "the endpoint is closed")
+                 ? check_is_open(*endpoint)
                  : record_failure(ROAMLINK_TIMEOUT, "no event arrived in timeout_us");
     }
     *event = std::make_unique<OwnedEvent>(std::move(*received)).release();

@@ -88,5 +88,6 @@ roamlink_status roamlink_list_transfers(roamlink_endpoint* endpoint,
                                                .bytes_per_second = status.bytes_per_second};
       visit(context, &converted);
     }
+    return check_is_open(*endpoint);
   });
 }

@@ -104,6 +104,38 @@ class ApplicationLinkTest : public LocalPoolTest {
   }
 };
 
+TEST_F(ApplicationLinkTest, ReplacesLinkOnItsOwnPortAndKeepsItIfRejected) {
+  start_pool();
+  Endpoint alice = open_endpoint("alice", {.discovers_links = false});
+  Endpoint bob = open_endpoint("bob", {.discovers_links = false});
+  LinkConfig config{.name = "wifi", .addresses = {parse_address("127.0.0.2:24000")}};
+  const LinkId id = alice.add_link(config).value();
+  ASSERT_THAT(bob.add_link({.name = "wired", .addresses = {parse_address("127.0.0.4:0")}}), IsOk());
+  wait_for_event<RegisteredEvent>(bob);
+  const Call caller = alice.open_call("bob").value();
+  const Call callee = bob.get_call(wait_for_event<IncomingCallEvent>(bob).call);
+
+  config.is_metered = true;
+  EXPECT_EQ(alice.add_link(config).value_or(LinkId{0xff}), id);
+  config.addresses = {parse_address("127.0.0.2:0")};
+  config.mtu = 500;
+  EXPECT_THAT(alice.add_link(config), IsError(ErrorCode::kInvalidArgument, "500"));
+  EXPECT_TRUE(carry_frame(caller, callee, {1}));
+  EXPECT_TRUE(carry_frame(callee, caller, {2}));
+}
+
+TEST_F(ApplicationLinkTest, AddsLinkOnThePortOfARemovedOne) {
+  start_pool();
+  Endpoint alice = open_endpoint("alice", {.discovers_links = false});
+  for (int round = 0; round < 100; ++round) {
+    const Result<LinkId> id =
+        alice.add_link({.name = "wifi", .addresses = {parse_address("127.0.0.2:24000")}});
+    ASSERT_THAT(id, IsOk());
+    std::this_thread::sleep_for(1ms);  // Lets the media thread take the socket.
+    ASSERT_THAT(alice.remove_link(*id), IsOk());
+  }
+}
+
 TEST_F(ApplicationLinkTest, BeaconsFindAPeerByTheIpv4AddressOfTheLink) {
   add_mesh_without_pool();
   std::thread([this] { call_over_supplied_mesh("radio", "10.9.0.1:0", "10.9.0.2:0"); }).join();

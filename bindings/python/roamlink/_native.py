@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import math
 import os
+import threading
 import time
 from collections.abc import Callable
 from ctypes import (
@@ -277,11 +278,26 @@ def collect_records(
     visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
 ) -> list[Record]:
     records: list[Record] = []
+    errors: list[Exception] = []
 
     def append_record(_context: object, address: int) -> None:
         records.append(convert_struct(struct_type.from_address(address), record_type))
 
-    visit_all(Visitor(append_record))
+    def visit_records() -> None:
+        try:
+            visit_all(Visitor(append_record))
+        except Exception as error:
+            errors.append(error)
+
+    if threading.current_thread() is threading.main_thread():
+        # Signal handlers run on the main thread, and ctypes discards what they raise in a callback.
+        thread = threading.Thread(target=visit_records)
+        thread.start()
+        thread.join()
+    else:
+        visit_records()
+    if errors:
+        raise errors.pop()
     return records
 
 

@@ -5,6 +5,7 @@ import ctypes
 import logging
 import os
 import socket
+import threading
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -76,6 +77,32 @@ def _create_call_options(
     )
 
 
+class _PendingEvent:
+    """One event on its way from the native queue to the application.
+
+    A signal handler can raise after any call, so each step keeps its result here.
+    """
+
+    def __init__(self) -> None:
+        self._pointer = ctypes.POINTER(_native.Event)()
+        self._event: Event | None = None
+
+    def receive_event(self, handle: ctypes.c_void_p, timeout_s: float | None) -> Event | None:
+        def wait_for_event(timeout_us: int) -> bool:
+            return bool(library.roamlink_wait_event(handle, timeout_us, self._pointer))
+
+        if self._event is None and (
+            self._pointer or _native.wait_in_slices(wait_for_event, timeout_s)
+        ):
+            self._event = convert_event(self._pointer.contents)
+            library.roamlink_free_event(self._pointer)
+        return self._event
+
+
+class _ThreadState(threading.local):
+    interrupted_event: _PendingEvent | None = None
+
+
 class Endpoint:
     """A device's sockets and background threads. Thread-safe, and a context manager.
 
@@ -133,6 +160,7 @@ class Endpoint:
             excluded_links=_encode_strings("excluded_links", excluded_links),
             excluded_link_count=len(excluded_links),
         )
+        self._thread_state = _ThreadState()
         self._handle = ctypes.c_void_p()
         library.roamlink_open_endpoint(options, self._handle)
         free = weakref.finalize(self._handle, library.roamlink_free_endpoint, self._handle.value)
@@ -167,17 +195,13 @@ class Endpoint:
 
     def wait_event(self, timeout_s: float | None = None) -> Event | None:
         """Return the oldest event, or None after `timeout_s`. Raises after `close`."""
-        event = ctypes.POINTER(_native.Event)()
+        pending = self._thread_state.interrupted_event or _PendingEvent()
+        self._thread_state.interrupted_event = None
         try:
-            has_event = _native.wait_in_slices(
-                lambda timeout_us: bool(
-                    library.roamlink_wait_event(self._handle, timeout_us, event)
-                ),
-                timeout_s,
-            )
-            return convert_event(event.contents) if has_event else None
-        finally:
-            library.roamlink_free_event(event)
+            return pending.receive_event(self._handle, timeout_s)
+        except BaseException:
+            self._thread_state.interrupted_event = pending
+            raise
 
     def open_call(
         self,

@@ -101,6 +101,7 @@ Result<void> Endpoint::send_mtu_probe(LinkId link, std::uint16_t packet_size) {
 std::optional<Event> Endpoint::poll_event() { return wait_event({}); }
 
 std::optional<Event> Endpoint::wait_event(Duration timeout) {
+  if (driver_->get_core().is_inherited()) return std::nullopt;
   return driver_->get_core().get_events().pop_event(timeout);
 }
 
@@ -109,9 +110,17 @@ int Endpoint::get_event_descriptor() const {
 }
 
 Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int> sockets) {
-  return open_application_link(config, sockets, driver_->get_log()).and_then([this](OpenLink link) {
-    return driver_->get_link_manager().set_link(std::move(link));
-  });
+  LinkManager& links = driver_->get_link_manager();
+  const auto open_link = [&] {
+    return open_application_link(config, sockets, driver_->get_log(),
+                                 links.find_application_link(config.name));
+  };
+  Result<OpenLink> link = open_link();
+  if (!link && link.error().code == ErrorCode::kAlreadyExists) {
+    links.wait_for_closed_sockets();
+    link = open_link();
+  }
+  return link.and_then([&](OpenLink& opened) { return links.set_link(std::move(opened)); });
 }
 
 Result<void> Endpoint::remove_link(LinkId id) {

@@ -3,14 +3,26 @@
 #include <fmt/format.h>
 
 #include <system_error>
+#include <thread>
 
 #include "crypto/bulk_primitives.h"
 #include "platform/control/control_socket.h"
+#include "platform/fleet/state_directory.h"
 #include "roamlink/core_support.h"
 #include "roamlink/transfer_manager.h"
 
 namespace roamlink {
 namespace {
+
+// The driver whose log function runs on this thread.
+thread_local const EndpointDriver* logging_driver =
+    nullptr;  // NOLINT(*-non-const-global-variables)
+
+// In a child of fork(), the threads are gone and the descriptors are shared with the parent.
+void delete_unless_inherited(EndpointDriver* driver) {
+  if (driver->get_core().is_inherited()) return;
+  delete driver;
+}
 
 void make_paths_absolute(EndpointOptions& options) {
   options.state_directory = std::filesystem::absolute(options.state_directory);
@@ -29,19 +41,27 @@ Result<std::shared_ptr<EndpointDriver>> EndpointDriver::open(EndpointOptions opt
     if (!directory) return tl::unexpected(directory.error());
     options.state_directory = *directory;
   }
-  auto identity = open_device_identity(options.state_directory);
+  reserve_standard_descriptors();
+  Result<DeviceIdentity> identity = load_device_identity(options.state_directory);
   if (!identity) return tl::unexpected(identity.error());
+  Result<FileDescriptor> state_lock = acquire_endpoint_lock(options.state_directory);
+  if (!state_lock) return tl::unexpected(state_lock.error());
   make_paths_absolute(options);
   load_bulk_primitives();  // On the media thread, this would delay a frame.
-  auto driver = std::make_shared<EndpointDriver>(options, std::move(*identity));
+  const std::shared_ptr<EndpointDriver> driver(
+      new EndpointDriver(options, std::make_shared<DeviceIdentity>(std::move(*identity)),
+                         std::move(*state_lock)),
+      delete_unless_inherited);
   return driver->start(options).map([&] { return driver; });
 } catch (const std::system_error& error) {
   return make_error(ErrorCode::kIo, fmt::format("cannot open the Endpoint: {}", error.what()));
 }
 
 EndpointDriver::EndpointDriver(const EndpointOptions& options,
-                               std::shared_ptr<const DeviceIdentity> identity)
-    : identity_(std::move(identity)),
+                               std::shared_ptr<const DeviceIdentity> identity,
+                               FileDescriptor state_lock)
+    : state_lock_(std::move(state_lock)),
+      identity_(std::move(identity)),
       name_(identity_->certificate.name),
       application_log_(options.log),
       log_(std::bind_front(&EndpointDriver::write_log, this)),
@@ -77,6 +97,14 @@ Result<void> EndpointDriver::start(const EndpointOptions& options) {
 }
 
 void EndpointDriver::close() {
+  if (core_.is_inherited()) return;
+  // A garbage collector can free the Endpoint within the log function, whose thread must be joined.
+  if (logging_driver == this) {
+    if (auto driver = weak_from_this().lock()) {
+      std::thread([driver = std::move(driver)] { driver->close(); }).detach();
+    }
+    return;
+  }
   std::call_once(close_flag_, [this] {
     core_.close();
     inspection_server_.reset();
@@ -88,6 +116,7 @@ void EndpointDriver::close() {
     disk_thread_.reset();
     cache_.flush_pool_map();
     identity_.reset();
+    state_lock_.reset();
   });
 }
 
@@ -112,7 +141,11 @@ std::vector<TransferStatus> EndpointDriver::list_transfers() {
 
 void EndpointDriver::write_log(LogLevel level, std::string_view message) {
   if (!application_log_) return;
-  disk_loop_.post([this, level, text = std::string(message)] { application_log_(level, text); });
+  disk_loop_.post([this, level, text = std::string(message)] {
+    logging_driver = this;
+    application_log_(level, text);
+    logging_driver = nullptr;
+  });
 }
 
 }  // namespace roamlink

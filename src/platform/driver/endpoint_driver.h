@@ -8,6 +8,7 @@
 #include "platform/driver/device_network.h"
 #include "platform/driver/file_state_cache.h"
 #include "platform/driver/inspection_server.h"
+#include "platform/driver/state_lock.h"
 #include "platform/io/loop_thread.h"
 #include "roamlink/endpoint.h"
 #include "roamlink/transfer_storage.h"
@@ -18,12 +19,13 @@ namespace roamlink {
 ///
 /// The media thread reads sockets and runs timers. The network thread follows netlink and opens and
 /// closes sockets. The disk thread writes the cache and the log.
-class EndpointDriver {
+class EndpointDriver : public std::enable_shared_from_this<EndpointDriver> {
  public:
   [[nodiscard]] static Result<std::shared_ptr<EndpointDriver>> open(EndpointOptions options);
 
   /// Use `open`. The paths in `options` are absolute.
-  EndpointDriver(const EndpointOptions& options, std::shared_ptr<const DeviceIdentity> identity);
+  EndpointDriver(const EndpointOptions& options, std::shared_ptr<const DeviceIdentity> identity,
+                 FileDescriptor state_lock);
   EndpointDriver(const EndpointDriver&) = delete;
   EndpointDriver& operator=(const EndpointDriver&) = delete;
   ~EndpointDriver() { close(); }
@@ -32,6 +34,7 @@ class EndpointDriver {
     return *endpoint.driver_;
   }
 
+  /// Does nothing in a child of fork(). Within the log function, it returns before it completes.
   void close();
   /// See the methods of Endpoint.
   [[nodiscard]] EndpointStatus get_status();
@@ -46,7 +49,8 @@ class EndpointDriver {
   Result<void> start(const EndpointOptions& options);
   void write_log(LogLevel level, std::string_view message);
 
-  std::shared_ptr<const DeviceIdentity> identity_;  // Holds the lock of the state directory.
+  std::optional<ProcessLock> state_lock_;
+  std::shared_ptr<const DeviceIdentity> identity_;
   std::string name_;
   LogFunction application_log_;
   LogFunction log_;  // Forwards to `application_log_` without blocking.

@@ -52,6 +52,7 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
 }
 
 std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
+  if (is_inherited()) return std::nullopt;
   std::optional<Frame> frame;
   std::unique_lock lock(mutex_);
   wait_with_timeout(has_call_activity_, lock, timeout, [&] {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -29,6 +31,8 @@ class GuardedCore {
              const EndpointSettings& settings);
   /// Closes the connections, destroys the core and ends all waits.
   void close();
+  /// Returns whether this process is a child of fork(), in which the core counts as closed.
+  [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
 
   /// Returns the Result of `function(core, now)` after sending what it made ready, or kClosed.
   template <typename Function>
@@ -49,6 +53,9 @@ class GuardedCore {
   /// Returns the Result of `function(core, now)`, which must not produce output, or kClosed.
   template <typename Function>
   auto read_core(Function function) -> std::invoke_result_t<Function, EndpointCore&, TimePoint> {
+    if (is_inherited()) {
+      return make_error(ErrorCode::kClosed, "the Endpoint belongs to the parent process");
+    }
     const std::scoped_lock lock(mutex_);
     if (!core_) return make_error(ErrorCode::kClosed, "the Endpoint is closed");
     return function(*core_, read_clock());
@@ -67,6 +74,7 @@ class GuardedCore {
  private:
   void advance_core(EndpointCore& core, TimePoint now);
 
+  pid_t process_id_ = getpid();
   BlockingEventQueue events_;
   Timer timer_;
   FairMutex mutex_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "crypto/pool_map.h"
 #include "wire/datagram_type.h"
@@ -34,6 +35,22 @@ Result<LinkId> LinkManager::set_link(OpenLink link) {
       [&](EndpointCore& core, TimePoint now) { return apply_link(core, std::move(link), now); });
 }
 
+std::optional<OpenLink> LinkManager::find_application_link(std::string_view name) {
+  return core_
+      .read_core([&](EndpointCore&, TimePoint) -> Result<std::optional<OpenLink>> {
+        return copy_application_link(name);
+      })
+      .value_or(std::nullopt);
+}
+
+std::optional<OpenLink> LinkManager::copy_application_link(std::string_view name) {
+  for (const LinkId id : core_.get_links().get_link_ids()) {
+    const OpenLink& link = *core_.get_links().find_link(id);
+    if (link.interface_index == 0 && link.config.name == name) return link;
+  }
+  return std::nullopt;
+}
+
 Result<void> LinkManager::remove_link(LinkId id,
                                       const std::function<bool(const OpenLink&)>& is_removable) {
   return core_.update_core([&](EndpointCore& core, TimePoint now) -> Result<void> {
@@ -46,6 +63,16 @@ Result<void> LinkManager::remove_link(LinkId id,
     apply_removal(core, id, now);
     return {};
   });
+}
+
+void LinkManager::wait_for_closed_sockets() {
+  const auto completion = std::make_shared<std::promise<void>>();
+  const Result<void> is_open = core_.update_core([&](EndpointCore&, TimePoint) {
+    // A removed socket passes through both loops in this order.
+    media_loop_.post(
+        [this, completion] { network_loop_.post([completion] { completion->set_value(); }); });
+  });
+  if (is_open) completion->get_future().wait();
 }
 
 void LinkManager::set_discovered_links(std::vector<OpenLink> links) {
@@ -73,11 +100,17 @@ void LinkManager::set_discovered_links(std::vector<OpenLink> links) {
 Result<LinkId> LinkManager::apply_link(EndpointCore& core, OpenLink link, TimePoint now) {
   const LinkConfig config = link.get_core_config();
   const std::size_t link_count = core_.get_links().get_link_ids().size();
+  std::optional<OpenLink> replaced_link =
+      link.interface_index == 0 ? copy_application_link(config.name) : std::nullopt;
   Result<LinkId> id = core_.get_links().set_link(std::move(link));
   if (!id) return id;
   media_loop_.post([this] { update_receivers(); });
   if (const Result<void> result = core.add_link(*id, config, now); !result) {
-    apply_removal(core, *id, now);
+    if (replaced_link) {
+      std::ignore = core_.get_links().set_link(*std::move(replaced_link));
+    } else {
+      apply_removal(core, *id, now);
+    }
     return tl::unexpected(result.error());
   }
   if (core_.get_links().get_link_ids().size() > link_count) {
@@ -122,7 +155,8 @@ void LinkManager::update_receivers() {
   }
   for (auto& [key, receiver] : unused_receivers) {
     receiver.watcher.reset();
-    network_loop_.post([socket = std::move(receiver.socket)] {});  // Closing may block.
+    // Closing may block.
+    network_loop_.post([socket = std::move(receiver.socket)]() mutable { socket.reset(); });
   }
   observer_.handle_links_changed(*links);
 }

@@ -29,10 +29,14 @@ class LinkManager {
   LinkManager(GuardedCore& core, EventLoop& media_loop, EventLoop& network_loop, Observer& observer,
               LogFunction log);
 
-  /// Adds the link, or replaces the one with the same name and interface index.
+  /// Adds the link, or replaces the one with the same name and interface index. A rejected link
+  /// of the application replaces nothing.
   Result<LinkId> set_link(OpenLink link);
+  [[nodiscard]] std::optional<OpenLink> find_application_link(std::string_view name);
   /// Fails unless the link exists and `is_removable` accepts it.
   Result<void> remove_link(LinkId id, const std::function<bool(const OpenLink&)>& is_removable);
+  /// Returns when the sockets of removed links are closed. Not for the media or network thread.
+  void wait_for_closed_sockets();
   /// Replaces all links of the system's interfaces.
   void set_discovered_links(std::vector<OpenLink> links);
 
@@ -53,6 +57,8 @@ class LinkManager {
   };
 
   Result<LinkId> apply_link(EndpointCore& core, OpenLink link, TimePoint now);
+  /// Requires the core's mutex.
+  std::optional<OpenLink> copy_application_link(std::string_view name);
   void apply_removal(EndpointCore& core, LinkId id, TimePoint now);
   void update_receivers();
   /// Returns false if `datagram` is for the core.

@@ -1,10 +1,12 @@
 #include "platform/io/file_descriptor.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <system_error>
+#include <tuple>
 
 namespace roamlink {
 namespace {
@@ -51,6 +53,15 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    const int mode = descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY;
+    FileDescriptor placeholder(open("/dev/null", mode | O_CLOEXEC));
+    if (placeholder.get() <= STDERR_FILENO) std::ignore = placeholder.release();
+  }
 }
 
 FileDescriptor require_descriptor(int descriptor, const char* operation) {

@@ -38,6 +38,10 @@ class FileDescriptor {
 /// Raises the soft limit of open descriptors, usually 1,024, to the hard limit.
 void raise_descriptor_limit();
 
+/// Opens /dev/null on each closed descriptor from 0 to 2, in the direction in which it still fails.
+/// Otherwise output to stdout would reach a file or socket, and libuv aborts when it closes one.
+void reserve_standard_descriptors();
+
 /// Takes ownership of the result of `operation`. Throws std::system_error if it is negative.
 [[nodiscard]] FileDescriptor require_descriptor(int descriptor, const char* operation);
 

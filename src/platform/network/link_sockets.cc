@@ -66,7 +66,22 @@ Result<std::shared_ptr<UdpSocket>> enable_beacons(UdpSocket& unicast, const Sock
       [&] { return open_group_socket(family, interface); });
 }
 
-Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const int> descriptors) {
+Result<std::shared_ptr<UdpSocket>> bind_socket(const SocketAddress& address,
+                                               const LinkConfig& config,
+                                               const std::optional<OpenLink>& replaced_link) {
+  if (replaced_link) {
+    for (const LinkSockets& sockets : replaced_link->sockets) {
+      if (sockets.unicast->get_local_address() == address) return sockets.unicast;
+    }
+  }
+  return UdpSocket::open({.address = address,
+                          .scope_id = find_interface_index(config),
+                          .buffer_size = kSocketBufferSize})
+      .map(share_socket);
+}
+
+Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const int> descriptors,
+                                       const std::optional<OpenLink>& replaced_link) {
   if (config.name.empty() || config.name.size() > kMaxLinkNameSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("the name must have 1 to {} bytes", kMaxLinkNameSize));
@@ -82,18 +97,16 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
   OpenLink link{.config = config};
   link.config.addresses.clear();
   for (std::size_t index = 0; index < socket_count; ++index) {
-    Result<UdpSocket> socket = descriptors.empty()
-                                   ? UdpSocket::open({.address = config.addresses[index],
-                                                      .scope_id = find_interface_index(config),
-                                                      .buffer_size = kSocketBufferSize})
-                                   : duplicate_socket(descriptors[index]);
+    const auto socket = descriptors.empty()
+                            ? bind_socket(config.addresses[index], config, replaced_link)
+                            : duplicate_socket(descriptors[index]).map(share_socket);
     if (!socket) return tl::unexpected(socket.error());
-    const SocketAddress address = select_advertised_address(socket->get_local_address(), config);
+    const SocketAddress address = select_advertised_address((*socket)->get_local_address(), config);
     if (has_family(link.config.addresses, address.get_family())) {
       return make_error(ErrorCode::kInvalidArgument, "it has two sockets of one address family");
     }
     link.config.addresses.push_back(address);
-    link.sockets.push_back({.unicast = share_socket(std::move(*socket))});
+    link.sockets.push_back({.unicast = *socket});
   }
   return link;
 }
@@ -145,8 +158,9 @@ std::shared_ptr<UdpSocket> open_beacon_socket(const OpenLink& link, const Socket
 }
 
 Result<OpenLink> open_application_link(const LinkConfig& config, std::span<const int> descriptors,
-                                       const LogFunction& log) {
-  Result<OpenLink> link = open_supplied_sockets(config, descriptors);
+                                       const LogFunction& log,
+                                       const std::optional<OpenLink>& replaced_link) {
+  Result<OpenLink> link = open_supplied_sockets(config, descriptors, replaced_link);
   if (!link) {
     return make_error(link.error().code,
                       fmt::format("cannot add link {:?}: {}", config.name, link.error().message));

@@ -53,9 +53,10 @@ struct OpenLink {
                                                             UdpSocket& unicast,
                                                             const LogFunction& log);
 
-/// Validates the arguments of Endpoint::add_link, and opens or duplicates the sockets.
-[[nodiscard]] Result<OpenLink> open_application_link(const LinkConfig& config,
-                                                     std::span<const int> descriptors,
-                                                     const LogFunction& log);
+/// Validates the arguments of Endpoint::add_link, and opens or duplicates the sockets. A socket of
+/// `replaced_link` that is bound to one of the addresses is shared.
+[[nodiscard]] Result<OpenLink> open_application_link(
+    const LinkConfig& config, std::span<const int> descriptors, const LogFunction& log,
+    const std::optional<OpenLink>& replaced_link = {});
 
 }  // namespace roamlink
