@@ -13,6 +13,7 @@
 
 #include "common/command_reference.h"
 #include "common/output.h"
+#include "platform/io/file_descriptor.h"
 
 namespace roamlink {
 namespace {
@@ -130,6 +131,7 @@ void add_json_flag(CLI::App& command, bool& is_json) {
 
 int run_program(const CommandHelp& help, int argument_count, char** arguments,
                 const std::function<void(CLI::App&)>& configure) {
+  reserve_standard_descriptors();
   (void)std::signal(SIGPIPE, SIG_IGN);
   CLI::App app(help.description, help.name);
   try {
