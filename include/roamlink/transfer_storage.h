@@ -18,6 +18,7 @@ enum class FileType : std::uint8_t { kRegular, kDirectory, kOther };
 struct FileInfo {
   FileType type{};
   std::uint64_t size = 0;
+  std::uint64_t device = 0;
   std::uint64_t inode = 0;
   /// The modification time, which applications can set. Only compared for equality.
   std::uint64_t modification_stamp = 0;
@@ -37,6 +38,8 @@ class File {
   virtual Result<void> truncate(std::uint64_t size) = 0;
   virtual Result<void> sync() = 0;
   virtual Result<FileInfo> get_info() = 0;
+  /// Makes the next reads of synced bytes come from the disk.
+  virtual void drop_cache() = 0;
 };
 
 enum class OpenMode : std::uint8_t {
@@ -59,6 +62,10 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<void> create_directory(const std::string& path, DirectoryAccess access) = 0;
   virtual Result<void> sync_directory(const std::string& path) = 0;
+  /// Makes every earlier change on the file system of `directory` durable.
+  virtual Result<void> sync_file_system(const std::string& directory) = 0;
+  /// Atomically renames `source` over `target`.
+  virtual Result<void> replace_file(const std::string& source, const std::string& target) = 0;
   /// Fails with kAlreadyExists instead of replacing `target`.
   virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Result<void> remove_file(const std::string& path) = 0;

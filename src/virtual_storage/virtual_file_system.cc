@@ -38,6 +38,13 @@ SparseContent tear_content(const VirtualFileSystem::Node& node, SeededRandom& ra
   }
 }
 
+void invert_content_byte(SparseContent& content, std::uint64_t offset) {
+  Bytes byte(1);
+  content.read(offset, byte);
+  byte[0] ^= 0xff;
+  content.write(offset, byte);
+}
+
 }  // namespace
 
 class VirtualFileSystem::OpenFile final : public File {
@@ -77,12 +84,18 @@ class VirtualFileSystem::OpenFile final : public File {
 
   Result<FileInfo> get_info() override { return describe_node(*node_); }
 
+  void drop_cache() override {
+    const std::optional<std::uint64_t> offset = std::exchange(node_->damaged_offset, std::nullopt);
+    if (offset) invert_content_byte(node_->content, *offset);
+  }
+
  private:
   VirtualFileSystem& file_system_;
   std::shared_ptr<Node> node_;
 };
 
 Result<std::unique_ptr<File>> VirtualFileSystem::open_file(const std::string& path, OpenMode mode) {
+  if (auto readable = check_readable(path); !readable) return tl::unexpected(readable.error());
   if (!entries_.contains(path)) {
     if (mode == OpenMode::kRead) return make_missing_error(path);
     const auto allowed = check_new_entry(path).and_then([&] { return begin_operation(); });
@@ -93,6 +106,7 @@ Result<std::unique_ptr<File>> VirtualFileSystem::open_file(const std::string& pa
 }
 
 Result<FileInfo> VirtualFileSystem::get_info(const std::string& path) {
+  if (auto readable = check_readable(path); !readable) return tl::unexpected(readable.error());
   if (is_root(path)) return FileInfo{.type = FileType::kDirectory};
   const Node* node = find_node(path);
   if (node == nullptr) return make_missing_error(path);
@@ -134,8 +148,28 @@ Result<void> VirtualFileSystem::sync_directory(const std::string& path) {
   });
 }
 
+Result<void> VirtualFileSystem::sync_file_system(const std::string& /*directory*/) {
+  return begin_operation().map([&] {
+    ++sync_count_;
+    for (const EntryChange& change : std::exchange(unsynced_changes_, {})) {
+      apply_change(change, durable_entries_);
+    }
+    for (const auto& [path, node] : entries_) {
+      if (!std::exchange(node->is_synced, true)) node->durable_content = node->content;
+    }
+  });
+}
+
+Result<void> VirtualFileSystem::replace_file(const std::string& source, const std::string& target) {
+  if (!entries_.contains(source)) return make_missing_error(source);
+  return begin_operation().map([&] { change_entries({source, target, entries_.at(source)}); });
+}
+
 Result<void> VirtualFileSystem::rename_file(const std::string& source, const std::string& target) {
   if (!entries_.contains(source)) return make_missing_error(source);
+  if (source.starts_with(mount_prefix_) != target.starts_with(mount_prefix_)) {
+    return make_error(ErrorCode::kIo, fmt::format("{} is on another mount", target));
+  }
   return check_new_entry(target).and_then([&] { return begin_operation(); }).map([&] {
     change_entries({source, target, entries_.at(source)});
   });
@@ -174,6 +208,14 @@ void VirtualFileSystem::put_file(const std::string& path, SparseContent content)
 
 void VirtualFileSystem::set_modification_stamp(const std::string& path, std::uint64_t stamp) {
   entries_.at(path)->info.modification_stamp = stamp;
+}
+
+void VirtualFileSystem::invert_byte(const std::string& path, std::uint64_t offset) {
+  invert_content_byte(entries_.at(path)->content, offset);
+}
+
+void VirtualFileSystem::damage_disk(const std::string& path, std::uint64_t offset) {
+  entries_.at(path)->damaged_offset = offset;
 }
 
 const VirtualFileSystem::Node* VirtualFileSystem::find_node(const std::string& path) const {
@@ -235,6 +277,11 @@ Result<void> VirtualFileSystem::begin_operation() {
   ++operation_count_;
   if (is_halted()) return make_error(ErrorCode::kIo, "the virtual disk is halted");
   return {};
+}
+
+Result<void> VirtualFileSystem::check_readable(const std::string& path) const {
+  if (unreadable_prefix_.empty() || !path.starts_with(unreadable_prefix_)) return {};
+  return make_error(ErrorCode::kIo, fmt::format("{} is unreadable", path));
 }
 
 Result<void> VirtualFileSystem::check_new_entry(const std::string& path) const {

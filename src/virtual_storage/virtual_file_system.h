@@ -21,6 +21,7 @@ class VirtualFileSystem final : public FileSystem {
     SparseContent content;
     SparseContent durable_content;
     bool is_synced = true;
+    std::optional<std::uint64_t> damaged_offset;  ///< Differs between the disk and the cache.
   };
   /// The durable state of a disk.
   using Snapshot = std::map<std::string, Node>;
@@ -30,6 +31,8 @@ class VirtualFileSystem final : public FileSystem {
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<void> create_directory(const std::string& path, DirectoryAccess access) override;
   Result<void> sync_directory(const std::string& path) override;
+  Result<void> sync_file_system(const std::string& directory) override;
+  Result<void> replace_file(const std::string& source, const std::string& target) override;
   Result<void> rename_file(const std::string& source, const std::string& target) override;
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
@@ -39,6 +42,10 @@ class VirtualFileSystem final : public FileSystem {
   /// Durably creates or overwrites a file and its parent directories.
   void put_file(const std::string& path, SparseContent content);
   void set_modification_stamp(const std::string& path, std::uint64_t stamp);
+  /// Inverts one byte and leaves the stamps, as a write through a memory mapping can.
+  void invert_byte(const std::string& path, std::uint64_t offset);
+  /// Inverts one byte on the disk only, so that reads return it after File::drop_cache.
+  void damage_disk(const std::string& path, std::uint64_t offset);
   /// Returns the file at `path`, or null.
   [[nodiscard]] const Node* find_node(const std::string& path) const;
   /// Returns how many leading bytes of `path` equal the synthetic content of `seed` and would
@@ -55,6 +62,10 @@ class VirtualFileSystem final : public FileSystem {
   void set_forbidden_characters(std::string characters) {
     forbidden_characters_ = std::move(characters);
   }
+  /// Makes opening and inspecting each path that starts with `prefix` fail, unless it is empty.
+  void set_unreadable_prefix(std::string prefix) { unreadable_prefix_ = std::move(prefix); }
+  /// Makes a rename into or out of `directory` fail, as between two mounts.
+  void set_mount_point(const std::string& directory) { mount_prefix_ = directory + "/"; }
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Makes every modification and sync fail once `get_operation_count()` equals `limit`.
   void set_operation_limit(std::optional<std::uint64_t> limit) { operation_limit_ = limit; }
@@ -80,6 +91,7 @@ class VirtualFileSystem final : public FileSystem {
   void change_entries(EntryChange change);
   static void apply_change(const EntryChange& change, Entries& entries);
   Result<void> begin_operation();
+  Result<void> check_readable(const std::string& path) const;
   Result<void> check_new_entry(const std::string& path) const;
   std::shared_ptr<Node> create_node(FileType type);
   void mark_modified(Node& node);
@@ -89,6 +101,8 @@ class VirtualFileSystem final : public FileSystem {
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_changes_;
   std::string forbidden_characters_;
+  std::string unreadable_prefix_;
+  std::string mount_prefix_;
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;
   std::uint64_t operation_count_ = 0;

@@ -66,6 +66,22 @@ TEST_F(PosixStorageTest, NeverOverwritesExistingEntry) {
   EXPECT_EQ(read_text(inbox_ / "map.png"), "old");
 }
 
+TEST_F(PosixStorageTest, ManyOpenFilesNeedFewDescriptors) {
+  const auto count_descriptors = [] {
+    return std::distance(fs::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto initial_count = count_descriptors();
+  std::vector<std::unique_ptr<File>> files(600);
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    files[index] = file_system_.open_file(inbox_ / std::to_string(index), OpenMode::kWrite).value();
+  }
+  ASSERT_TRUE(files.back()->write(0, Bytes{7}).and_then([&] { return files.back()->sync(); }));
+  Bytes data(1);
+  EXPECT_EQ(files.back()->read(0, data), 1);
+  EXPECT_EQ(data, Bytes{7});
+  EXPECT_LT(count_descriptors() - initial_count, 300);
+}
+
 TEST_F(PosixStorageTest, NeverFollowsSymbolicLink) {
   fs::create_symlink(outside_ / "target", inbox_ / "dangling");
   fs::create_directory_symlink(outside_, inbox_ / "link");

@@ -59,6 +59,7 @@ FileInfo to_file_info(const struct stat& status) {
   if (S_ISDIR(status.st_mode)) type = FileType::kDirectory;
   return {.type = type,
           .size = static_cast<std::uint64_t>(status.st_size),
+          .device = status.st_dev,
           .inode = status.st_ino,
           .modification_stamp = static_cast<std::uint64_t>(to_duration(status.st_mtim).count()),
           .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count())};
@@ -108,6 +109,8 @@ class PosixFile final : public File {
     });
   }
 
+  void drop_cache() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
  private:
   FileDescriptor descriptor_;
   std::string path_;
@@ -150,6 +153,14 @@ Result<void> PosixFileSystem::create_directory(const std::string& path, Director
 
 Result<void> PosixFileSystem::sync_directory(const std::string& path) {
   return roamlink::sync_directory(path);
+}
+
+Result<void> PosixFileSystem::sync_file_system(const std::string& directory) {
+  return roamlink::sync_file_system(directory);
+}
+
+Result<void> PosixFileSystem::replace_file(const std::string& source, const std::string& target) {
+  return check_status(rename(source.c_str(), target.c_str()), "replace", target);
 }
 
 Result<void> PosixFileSystem::rename_file(const std::string& source, const std::string& target) {

@@ -13,6 +13,8 @@ class PosixFileSystem final : public FileSystem {
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<void> create_directory(const std::string& path, DirectoryAccess access) override;
   Result<void> sync_directory(const std::string& path) override;
+  Result<void> sync_file_system(const std::string& directory) override;
+  Result<void> replace_file(const std::string& source, const std::string& target) override;
   Result<void> rename_file(const std::string& source, const std::string& target) override;
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;

@@ -138,6 +138,15 @@ void TestDevice::kill() {
   for (const auto& [name, channel] : channels_) disconnect(channel->get_peer());
 }
 
+void TestDevice::close() {
+  manager_->store_submitted_transfers(network_.get_time());
+  manager_.reset();
+  while (storage_.get_next_timeout() != kNever) {
+    std::ignore = storage_.poll_callback(storage_.get_next_timeout());
+  }
+  kill();
+}
+
 void TestDevice::disconnect(TestDevice& peer, CloseReason reason) {
   Channel& channel = *channels_.at(peer.name_);
   if (!channel.is_open()) return;

@@ -42,6 +42,8 @@ class TestDevice final : public PeerConnector {
   void start();
   /// Kills the process. Its peers see their connections close.
   void kill();
+  /// Ends the process after its storage tasks, as Endpoint::close does.
+  void close();
   /// Closes the connection, as when the hold expires.
   void disconnect(TestDevice& peer, CloseReason reason = CloseReason::kHoldExpired);
   [[nodiscard]] bool is_running() const { return manager_ != nullptr; }

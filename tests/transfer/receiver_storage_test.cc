@@ -1,0 +1,228 @@
+#include <fmt/format.h>
+
+#include "support/result_matchers.h"
+#include "transfer/transfer_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kFileSize = 600'000;
+
+class ReceiverWorld : public TransferWorld {
+ public:
+  ReceiverWorld() { checks_progress = false; }
+
+  /// Sends "map", and stops Bob when a part of it is acknowledged.
+  TransferId interrupt_transfer() {
+    const TransferId id = create_and_send("map", kFileSize);
+    EXPECT_TRUE(wait_for_progress(1));
+    bob.kill();
+    return id;
+  }
+
+  /// Kills Bob before his `operation_index`th next disk operation. Returns false if none comes.
+  bool crash_receiver(std::uint64_t operation_index) {
+    VirtualFileSystem& disk = bob.get_disk();
+    disk.set_operation_limit(disk.get_operation_count() + operation_index);
+    const bool is_halted = network.run_until([&] { return disk.is_halted(); }, 20s);
+    disk.set_operation_limit(std::nullopt);
+    bob.kill();
+    return is_halted;
+  }
+
+  void confirm_received_files() {
+    for (const FileReceivedEvent& event : bob.get_events<FileReceivedEvent>()) {
+      std::ignore = bob.get_manager().confirm_transfer(event.transfer, get_time());
+    }
+  }
+
+  std::vector<std::string> list_records() {
+    return bob.get_disk().list_directory("/state/transfers").value_or(std::vector<std::string>());
+  }
+};
+
+class ReceiverStorageTest : public ReceiverWorld, public testing::Test {};
+
+TEST_F(ReceiverStorageTest, ReadsTheFileBackFromTheDisk) {
+  const TransferId id = create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  bob.get_disk().damage_disk(get_partial_path(kReceiveDirectory, id), 0);
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.count_events<TransferDataLostEvent>(), 1);
+  EXPECT_TRUE(has_received("map", kFileSize));
+}
+
+TEST_F(ReceiverStorageTest, UnreadableRecordLosesNoBytes) {
+  const TransferId id = interrupt_transfer();
+  bob.get_disk().set_unreadable_prefix(fmt::format("/state/transfers/{}", to_string(id)));
+  bob.start();
+  bob.get_disk().set_unreadable_prefix("");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+}
+
+TEST_F(ReceiverStorageTest, UnavailableDirectoryAfterACrashCausesNoSecondCopy) {
+  enum class Fault { kUnreadable, kMissing, kEmptyMountPoint };
+  for (const Fault fault : {Fault::kUnreadable, Fault::kMissing, Fault::kEmptyMountPoint}) {
+    for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+      SCOPED_TRACE(fmt::format("fault {}, operation {}", to_underlying(fault), operation_index));
+      ReceiverWorld world;
+      world.create_and_send("map", 1000);
+      if (!world.crash_receiver(operation_index)) break;
+      VirtualFileSystem& disk = world.bob.get_disk();
+      if (disk.find_node("/inbox/map") == nullptr) continue;
+      if (fault == Fault::kUnreadable) {
+        disk.set_unreadable_prefix("/inbox");
+      } else {
+        ASSERT_TRUE(disk.rename_file("/inbox/map", "/card-file"));
+        ASSERT_TRUE(disk.rename_file("/inbox", "/card"));
+      }
+      if (fault == Fault::kEmptyMountPoint) std::ignore = disk.create_directory("/inbox", {});
+      world.bob.start();
+      world.network.run_for(20s);
+      disk.set_unreadable_prefix("");
+      if (fault != Fault::kUnreadable) {
+        EXPECT_THAT(world.list_inbox(), IsEmpty());
+        std::ignore = disk.replace_file("/card", "/inbox");
+        std::ignore = disk.replace_file("/card-file", "/inbox/map");
+      }
+      world.send_file("map");
+      ASSERT_TRUE(world.wait_for_completion());
+      EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+      EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
+    }
+  }
+}
+
+TEST_F(ReceiverStorageTest, PartialFileFollowsTheDirectoryThroughAPowerLossAtEveryOperation) {
+  const std::string directory = "/" + std::string(250, 'a') + "/" + std::string(250, 'b');
+  for (const bool is_other_mount : {false, true}) {
+    for (std::uint64_t operation_index = 0; operation_index < 25; ++operation_index) {
+      SCOPED_TRACE(fmt::format("other mount {}, operation {}", is_other_mount, operation_index));
+      ReceiverWorld world;
+      world.interrupt_transfer();
+      if (is_other_mount) world.bob.get_disk().set_mount_point(directory);
+      world.bob.get_settings().receive_directory = directory;
+      world.bob.start();
+      world.crash_receiver(operation_index);
+      world.bob.get_disk().lose_power(operation_index % 3);
+      world.bob.start();
+      ASSERT_TRUE(world.wait_for_completion());
+      ASSERT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
+      EXPECT_EQ(world.bob.get_disk().get_durable_matching_size(directory + "/map", kFileSize),
+                kFileSize);
+    }
+  }
+}
+
+TEST_F(ReceiverStorageTest, UnreadableFormerDirectoryLosesNoBytes) {
+  interrupt_transfer();
+  bob.get_settings().receive_directory = "/downloads";
+  bob.get_disk().set_mount_point("/downloads");
+  bob.get_disk().set_unreadable_prefix("/inbox");
+  bob.start();
+  network.run_for(20s);
+  bob.get_disk().set_unreadable_prefix("");
+  send_file("map");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(ReceiverStorageTest, RefusedFileLeavesNothingStored) {
+  restart_device(bob, [](auto& settings) { settings.max_transfers_per_sender = 1; });
+  bob.get_disk().set_capacity(kFileSize / 2);
+  create_and_send("map", kFileSize);
+  network.run_for(5s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kDiskFull));
+  EXPECT_THAT(list_records(), IsEmpty());
+  create_and_send("note", 10);
+  EXPECT_TRUE(wait_for_completion());
+}
+
+TEST_F(ReceiverStorageTest, StreamLeavesTheSpaceThatAFileHasReserved) {
+  bob.get_disk().set_capacity(11'000'000);
+  create_and_send("map", 10'000'000);
+  ASSERT_TRUE(wait_for_progress(1));
+  const TransferId id = alice.get_manager().open_stream("bob", "log", get_time()).value();
+  ASSERT_TRUE(alice.get_manager().write_stream(id, 0, Bytes(2'000'000), get_time()));
+  EXPECT_TRUE(wait_for_completion());
+}
+
+TEST_F(ReceiverStorageTest, QuotaIsReleasedAfterTwiceTheExpiry) {
+  restart_device(bob, [](auto& settings) { settings.max_transfers_per_sender = 1; });
+  create_and_send("first", 10);
+  ASSERT_TRUE(wait_for_completion());
+  confirm_received_files();
+  network.run_for(15 * 24h);
+  create_and_send("second", 10);
+  EXPECT_TRUE(wait_for_completion(2));
+}
+
+TEST_F(ReceiverStorageTest, RemembersADeliveryUntilTheSenderHasForgottenIt) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  restart_device(alice, [](TransferSettings& settings) {
+    settings.resumes_stored_transfers = false;
+    settings.is_temporary = true;
+  });
+  confirm_received_files();
+  network.run_for(1s);
+  for (int index = 0; index < 100; ++index) create_and_send(std::to_string(index), 10);
+  ASSERT_TRUE(wait_for_completion(100));
+  confirm_received_files();
+  for (const TransferCompletedEvent& event : alice.get_events<TransferCompletedEvent>()) {
+    ASSERT_THAT(alice.get_manager().confirm_transfer(event.transfer, get_time()), IsOk());
+  }
+  network.run_for(30 * 24h);
+  EXPECT_THAT(list_records(), ElementsAre(testing::EndsWith(".transfer"), "uptime"));
+  send_file("map");
+  ASSERT_TRUE(wait_for_completion(101));
+  EXPECT_EQ(list_inbox().size(), 101);
+}
+
+TEST_F(ReceiverStorageTest, LateSenderLearnsOfTheCancellation) {
+  const TransferId id = interrupt_transfer();
+  alice.kill();
+  bob.start();
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(30 * 24h);
+  alice.start();
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kCancelledByPeer));
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
+  for (const bool cancels_at_sender : {false, true}) {
+    std::size_t cancelled_count = 0;
+    for (Duration delay = 0ms; delay < 600ms; delay += 5ms) {
+      ReceiverWorld world;
+      world.bob.get_storage().set_sync_latency(20ms);
+      const TransferId id = world.create_and_send("map", 5000);
+      world.network.run_for(delay);
+      TestDevice& device = cancels_at_sender ? world.alice : world.bob;
+      if (!device.get_manager().cancel_transfer(id, world.get_time())) continue;
+      ++cancelled_count;
+      world.network.run_for(5s);
+      ASSERT_THAT(world.list_inbox(), IsEmpty()) << cancels_at_sender << " " << delay / 1ms;
+    }
+    EXPECT_GT(cancelled_count, 10);
+  }
+}
+
+TEST_F(ReceiverStorageTest, DeliversALongNameOverTheSmallestMtu) {
+  wifi.mtu = lte.mtu = 576;
+  wifi.loss_ratio = lte.loss_ratio = 0.2;
+  const std::string directory = std::string(219, 'a') + "/";
+  const std::string name = directory + directory + directory + std::string(220, 'b');
+  create_and_send(name, 1000);
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received(name, 1000));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,245 @@
+#include <fmt/format.h>
+
+#include "support/result_matchers.h"
+#include "transfer/transfer_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kFileSize = 4'000'000;
+
+class SenderStorageTest : public TransferFixture {
+ protected:
+  SenderStorageTest() { checks_progress = false; }
+
+  void send_files(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) create_and_send(std::to_string(index), 10);
+  }
+
+  void restart_after_power_loss() {
+    alice.kill();
+    alice.get_disk().lose_power(0);
+    alice.start();
+  }
+
+  std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
+};
+
+TEST_F(SenderStorageTest, StoresALongQueueWithFewSyncs) {
+  bob.kill();
+  alice.get_storage().set_sync_latency(20ms);
+  send_files(1000);
+  network.run_for(1s);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 1000);
+}
+
+TEST_F(SenderStorageTest, ShutdownStoresALongQueueWithFewSyncs) {
+  send_files(1000);
+  alice.close();
+  EXPECT_LT(alice.get_disk().get_sync_count(), 20);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 1000);
+}
+
+TEST_F(SenderStorageTest, ShutdownStoresTheResubmissionOfSuspendedFiles) {
+  bob.get_disk().set_capacity(0);
+  send_files(20);
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 20));
+  network.run_for(1s);
+  bob.get_disk().set_capacity(kFileSize);
+  for (int index = 0; index < 20; ++index) send_file(std::to_string(index));
+  alice.close();
+  alice.start();
+  EXPECT_TRUE(wait_for_completion(20));
+}
+
+TEST_F(SenderStorageTest, ShutdownKeepsASubmissionWhoseSourceIsUnreadable) {
+  create_and_send("map", 1000);
+  alice.get_disk().set_unreadable_prefix("/outbox");
+  alice.close();
+  alice.get_disk().set_unreadable_prefix("");
+  alice.start();
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(SenderStorageTest, StoresTheQueueOnceTheDiskHasSpace) {
+  bob.kill();
+  alice.get_disk().set_capacity(0);
+  send_files(3);
+  network.run_for(1s);
+  alice.get_disk().set_capacity(kFileSize);
+  network.run_for(1min);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 3);
+}
+
+TEST_F(SenderStorageTest, ReportsAFailureAtOnceWhileThePeerIsOffline) {
+  create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  bob.kill();
+  alice.kill();
+  create_source("map", kFileSize + 1);
+  alice.start();
+  EXPECT_TRUE(wait_for_events<TransferFailedEvent>(alice, 1, 10ms));
+}
+
+TEST_F(SenderStorageTest, SubmissionReplacesAVersionThatWasNeverOffered) {
+  bob.kill();
+  create_and_send("map", 1000);
+  network.run_for(5s);
+  create_and_send("map", 1100);
+  network.run_for(5s);
+  restart_device(alice, [](auto& settings) { settings.resumes_stored_transfers = false; });
+  create_and_send("map", 1200);
+  network.run_for(5s);
+  bob.start();
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", 1200));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(SenderStorageTest, SubmissionOfAWaitingTransferDetectsAChangedSource) {
+  create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  bob.kill();
+  create_and_send("map", 1000);
+  network.run_for(1s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SenderStorageTest, UnreadableSourceCausesNoSecondCopy) {
+  for (const bool knows_of_delivery : {true, false}) {
+    TransferWorld world;
+    world.create_and_send("map", 1000);
+    ASSERT_TRUE(knows_of_delivery ? world.wait_for_completion()
+                                  : world.wait_for_events<FileReceivedEvent>(world.bob));
+    world.alice.get_disk().set_unreadable_prefix("/outbox");
+    restart_device(world.alice);
+    world.send_file("map");
+    world.network.run_for(10s);
+    EXPECT_THAT(list_failures(world.alice), ElementsAre(TransferFailure::kSourceUnreadable));
+    world.alice.get_disk().set_unreadable_prefix("");
+    world.send_file("map");
+    world.network.run_for(10s);
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+  }
+}
+
+TEST_F(SenderStorageTest, UnreadableRecordCausesNoSecondCopy) {
+  for (const char* suffix : {"", "/"}) {
+    TransferWorld world;
+    const TransferId id = world.create_and_send("map", 1000);
+    ASSERT_TRUE(world.wait_for_completion());
+    world.alice.get_disk().set_unreadable_prefix(fmt::format("/state/transfers{}", suffix));
+    restart_device(world.alice);
+    EXPECT_THAT(world.alice.get_manager().send_file("bob", "/outbox/map", {}, world.get_time()),
+                IsError(ErrorCode::kIo, "/state/transfers"));
+    world.alice.get_disk().set_unreadable_prefix("");
+    world.network.run_for(1min);
+    EXPECT_EQ(world.send_file("map"), id);
+  }
+}
+
+TEST_F(SenderStorageTest, DetectsAChangeThatLeavesTheStamps) {
+  create_and_send("map", 5 * kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  alice.get_disk().invert_byte("/outbox/map", 0);
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 0);
+}
+
+TEST_F(SenderStorageTest, UnconfirmedDeliveryDoesNotExpire) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  ASSERT_THAT(bob.get_manager().confirm_transfer(send_file("map"), get_time()), IsOk());
+  network.run_for(30 * 24h);
+  send_file("map");
+  network.run_for(10s);
+  EXPECT_THAT(list_inbox(), ElementsAre("map"));
+}
+
+TEST_F(SenderStorageTest, SubmissionDeliversAgainToAReplacedDevice) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  bob.kill();
+  bob.get_disk().restore_snapshot({});
+  send_file("map");
+  EXPECT_FALSE(wait_for_events<TransferCompletedEvent>(alice, 2, 1min));
+  bob.start();
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(SenderStorageTest, CancellationReachesTheReceiverAfterAnOutageAndARestart) {
+  for (const std::uint64_t acknowledged_bytes : {0, 1}) {
+    TransferWorld world;
+    const TransferId id = world.create_and_send("map", kFileSize);
+    ASSERT_TRUE(world.wait_for_events<TransferStartedEvent>(world.alice));
+    ASSERT_TRUE(world.wait_for_progress(acknowledged_bytes));
+    world.set_links_down(true);
+    restart_device(world.alice);
+    ASSERT_THAT(world.alice.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+    ASSERT_TRUE(world.wait_for_events<TransferFailedEvent>(world.alice, 1, 4s));
+    world.alice.kill();
+    world.alice.get_disk().lose_power(0);
+    world.alice.start();
+    EXPECT_THAT(world.alice.get_manager().list_transfers(world.get_time()), IsEmpty());
+    world.network.run_for(1min);
+    world.set_links_down(false);
+    world.network.run_for(1min);
+    EXPECT_THAT(list_failures(world.bob), ElementsAre(TransferFailure::kCancelledByPeer));
+    EXPECT_THAT(world.list_inbox(), IsEmpty());
+    EXPECT_THAT(world.alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  }
+}
+
+TEST_F(SenderStorageTest, CancellationIsDurableWhenItIsReported) {
+  bob.kill();
+  alice.get_storage().set_sync_latency(20ms);
+  send_files(100);
+  network.run_for(10ms);
+  for (const TransferStatus& status : alice.get_manager().list_transfers(get_time())) {
+    ASSERT_THAT(alice.get_manager().cancel_transfer(status.id, get_time()), IsOk());
+  }
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 100));
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(SenderStorageTest, RestartKeepsTheOrderOfTheQueue) {
+  constexpr std::size_t kFileCount = 2 * kMaxActiveTransfersPerPeer;
+  std::set<TransferId> first_ids;
+  for (std::size_t index = 0; index < kFileCount; ++index) {
+    const TransferId id = create_and_send(std::to_string(index), kFileSize);
+    if (index < kMaxActiveTransfersPerPeer) first_ids.insert(id);
+  }
+  network.run_for(3s);
+  restart_device(alice);
+  network.run_for(2s);
+  for (const TransferStatus& status : alice.get_manager().list_transfers(get_time())) {
+    EXPECT_EQ(status.state == TransferState::kActive, first_ids.contains(status.id));
+  }
+}
+
+TEST_F(SenderStorageTest, ExpiryAddsUpAcrossRestarts) {
+  bob.kill();
+  restart_device(alice, [](TransferSettings& settings) { settings.expiry = 1h; });
+  send_files(1);
+  for (int count = 0; count < 33; ++count) {
+    EXPECT_TRUE(count >= 30 || list_failures(alice).empty());
+    network.run_for(2min);
+    alice.close();
+    alice.start();
+  }
+  network.run_for(1s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
+}
+
+}  // namespace
+}  // namespace roamlink::test

@@ -1,0 +1,187 @@
+#include "support/result_matchers.h"
+#include "transfer/file_operations.h"
+#include "transfer/transfer_fixture.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::size_t kPartSize = 100'000;
+
+/// Starts with one part written to an open stream and acknowledged.
+class StreamStorageTest : public TransferFixture {
+ protected:
+  void SetUp() override {
+    write_part(1);
+    ASSERT_TRUE(wait_for_progress(kPartSize));
+  }
+
+  TransferId open_stream() {
+    return alice.get_manager().open_stream("bob", "log", get_time()).value();
+  }
+
+  void write_part(std::uint8_t value) {
+    const Bytes part(kPartSize, value);
+    ASSERT_EQ(alice.get_manager().write_stream(id_, content_.size(), part, get_time()), kPartSize);
+    content_.insert(content_.end(), part.begin(), part.end());
+  }
+
+  Result<void> finish_stream() { return alice.get_manager().finish_stream(id_, get_time()); }
+
+  void expect_content() {
+    const std::size_t event_count = bob.count_events<StreamDataEvent>();
+    ASSERT_THAT(bob.get_manager().read_stream(id_, 0, 10 * kPartSize, get_time()), IsOk());
+    ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob, event_count + 1));
+    EXPECT_TRUE(bob.get_events<StreamDataEvent>().back().data == content_);
+  }
+
+  void expect_delivery() {
+    ASSERT_THAT(finish_stream(), IsOk());
+    ASSERT_TRUE(wait_for_completion());
+    expect_content();
+    EXPECT_THAT(list_failures(bob), IsEmpty());
+  }
+
+  /// Delivers a second part, and then restores Alice to her state before it.
+  void restore_sender_after_delivery() {
+    const auto snapshot = alice.get_disk().take_snapshot();
+    write_part(2);
+    expect_delivery();
+    alice.kill();
+    alice.get_disk().restore_snapshot(snapshot);
+    content_.resize(kPartSize);
+    alice.start();
+  }
+
+  TransferId id_ = open_stream();
+  std::string spool_path_ = get_partial_path("/state/transfers", id_);
+  Bytes content_;
+};
+
+TEST_F(StreamStorageTest, CannotFinishAfterAWriteThatWasNotStored) {
+  bob.kill();
+  alice.get_disk().set_capacity(0);
+  write_part(2);
+  network.run_for(100ms);
+  EXPECT_THAT(finish_stream(), IsError(ErrorCode::kClosed, to_string(id_)));
+  alice.get_disk().set_capacity(100 * kPartSize);
+  ASSERT_EQ(open_stream(), id_);
+  EXPECT_FALSE(finish_stream());
+  network.run_for(5s);
+  content_.resize(alice.get_events<StreamWritableEvent>().back().stored_bytes);
+  write_part(2);
+  bob.start();
+  ASSERT_THAT(finish_stream(), IsOk());
+  ASSERT_TRUE(wait_for_completion());
+  expect_content();
+}
+
+TEST_F(StreamStorageTest, ShutdownStoresTheAcceptedBytesAndTheEnd) {
+  write_part(2);
+  write_part(3);
+  ASSERT_THAT(finish_stream(), IsOk());
+  alice.close();
+  alice.start();
+  ASSERT_TRUE(wait_for_completion());
+  expect_content();
+}
+
+TEST_F(StreamStorageTest, RestoredSenderGetsNoCompletionForOtherBytes) {
+  restore_sender_after_delivery();
+  write_part(3);
+  ASSERT_THAT(finish_stream(), IsOk());
+  network.run_for(10s);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  restart_device(alice);
+  network.run_for(1h);
+  ASSERT_NE(alice.get_disk().find_node(spool_path_), nullptr);
+  EXPECT_NE(open_stream(), id_);
+  network.run_for(8 * 24h);
+  EXPECT_EQ(alice.get_disk().find_node(spool_path_), nullptr);
+}
+
+TEST_F(StreamStorageTest, RestoredSenderGetsNoCompletionForAnOpenStream) {
+  restore_sender_after_delivery();
+  network.run_for(10s);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(StreamStorageTest, RestoredSenderCompletesWithTheSameBytes) {
+  restore_sender_after_delivery();
+  write_part(2);
+  ASSERT_THAT(finish_stream(), IsOk());
+  EXPECT_TRUE(wait_for_completion(2));
+}
+
+TEST_F(StreamStorageTest, ContinuesAfterTheStateDirectoriesMove) {
+  const std::string directory = "/" + std::string(250, 'a') + "/" + std::string(250, 'b');
+  for (TestDevice* device : {&alice, &bob}) {
+    device->kill();
+    VirtualFileSystem& disk = device->get_disk();
+    const std::vector<std::string> names = disk.list_directory("/state/transfers").value();
+    for (const std::string& name : names) {
+      const std::string path = "/state/transfers/" + name;
+      disk.put_file((directory + "/").append(name), disk.find_node(path)->content);
+      ASSERT_THAT(disk.remove_file(path), IsOk());
+    }
+    device->get_settings().record_directory = directory;
+    device->start();
+  }
+  expect_content();
+  write_part(2);
+  expect_delivery();
+  EXPECT_EQ(bob.count_events<TransferDataLostEvent>(), 0);
+}
+
+TEST_F(StreamStorageTest, ContinuesAfterRelease010HasAppended) {
+  alice.kill();
+  VirtualFileSystem& disk = alice.get_disk();
+  ASSERT_THAT(write_durably(disk, spool_path_, kPartSize, Bytes(kPartSize, 2)), IsOk());
+  content_.resize(2 * kPartSize, 2);
+  // Release 0.1.0 rewrites a slot with a new size and checksum, and keeps all other bytes.
+  constexpr std::size_t kSizeOffset = 34;
+  constexpr std::size_t kFixedSize = 74;
+  const auto file =
+      disk.open_file("/state/transfers/" + to_string(id_) + ".transfer", OpenMode::kWrite).value();
+  const std::size_t slot_size = file->get_info()->size / 2;
+  for (const std::size_t offset : {std::size_t{0}, slot_size}) {
+    Bytes slot(kFixedSize + 4 + 6 + spool_path_.size());
+    ASSERT_THAT(read_exactly(*file, offset, slot), IsOk());
+    ByteWriter(MutableByteView(slot).subspan(kSizeOffset)).write(std::uint64_t{2 * kPartSize});
+    ASSERT_THAT(file->write(offset, slot), IsOk());
+    ASSERT_THAT(file->write(offset + slot.size(), compute_content_hash(slot)), IsOk());
+  }
+  alice.start();
+  write_part(3);
+  expect_delivery();
+}
+
+TEST_F(StreamStorageTest, DamagedBytesOfAnOpenStreamAreReceivedAgain) {
+  expect_content();
+  bob.get_disk().invert_byte(spool_path_, 10);
+  expect_content();
+  EXPECT_EQ(bob.count_events<TransferDataLostEvent>(), 1);
+  bob.kill();
+  bob.get_disk().invert_byte(spool_path_, 10);
+  bob.start();
+  expect_content();
+  EXPECT_EQ(bob.count_events<TransferDataLostEvent>(), 2);
+}
+
+TEST_F(StreamStorageTest, DamagedBytesOfACompleteStreamAreReported) {
+  expect_delivery();
+  bob.kill();
+  bob.get_disk().invert_byte(spool_path_, 10);
+  bob.start();
+  ASSERT_THAT(bob.get_manager().read_stream(id_, 0, kPartSize, get_time()), IsOk());
+  network.run_for(10s);
+  EXPECT_EQ(bob.count_events<StreamDataEvent>(), 1);
+  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kReceiverIoError));
+}
+
+}  // namespace
+}  // namespace roamlink::test
