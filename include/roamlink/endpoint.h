@@ -62,6 +62,10 @@ class Endpoint {
   /// Confirms those of `ids` that are complete, as Transfer::confirm does. A crash leaves either
   /// all or none of the outgoing files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids);
+  /// Blocks until all earlier submissions, cancellations and confirmations are durable, and each
+  /// submission with an unusable source has raised its TransferFailedEvent. Fails with kIo if a
+  /// transfer could not be stored; it is still sent while this Endpoint is open.
+  Result<void> sync_transfers();
   /// Returns the unfinished and the unconfirmed transfers.
   [[nodiscard]] std::vector<TransferStatus> list_transfers() const;
 

@@ -19,7 +19,9 @@ class Transfer {
   [[nodiscard]] TransferId get_id() const { return id_; }
   [[nodiscard]] Result<TransferStatus> get_status() const;
 
-  /// Ends an unfinished transfer in either direction and deletes its partial data.
+  /// Ends an unfinished transfer in either direction and deletes its partial data. A
+  /// TransferFailedEvent follows when that is durable. Fails with kClosed once the delivery can no
+  /// longer be prevented.
   Result<void> cancel() const;
   /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
   /// end of an incoming stream. Until then, the event repeats after each restart.
@@ -28,6 +30,7 @@ class Transfer {
   /// Appends a prefix of `data` to an outgoing stream and returns its size, which is 0 until the
   /// next StreamWritableEvent if the buffer is full. `offset` is the count of bytes written before.
   [[nodiscard]] Result<std::size_t> write_stream(std::uint64_t offset, ByteView data) const;
+  /// Fails with kClosed if bytes that `write_stream` accepted could not be stored.
   Result<void> finish_stream() const;
   /// Requests up to `max_size` bytes at `offset` of an incoming stream. A StreamDataEvent follows.
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size) const;

@@ -35,6 +35,8 @@ struct TransferPage {
 /// Only `advance` and `handle_packet` send packets, and only `advance` calls the PeerConnector.
 class TransferManager {
  public:
+  using SyncCallback = std::function<void(Result<void>)>;
+
   /// Loads the stored transfers, which blocks. The references must outlive this object.
   TransferManager(const TransferSettings& settings, const Tuning& tuning, PeerConnector& connector,
                   TransferStorage& storage, RandomSource& random, TimePoint now);
@@ -60,7 +62,7 @@ class TransferManager {
   Result<void> read_stream(TransferId id, std::uint64_t offset, std::size_t max_size,
                            TimePoint now);
 
-  /// Ends an unfinished transfer in either direction and deletes its partial data.
+  /// See Transfer::cancel.
   Result<void> cancel_transfer(TransferId id, TimePoint now);
   /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
   /// end of an incoming stream.
@@ -68,8 +70,11 @@ class TransferManager {
   /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
-  /// Queues the storage tasks for files that are submitted but not yet stored. Call it last before
-  /// the destruction of this object.
+  /// Makes `advance` call `callback` as Endpoint::sync_transfers returns. It must not use this
+  /// object.
+  void request_sync(SyncCallback callback);
+  /// Queues the storage tasks for all changes that are not yet stored. Call it last before the
+  /// destruction of this object.
   void store_submitted_transfers(TimePoint now);
 
   /// Returns the unfinished and the unconfirmed transfers.

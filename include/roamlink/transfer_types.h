@@ -21,7 +21,7 @@ enum class TransferId : std::uint64_t {};
 [[nodiscard]] std::string to_string(TransferId id);
 [[nodiscard]] std::optional<TransferId> parse_transfer_id(std::string_view text);
 
-/// The longest name, directories included. An offer must fit one packet on a path with MTU 1,024.
+/// The longest name, directories included.
 inline constexpr std::size_t kMaxTransferNameSize = 880;
 inline constexpr std::size_t kMaxSourcePathSize = 4096;
 /// The most outgoing transfers that one device stores, finished ones included. A device that stores
@@ -41,8 +41,8 @@ struct TransferSettings {
   bool accepts_streams = false;
   /// The largest file or stream that this device accepts.
   std::uint64_t max_size_bytes = std::uint64_t{16} << 30;
-  /// An unfinished transfer is deleted after this time without progress. A finished one is
-  /// remembered for twice as long. Only time in which the Endpoint exists counts.
+  /// An unfinished transfer is deleted after this time without progress. A delivered one counts
+  /// against its sender's quota for twice as long. Only time in which the Endpoint exists counts.
   Duration expiry = std::chrono::hours(7 * 24);
   /// If false, a stored outgoing transfer resumes only when it is submitted again.
   bool resumes_stored_transfers = true;
@@ -53,7 +53,7 @@ struct TransferSettings {
   std::vector<std::string> allowed_senders;
   /// Shell patterns of devices whose transfers are refused, even if `allowed_senders` matches.
   std::vector<std::string> refused_senders;
-  /// Each sender's quota of transfers and of file bytes. A transfer counts while it is remembered.
+  /// Each sender's quota of transfers and of file bytes.
   std::size_t max_transfers_per_sender = 50'000;
   std::optional<std::uint64_t> max_bytes_per_sender;
 };
@@ -138,8 +138,9 @@ struct TransferProgressEvent {
   std::uint64_t size_bytes = 0;
 };
 
-/// The peer of an outgoing transfer is unreachable or not receiving. The transfer is stored, and is
-/// retried until it is delivered, cancelled or expired.
+/// The peer of an outgoing transfer is unreachable or not receiving. The transfer is retried until
+/// it is delivered, cancelled or expired. It is stored, unless the sender's disk is full or
+/// failing.
 struct TransferInterruptedEvent {
   TransferId transfer{};
 };
@@ -169,6 +170,8 @@ struct TransferFailedEvent {
   TransferFailure reason{};
   /// Names the transfer (escaped), the peer, the cause and the remedy.
   std::string message;
+  std::string peer;
+  std::string name;
 };
 
 /// A complete, verified file or a directory is in the receive directory. Repeats after a restart

@@ -1,7 +1,7 @@
 #include "transfer/expiry_timer.h"
 
 #include <algorithm>
-#include <map>
+#include <vector>
 
 namespace roamlink {
 namespace {
@@ -11,6 +11,8 @@ constexpr int kChecksPerExpiry = 16;
 constexpr Duration kMinCheckInterval = 100ms;
 /// A restart loses the uptime since the last check.
 constexpr Duration kMaxCheckInterval = 10min;
+/// Above this count of stored transfers, the oldest retired ones make room for new ones.
+constexpr std::size_t kRetentionLimit = kMaxStoredTransferCount / 4 * 3;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ ExpiryTimer::ExpiryTimer(TransferContext& context, const TransferTable& table, T
 }
 
 void ExpiryTimer::advance(TimePoint now) {
-  context_.store->set_uptime(now - uptime_origin_);
+  // A repeated load may have raised the uptime.
+  uptime_origin_ = std::min(uptime_origin_, now - context_.store->get_uptime());
+  context_.store->raise_uptime(now - uptime_origin_);
   const bool has_transfers = !table_.get_transfers().empty();
   if (now >= check_time_) {
     check_time_ = kNever;
@@ -43,33 +47,40 @@ void ExpiryTimer::advance(TimePoint now) {
   }
 }
 
+void ExpiryTimer::save_uptime(TimePoint now) {
+  if (table_.get_transfers().empty()) return;
+  context_.store->raise_uptime(now - uptime_origin_);
+  tasks_.run_task(std::bind_front(&TransferStore::save_uptime, context_.store), now);
+}
+
 void ExpiryTimer::expire_transfers(std::size_t max_count, TimePoint now) {
   for (; max_count > 0 && !expired_ids_.empty(); --max_count, expired_ids_.pop_front()) {
     const auto transfer = table_.find_transfer(expired_ids_.front());
-    if (transfer && transfer->is_expired(now)) transfer->expire(now);
+    if (!transfer) continue;
+    if (transfer->is_expired(now)) {
+      transfer->expire(now);
+    } else if (transfer->is_retired(now)) {
+      transfer->remove(now);
+    }
   }
   step_time_ = expired_ids_.empty() ? kNever : now + kBulkStepInterval;
 }
 
 void ExpiryTimer::find_expired_transfers(TimePoint now) {
   expired_ids_.clear();
-  std::map<DeviceId, std::vector<StoredTransfer*>> delivered_by_peer;
+  const std::size_t count = table_.get_transfers().size();
+  const std::size_t excess_count = count - std::min(count, kRetentionLimit);
+  std::vector<std::pair<TimePoint, TransferId>> retired;
   for (const auto& [id, transfer] : table_.get_transfers()) {
-    if (!transfer->is_expired(now)) continue;
-    if (transfer->get_record().phase == RecordPhase::kConfirmed) {
-      delivered_by_peer[transfer->get_peer_id()].push_back(transfer.get());
-    } else {
+    if (transfer->is_expired(now)) {
       expired_ids_.push_back(id);
+    } else if (excess_count > 0 && transfer->is_retired(now)) {
+      retired.emplace_back(transfer->get_activity_time(), id);
     }
   }
-  // A sender that stopped before it learned of a delivery counts no uptime, and repeats its offer
-  // at any later time. That concerns only its last transfers, so their records stay.
-  for (auto& [peer, transfers] : delivered_by_peer) {
-    std::ranges::stable_sort(transfers, std::greater(), &StoredTransfer::get_activity_time);
-    for (std::size_t index = kMaxActiveTransfersPerPeer; index < transfers.size(); ++index) {
-      expired_ids_.push_back(transfers[index]->get_record().id);
-    }
-  }
+  std::ranges::sort(retired);
+  retired.resize(std::min(retired.size(), excess_count));
+  for (const auto& [time, id] : retired) expired_ids_.push_back(id);
 }
 
 }  // namespace roamlink

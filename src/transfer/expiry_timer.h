@@ -13,6 +13,8 @@ class ExpiryTimer {
   ExpiryTimer(TransferContext& context, const TransferTable& table, TimePoint now);
 
   void advance(TimePoint now);
+  /// Saves the uptime for a shutdown.
+  void save_uptime(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return std::min(check_time_, step_time_); }
 
  private:

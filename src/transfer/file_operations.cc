@@ -19,6 +19,12 @@ Result<void> write_durably(FileSystem& file_system, const std::string& path, std
   });
 }
 
+Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
+  const Result<FileInfo> info = file_system.get_info(path);
+  if (info || info.error().code == ErrorCode::kNotFound) return info.has_value();
+  return tl::unexpected(info.error());
+}
+
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output) {
   return file.read(offset, output).and_then([&](std::size_t size) -> Result<void> {
     if (size == output.size()) return {};

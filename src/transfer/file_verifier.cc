@@ -17,6 +17,7 @@ Result<FileVerifier::Verdict> FileVerifier::verify_next_part(FileSystem& file_sy
     if (!file) return convert_error(file.error());
     initial_info_ = *info;
     file_ = std::move(*file);
+    file_->drop_cache();
   }
   const Result<bool> is_done = hash_next_part(*file_, digest_.size, hasher_);
   if (!is_done) return convert_error(is_done.error());

@@ -24,14 +24,18 @@ constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
 template <typename Work, typename Callback>
 void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now) {
+  ++task_count_;
   tasks_.run_task(
       [file = file_, work = std::move(work)](FileSystem& file_system) {
         auto result = work(*file, file_system);
-        return std::pair(file->get_record(), std::move(result));
+        return std::tuple(file->get_record(), file->is_stored(), std::move(result));
       },
       [this, callback = std::move(callback), count = attempt_count_](auto outcome, TimePoint time) {
-        adopt_record(std::move(outcome.first), time);
-        if (attempt_ && count == attempt_count_) callback(std::move(outcome.second), time);
+        auto& [record, is_stored, result] = outcome;
+        is_stored_ = is_stored;
+        adopt_record(std::move(record), time);
+        if (attempt_ && count == attempt_count_) callback(std::move(result), time);
+        if (--task_count_ == 0) has_final_write_ = false;
       },
       now);
 }
@@ -45,7 +49,8 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecor
 
 IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
     : StoredTransfer(context, loaded, now),
-      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))) {
+      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))),
+      is_stored_(true) {
   update_usage();
   if (record_.phase == RecordPhase::kPublishing) {
     run_file_task(std::mem_fn(&PartialFile::finish_publishing), kIgnoreResult, now);
@@ -80,8 +85,9 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
 }
 
 void IncomingTransfer::update_usage() {
-  SenderUsage usage{.transfer_count = has_ended_ ? 0U : 1U};
-  if (!has_ended_ && record_.kind == TransferKind::kFile) {
+  const bool is_counted = !has_ended_ && !is_retired_;
+  SenderUsage usage{.transfer_count = is_counted ? 1U : 0U};
+  if (is_counted && record_.kind == TransferKind::kFile) {
     if (record_.phase != RecordPhase::kFailed) {
       usage.byte_count = record_.size;
     } else if (record_.failure == TransferFailure::kSourceChanged) {
@@ -112,11 +118,12 @@ std::optional<TransferHandle> IncomingTransfer::get_handle() const {
 }
 
 bool IncomingTransfer::is_receiving() const {
-  return attempt_ && !attempt_->failure && !is_finished();
+  return attempt_ && !attempt_->failure && !attempt_->is_restart_due && !is_finished();
 }
 
 void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::string& directory,
                                      TimePoint now) {
+  if (attempt_) attempt_->failure.reset();  // The new attempt keeps this object in use.
   end_attempt(now);
   attempt_ = std::make_unique<Attempt>(
       Attempt{.handle = offer.handle,
@@ -129,8 +136,10 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
 
 void IncomingTransfer::end_attempt(TimePoint now) {
   const bool may_be_open = attempt_ && !is_finished();
+  const bool is_refused = may_be_open && attempt_->failure && !is_stored_ && task_count_ == 0;
   attempt_.reset();
   ++attempt_count_;
+  if (is_refused) return mark_ended();
   if (!may_be_open) return;
   tasks_.run_task([file = file_](FileSystem& /*file_system*/) { file->close(); }, now);
 }
@@ -221,6 +230,7 @@ void IncomingTransfer::write_buffered_bytes(TimePoint now) {
   attempt_->is_writing = true;
   attempt_->write_time = now;
   const auto final_digest = has_all_bytes() ? attempt_->final_digest : std::nullopt;
+  has_final_write_ |= final_digest.has_value();
   run_file_task(
       [parts = attempt_->buffer->take_contiguous(), final_digest](PartialFile& file,
                                                                   FileSystem& file_system) {
@@ -253,6 +263,7 @@ void IncomingTransfer::handle_write(const TransferResult<bool>& is_done, bool is
 std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, TimePoint now) {
   assert(attempt_);
   Attempt& attempt = *attempt_;
+  if (attempt.is_restart_due) return TransferRejection{attempt.handle};
   const std::uint64_t max_size = context_.settings.max_size_bytes;
   if (attempt.buffer && !attempt.is_writing && attempt.buffer->get_contiguous_offset() > max_size) {
     fail_attempt({TransferFailure::kSizeLimitExceeded, fmt::format("{} bytes", max_size)});
@@ -286,13 +297,15 @@ void IncomingTransfer::handle_revocation() {
   if (is_receiving()) raise_event(make_failed_event(record_, {TransferFailure::kRevoked}));
 }
 
-void IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
-  if (is_finished()) return;
+bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
+  if (is_finished()) return false;
   if (failure == TransferFailure::kSourceUnreadable) {
     if (is_receiving()) raise_event(make_failed_event(record_, {failure}));
-    return end_attempt(now);
+    end_attempt(now);
+    return false;
   }
   abandon(convert_peer_failure(failure), failure == TransferFailure::kSourceChanged, now);
+  return true;
 }
 
 void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
@@ -302,7 +315,7 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         file.abandon(file_system, failure, keeps_bytes);
         return std::monostate();
       },
-      kIgnoreResult, now);
+      [token = context_.sync_token](auto /*result*/, TimePoint /*time*/) {}, now);
 }
 
 Result<void> IncomingTransfer::read_stream(std::uint64_t offset, std::size_t max_size,
@@ -328,25 +341,43 @@ void IncomingTransfer::serve_stream_read(TimePoint now) {
   if (!requested_read_size_ || (read_offset_ >= durable_size && !is_complete)) return;
   const std::uint64_t offset = std::min(read_offset_, durable_size);
   const std::size_t size = std::min(*requested_read_size_, durable_size - offset);
-  requested_read_size_.reset();
   is_reading_ = true;
-  tasks_.run_task([file = file_, offset,
-                   size](FileSystem& file_system) { return file->read(file_system, offset, size); },
-                  [this, offset, is_end = is_complete && offset + size == durable_size](
-                      TransferResult<Bytes> data, TimePoint /*time*/) {
-                    is_reading_ = false;
-                    if (!get_state()) return;
-                    if (!data) return raise_event(make_failed_event(record_, data.error()));
-                    raise_event(StreamDataEvent{record_.id, offset, std::move(*data), is_end});
-                  },
-                  now);
+  tasks_.run_task(
+      [file = file_, offset, size](FileSystem& file_system) {
+        auto data = file->read(file_system, offset, size);
+        return std::pair(file->get_record(), std::move(data));
+      },
+      [this, offset, max_size = *std::exchange(requested_read_size_, std::nullopt),
+       is_end = is_complete && offset + size == durable_size](auto outcome, TimePoint time) {
+        auto& [record, data] = outcome;
+        is_reading_ = false;
+        if (!get_state()) return;
+        if (!data) return raise_event(make_failed_event(record_, data.error()));
+        if (*data)
+          return raise_event(StreamDataEvent{record_.id, offset, std::move(**data), is_end});
+        // The read is answered when the lost bytes have arrived again.
+        requested_read_size_ = max_size;
+        if (record.acknowledged.size < record_.acknowledged.size) restart_attempt();
+        adopt_record(std::move(record), time);
+      },
+      now);
+}
+
+void IncomingTransfer::restart_attempt() {
+  if (!attempt_) return;
+  attempt_->buffer.reset();
+  attempt_->is_restart_due = true;
 }
 
 std::optional<TransferState> IncomingTransfer::get_state() const {
-  if (record_.phase > RecordPhase::kCompleted) return std::nullopt;
+  if (has_ended_ || record_.phase > RecordPhase::kCompleted) return std::nullopt;
   if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
   if (!attempt_) return TransferState::kWaiting;
   return attempt_->failure ? TransferState::kSuspended : TransferState::kActive;
+}
+
+bool IncomingTransfer::is_delivering() const {
+  return has_final_write_ || (task_count_ > 0 && record_.phase == RecordPhase::kPublishing);
 }
 
 void IncomingTransfer::cancel(TimePoint now) {
@@ -359,24 +390,47 @@ void IncomingTransfer::confirm(TimePoint now) {
   record_.phase = RecordPhase::kConfirmed;
   activity_time_ = now;
   requested_read_size_.reset();
-  tasks_.run_task(std::bind_front(&PartialFile::confirm, file_), now);
+  tasks_.run_task(
+      [file = file_](FileSystem& file_system) {
+        file->confirm(file_system);
+        return std::monostate();
+      },
+      [token = context_.sync_token](auto /*result*/, TimePoint /*time*/) {}, now);
 }
 
 bool IncomingTransfer::is_expired(TimePoint now) const {
-  // The sender gives up after one expiry, so it no longer repeats its offer after two.
   const int expiry_count = record_.phase == RecordPhase::kConfirmed ? 2 : 1;
-  return !has_ended_ && !context_.settings.is_temporary &&
+  return !has_ended_ && !is_retired_ && !context_.settings.is_temporary &&
          record_.phase != RecordPhase::kCompleted &&
          (now - activity_time_) / expiry_count >= context_.settings.expiry;
 }
 
 void IncomingTransfer::expire(TimePoint now) {
   if (!is_finished()) return abandon(TransferFailure::kExpired, /*keeps_bytes=*/false, now);
+  is_retired_ = true;
+  update_usage();
+  RetiredTransfers& retired = context_.retired_transfers[get_peer_id()];
+  retired.ids.insert(record_.id);
+  ++retired.insertion_count;
+  request_advance();
+  if (record_.phase == RecordPhase::kFailed || record_.kind == TransferKind::kStream) {
+    tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), now);
+  }
+}
+
+void IncomingTransfer::remove(TimePoint now) {
   end_attempt(now);
+  if (std::exchange(is_retired_, false)) {
+    context_.retired_transfers[get_peer_id()].ids.erase(record_.id);
+  }
+  mark_ended();
+  tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);
+}
+
+void IncomingTransfer::mark_ended() {
   has_ended_ = true;
   update_usage();
   context_.ended_transfers.push_back(record_.id);
-  tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);
 }
 
 }  // namespace roamlink

@@ -28,7 +28,8 @@ class IncomingTransfer final : public StoredTransfer {
   void end_attempt(TimePoint now);
   /// Reports that the connection closed for good. The bytes stay until they expire.
   void handle_revocation();
-  void handle_abort(TransferFailure failure, TimePoint now);
+  /// Returns whether the abort takes effect only when `is_finished()` becomes true.
+  [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
   // Precondition for the next six methods: an attempt exists.
@@ -43,10 +44,13 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   [[nodiscard]] std::optional<TransferState> get_state() const override;
+  [[nodiscard]] bool is_delivering() const override;
   void cancel(TimePoint now) override;
   void confirm(TimePoint now) override;
   [[nodiscard]] bool is_expired(TimePoint now) const override;
   void expire(TimePoint now) override;
+  [[nodiscard]] bool is_retired(TimePoint /*now*/) const override { return is_retired_; }
+  void remove(TimePoint now) override;
 
  private:
   struct Attempt {
@@ -61,6 +65,7 @@ class IncomingTransfer final : public StoredTransfer {
     bool is_writing = false;
     bool is_acceptance_due = false;
     bool is_progress_due = false;
+    bool is_restart_due = false;  ///< The sender must offer the transfer again.
   };
 
   /// Runs `work(partial_file, file_system)`, adopts the resulting record, and then calls `callback`
@@ -77,6 +82,8 @@ class IncomingTransfer final : public StoredTransfer {
   void update_usage();
   void abandon(TransferFailure failure, bool keeps_bytes, TimePoint now);
   void serve_stream_read(TimePoint now);
+  void restart_attempt();
+  void mark_ended();
   void announce_stream();
   void raise_received_event();
   [[nodiscard]] bool has_all_bytes() const;
@@ -87,7 +94,10 @@ class IncomingTransfer final : public StoredTransfer {
   std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
   std::optional<std::size_t> requested_read_size_;
   SenderUsage usage_;
-  bool has_ended_ = false;
+  std::size_t task_count_ = 0;    ///< Of `run_file_task`.
+  bool has_final_write_ = false;  ///< A task of `task_count_` may deliver the transfer.
+  bool is_stored_ = false;
+  bool is_retired_ = false;
   bool is_reading_ = false;
   bool is_stream_announced_ = false;
 };

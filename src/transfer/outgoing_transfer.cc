@@ -20,7 +20,7 @@ constexpr Duration kProgressTimeout = 600ms;
 constexpr Duration kDeferredOfferInterval = 4s;
 
 /// Returns whether sending again can resume after `reason`. `saved_size` is what would be lost.
-bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
+bool is_resumable(TransferFailure reason, std::uint64_t saved_size, bool was_queued) {
   switch (reason) {
     case TransferFailure::kDiskFull:
     case TransferFailure::kReceiverIoError:
@@ -31,8 +31,9 @@ bool is_resumable(TransferFailure reason, std::uint64_t saved_size) {
     case TransferFailure::kRefused:
     case TransferFailure::kSizeLimitExceeded:
     case TransferFailure::kTooManyTransfers:
-    case TransferFailure::kSourceUnreadable:
       return saved_size > 0;
+    case TransferFailure::kSourceUnreadable:
+      return saved_size > 0 || was_queued;  // The receiver may even have delivered it.
     default:
       return false;
   }
@@ -71,7 +72,6 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
-      has_reached_peer_(true),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted) {
     raise_completed_event();
@@ -83,83 +83,153 @@ bool OutgoingTransfer::submit() {
   is_interruption_raised_ = false;
   if (is_running_) {
     if (attempt_ && attempt_->buffer) raise_started_event();
-    if (is_prepared() && !input_.is_finished && !record_.is_size_final) {
-      raise_event(StreamWritableEvent{record_.id, saved_record_->size});
-    }
+    if (is_prepared()) raise_writable_event();
     return false;
   }
   is_running_ = true;
+  is_delivery_reported_ = is_completion_due_ = false;
   stage_ = Stage::kSubmitted;
   request_advance();
   return !std::exchange(is_queued_, true);
 }
 
+void OutgoingTransfer::store_submission(TimePoint now) {
+  if (!is_running_) return;
+  activity_time_ = now;
+  if (!sync_token_) sync_token_ = context_.sync_token;
+  if (stage_ == Stage::kSubmitted) stage_ = Stage::kPreparing;
+  if (record_.phase == RecordPhase::kSuspended) record_.phase = RecordPhase::kTransferring;
+  is_inspection_due_ = is_submission_unsaved_ = true;
+  save_record(now);
+}
+
 void OutgoingTransfer::prepare(TimePoint now) {
   assert(needs_preparation());
   stage_ = Stage::kPreparing;
-  tasks_.run_task(
-      [record = record_](FileSystem& file_system) -> TransferResult<TransferRecord> {
-        return record.kind == TransferKind::kStream ? record : inspect_source(file_system, record);
-      },
-      std::bind_front(&OutgoingTransfer::handle_inspection, this), now);
+  is_inspection_due_ = true;
+  save_record(now);
 }
 
-void OutgoingTransfer::store_if_new(TimePoint now) {
-  if (!is_running_ || saved_record_ || is_saving_ || record_.kind == TransferKind::kStream) return;
-  tasks_.run_task(
-      [file = record_file_, record = record_](FileSystem& file_system) {
-        if (const auto inspected = inspect_source(file_system, record)) {
-          std::ignore = file->save(file_system, *inspected);
-        }
+void OutgoingTransfer::start_inspection(bool is_final) {
+  is_saving_ = is_inspecting_ = true;
+  is_inspection_due_ = false;
+  const auto inspection = std::make_shared<Inspection>(Inspection{record_});
+  context_.batcher.add_change(
+      {record_file_,
+       [file = record_file_, inspection, is_final,
+        is_submission = std::exchange(is_submission_unsaved_, false)](
+           FileSystem& file_system, SyncMode mode) -> Result<bool> {
+         *inspection = inspect_record(file_system, inspection->record, is_submission);
+         if (!inspection->needs_save) return false;
+         return file->save(file_system, inspection->record, mode, is_final).map([] {
+           return true;
+         });
+       },
+       [self = shared_from_this(), inspection, token = std::exchange(sync_token_, nullptr)](
+           const Result<void>& result, TimePoint time) {
+         self->handle_inspection(*inspection, result, time);
+       }});
+}
+
+void OutgoingTransfer::handle_inspection(const Inspection& inspection, const Result<void>& result,
+                                         TimePoint now) {
+  is_saving_ = is_inspecting_ = false;
+  if (has_ended_) return;
+  request_advance();
+  const TransferRecord& inspected = inspection.record;
+  if (record_.kind != TransferKind::kStream) {
+    std::tie(record_.kind, record_.size, record_.source_stamp, record_.is_inspected) =
+        std::tie(inspected.kind, inspected.size, inspected.source_stamp, inspected.is_inspected);
+  }
+  // A later submission has its own inspection.
+  const bool is_current = is_running_ && !is_inspection_due_;
+  if (inspection.needs_save && (saved_record_ || !inspection.error)) {
+    handle_record_saved(inspected, result, now);
+  }
+  if (is_current && inspection.error) return fail(*inspection.error, /*tells_peer=*/true, now);
+  if (is_current && is_preparing()) finish_preparation(now);
+  save_record(now);
+}
+
+void OutgoingTransfer::finish_preparation(TimePoint now) {
+  // Only the receiver knows whether it still has a completed transfer; it may be a new device.
+  if (!is_delivery_reported_) {
+    stage_ = Stage::kPrepared;
+    raise_writable_event();
+    return spool_input(now);
+  }
+  const auto reader = std::make_shared<SourceReader>(record_);
+  verify_source(
+      tasks_, reader, record_.acknowledged,
+      [this, reader](const TransferResult<void>& result, TimePoint time) {
+        close_source(tasks_, reader, time);
+        repeat_completion(result, time);
       },
       now);
 }
 
-void OutgoingTransfer::handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now) {
-  if (!is_preparing()) return;
+void OutgoingTransfer::repeat_completion(const TransferResult<void>& verification, TimePoint now) {
+  if (!is_preparing() || !is_delivery_reported_) return;
+  if (!verification) return fail(verification.error(), /*tells_peer=*/false, now);
+  is_running_ = false;
+  is_completion_due_ = true;
   request_advance();
-  if (inspected && saved_record_ && record_.kind != TransferKind::kStream &&
-      std::tie(inspected->kind, inspected->size, inspected->source_stamp) !=
-          std::tie(record_.kind, record_.size, record_.source_stamp)) {
-    inspected = make_transfer_error(TransferFailure::kSourceChanged);
-  }
-  if (!inspected) return fail(inspected.error(), saved_record_.has_value(), now);
-  if (record_.phase == RecordPhase::kCompleted) {
-    if (record_.kind != TransferKind::kFile) return repeat_completion({}, now);
-    // For a record without the hash, the receiver's answer to an offer supplies it.
-    if (record_.acknowledged.hash != ContentHash{}) {
-      const auto reader = std::make_shared<SourceReader>(record_);
-      return verify_source(
-          tasks_, reader, record_.acknowledged,
-          [this, reader](const TransferResult<void>& result, TimePoint time) {
-            close_source(tasks_, reader, time);
-            repeat_completion(result, time);
-          },
-          now);
-    }
-  }
-  if (record_.kind != TransferKind::kStream) record_ = std::move(*inspected);
-  record_.phase = RecordPhase::kTransferring;
-  activity_time_ = now;
-  if (!saved_record_) return save_record(now);
-  stage_ = Stage::kPrepared;
-  if (!record_.is_size_final) raise_event(StreamWritableEvent{record_.id, saved_record_->size});
-  spool_input(now);
+  raise_started_event();
   save_record(now);
 }
 
-void OutgoingTransfer::repeat_completion(const TransferResult<void>& verification, TimePoint now) {
-  if (!is_preparing()) return;
-  if (!verification) return fail(verification.error(), /*tells_peer=*/false, now);
-  is_running_ = false;
-  request_advance();
-  raise_started_event();
-  if (!is_saving_) raise_completed_event();
+void OutgoingTransfer::retry_save(TimePoint now) {
+  is_retry_due_ = true;
+  save_record(now);
+}
+
+void OutgoingTransfer::store_at_shutdown(TimePoint now) {
+  if (has_ended_) return;
+  if (record_.kind == TransferKind::kStream && record_.phase <= RecordPhase::kSuspended) {
+    return store_input_at_shutdown(now);
+  }
+  if (is_running_ && is_submission_unsaved_) return start_inspection(/*is_final=*/true);
+  const bool is_being_stored = is_inspecting_ && record_.phase == RecordPhase::kTransferring;
+  if (is_being_stored || (saved_record_ == record_ && !context_.save_errors.contains(record_.id))) {
+    return;
+  }
+  context_.batcher.add_change(
+      {record_file_,
+       [file = record_file_, record = record_](FileSystem& file_system, SyncMode mode) {
+         return file->save(file_system, record, mode, /*is_final=*/true).map([] { return true; });
+       },
+       {}});
+}
+
+void OutgoingTransfer::store_input_at_shutdown(TimePoint now) {
+  if (!input_.writer) input_.writer = std::make_shared<SpoolWriter>(record_.path);
+  const bool is_saved = saved_record_ == record_ && !context_.save_errors.contains(record_.id);
+  if (is_saved && input_.written_size == record_.size &&
+      input_.is_finished == record_.is_size_final) {
+    return;
+  }
+  tasks_.run_task(
+      [file = record_file_, record = record_, input = input_](FileSystem& file_system) mutable {
+        const std::uint64_t offset = input.written_size - input.pending.size();
+        PrefixDigest stored{record.size, record.acknowledged.hash};
+        if (input.is_appending && input.writer->get_digest().size == offset) {
+          stored = input.writer->get_digest();
+        }
+        if (stored.size == offset && !input.pending.empty() &&
+            input.writer->append(file_system, stored, input.pending)) {
+          stored = input.writer->get_digest();
+        }
+        record.size = stored.size;
+        record.acknowledged.hash = stored.hash;
+        record.is_size_final = input.is_finished && stored.size == input.written_size;
+        std::ignore = file->save(file_system, record, SyncMode::kImmediate, /*is_final=*/true);
+      },
+      now);
 }
 
 Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteView data,
                                                    TimePoint now) {
-  if (input_.is_finished || !is_running_) {
+  if (input_.is_finished || input_.is_rewound || !is_running_) {
     return make_error(ErrorCode::kClosed,
                       fmt::format("stream {} is finished or suspended", to_string(record_.id)));
   }
@@ -175,13 +245,20 @@ Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteVie
   return data.size();
 }
 
-void OutgoingTransfer::finish_stream(TimePoint now) {
+Result<void> OutgoingTransfer::finish_stream(TimePoint now) {
+  if (input_.is_rewound) {
+    return make_error(ErrorCode::kClosed,
+                      fmt::format("stream {} stored only {} of the bytes written; open it again, "
+                                  "and continue at the stored_bytes of its next writable event",
+                                  to_string(record_.id), record_.size));
+  }
   input_.is_finished = true;
   spool_input(now);
+  return {};
 }
 
 void OutgoingTransfer::spool_input(TimePoint now) {
-  if (!is_prepared() || !is_running_ || input_.is_appending || record_.is_size_final) return;
+  if (!is_prepared() || !get_state() || input_.is_appending || record_.is_size_final) return;
   if (input_.pending.empty()) {
     record_.is_size_final = input_.is_finished;
     return save_record(now);
@@ -196,9 +273,9 @@ void OutgoingTransfer::spool_input(TimePoint now) {
       [this, size = input_.written_size](const TransferResult<ContentHash>& result,
                                          TimePoint time) {
         input_.is_appending = false;
-        if (has_ended_) return;
+        if (!get_state()) return;
         if (!result) {
-          input_ = {.written_size = record_.size};
+          input_ = {.written_size = record_.size, .is_rewound = true};
           return fail(result.error(), /*tells_peer=*/true, time);
         }
         record_.size = size;
@@ -211,41 +288,62 @@ void OutgoingTransfer::spool_input(TimePoint now) {
 }
 
 void OutgoingTransfer::save_record(TimePoint now) {
-  if (is_saving_ || has_ended_ || saved_record_ == record_) return;
+  if (is_saving_ || has_ended_) return;
+  if (is_inspection_due_ && is_running_) return start_inspection(/*is_final=*/false);
+  SyncToken token = std::exchange(sync_token_, nullptr);
+  if (!std::exchange(is_retry_due_, false) && saved_record_ == record_) {
+    if (std::exchange(is_completion_due_, false)) raise_completed_event();
+    if (cancellation_event_ && !awaits_abort_confirmation_) {
+      raise_event(*std::exchange(cancellation_event_, std::nullopt));
+    }
+    return;
+  }
   is_saving_ = true;
   tasks_.run_task(
       [file = record_file_, record = record_](FileSystem& file_system) {
         return std::pair(record, file->save(file_system, record));
       },
-      [this](auto outcome, TimePoint time) {
+      [this, token = std::move(token)](auto outcome, TimePoint time) {
         is_saving_ = false;
         if (has_ended_) return;
-        // A device with a full disk can still send files; it only cannot resume after a restart.
-        if (outcome.second || record_.kind != TransferKind::kStream) {
-          handle_record_saved(std::move(outcome.first), time);
-        } else if (is_running_) {
-          fail({TransferFailure::kSourceUnreadable, outcome.second.error().message},
-               /*tells_peer=*/true, time);
-        }
+        handle_record_saved(std::move(outcome.first), outcome.second, time);
+        save_record(time);
       },
       now);
 }
 
-void OutgoingTransfer::handle_record_saved(TransferRecord saved, TimePoint now) {
+void OutgoingTransfer::handle_record_saved(TransferRecord saved, const Result<void>& result,
+                                           TimePoint now) {
   const std::optional<TransferRecord> previous = std::exchange(saved_record_, std::move(saved));
   const TransferRecord& current = *saved_record_;
   request_advance();
-  if (!current.is_size_final && (!previous || previous->size != current.size)) {
+  // A device with a full disk can still send files, and saves their records when it can.
+  if (result) {
+    context_.save_errors.erase(record_.id);
+  } else {
+    context_.save_errors.insert_or_assign(record_.id, result.error());
+    if (record_.kind == TransferKind::kStream && record_.phase != RecordPhase::kCompleted) {
+      if (!is_running_) return;
+      return fail({TransferFailure::kSourceUnreadable, result.error().message},
+                  /*tells_peer=*/true, now);
+    }
+  }
+  if (!previous || record_.phase == RecordPhase::kFailed) return;
+  if (!current.is_size_final && previous->size != current.size && is_running_ && is_prepared()) {
     raise_event(StreamWritableEvent{current.id, current.size});
   }
-  if (!previous) {
-    stage_ = Stage::kPrepared;
-    spool_input(now);
-  } else if (current.acknowledged.size > previous->acknowledged.size) {
+  if (current.acknowledged.size > previous->acknowledged.size) {
     raise_event(TransferProgressEvent{current.id, current.acknowledged.size, current.size});
   }
-  if (current.phase == RecordPhase::kCompleted && !is_running_) raise_completed_event();
-  save_record(now);
+}
+
+void OutgoingTransfer::raise_writable_event() {
+  if (record_.is_size_final || input_.is_finished) return;
+  input_.is_rewound = false;
+  // Otherwise, the event follows the save of the bytes that are on their way.
+  if (saved_record_->size == input_.written_size) {
+    raise_event(StreamWritableEvent{record_.id, saved_record_->size});
+  }
 }
 
 std::optional<TransferHandle> OutgoingTransfer::get_handle() const {
@@ -253,12 +351,21 @@ std::optional<TransferHandle> OutgoingTransfer::get_handle() const {
 }
 
 bool OutgoingTransfer::is_attempt_due(TimePoint now) const {
-  return is_running_ && is_prepared() && !attempt_ && now >= retry_time_;
+  return is_running_ && is_prepared() && !attempt_ && !is_inspecting_ && !is_inspection_due_ &&
+         now >= retry_time_;
 }
 
 void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
   assert(is_attempt_due(now));
-  has_reached_peer_ = true;
+  if (!record_.is_offered) {
+    // No sync is needed: without the flag, a cancellation leaves the receiver's part to its expiry.
+    record_.is_offered = saved_record_->is_offered = true;
+    tasks_.run_task(
+        [file = record_file_, record = record_](FileSystem& file_system) {
+          std::ignore = file->save(file_system, record, SyncMode::kDeferred);
+        },
+        now);
+  }
   retry_time_ = kDistantPast;
   attempt_ =
       std::make_unique<Attempt>(Attempt{handle, TaskScope(context_.storage, record_.id), now});
@@ -271,7 +378,7 @@ void OutgoingTransfer::end_attempt(TimePoint now) {
 }
 
 void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now) {
-  if (!is_running_ || record_.phase == RecordPhase::kCompleted) return;
+  if (!is_running_ || is_delivery_reported_) return;
   if (reason == TransferFailure::kRevoked ||
       (reason == TransferFailure::kUnknownPeer && !has_waited_)) {
     return fail({reason}, /*tells_peer=*/false, now);
@@ -288,6 +395,7 @@ void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now
 void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, TimePoint now) {
   assert(attempt_ && acceptance.handle == attempt_->handle);
   if (attempt_->reader) return;
+  record_.phase = RecordPhase::kTransferring;
   attempt_->reader = std::make_shared<SourceReader>(record_);
   is_source_unread_ = false;
   attempt_->limit = acceptance.limit;
@@ -331,6 +439,9 @@ void OutgoingTransfer::raise_started_event() {
 
 void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoint now) {
   assert(attempt_ && progress.handle == attempt_->handle);
+  if (progress.is_complete && record_.kind == TransferKind::kStream) {
+    return complete_stream({progress.durable_offset, progress.delivered_hash}, now);
+  }
   if (progress.is_complete) return complete(progress.delivered_hash, now);
   Attempt& attempt = *attempt_;
   attempt.limit = std::max(attempt.limit, progress.limit);
@@ -347,16 +458,38 @@ void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoin
   save_record(now);
 }
 
+/// After a restore of the state directory, the receiver may have completed other bytes.
+void OutgoingTransfer::complete_stream(const PrefixDigest& delivered, TimePoint now) {
+  if (attempt_->final_digest == delivered) return complete(delivered.hash, now);
+  if (!record_.is_size_final || record_.size != delivered.size) {
+    return fail({TransferFailure::kSourceChanged,
+                 fmt::format("the receiver has completed it with {} bytes", delivered.size)},
+                /*tells_peer=*/false, now);
+  }
+  if (record_.acknowledged.hash == delivered.hash) return complete(delivered.hash, now);
+  if (attempt_->reader) return;  // A comparison is running, or the next query is answered again.
+  attempt_->reader = std::make_shared<SourceReader>(record_);
+  verify_source(
+      attempt_->tasks, attempt_->reader, delivered,
+      [this, delivered](const TransferResult<void>& result, TimePoint time) {
+        if (!result) return fail(result.error(), /*tells_peer=*/false, time);
+        complete(delivered.hash, time);
+      },
+      now);
+}
+
 void OutgoingTransfer::complete(const ContentHash& delivered_hash, TimePoint now) {
   record_.acknowledged = {record_.size, delivered_hash};
   record_.phase = RecordPhase::kCompleted;
   activity_time_ = now;
+  is_delivery_reported_ = true;
   // The delivered bytes may be older than the latest submission. The preparation compares them.
   if (record_.kind == TransferKind::kFile && is_source_unread_ && delivered_hash != ContentHash{}) {
     stage_ = Stage::kSubmitted;
   } else {
     if (!attempt_->buffer) raise_started_event();
     is_running_ = false;
+    is_completion_due_ = true;
   }
   end_attempt(now);
   save_record(now);
@@ -439,29 +572,72 @@ void OutgoingTransfer::handle_chunk(TransferResult<SourceReader::Chunk> chunk, T
 }
 
 void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
-  TransferFailedEvent event = make_failed_event(record_, error);
   retry_time_ = kDistantPast;
-  is_running_ = false;
+  is_running_ = is_inspection_due_ = false;
   end_attempt(now);
+  if (record_.phase == RecordPhase::kCompleted) {
+    raise_event(make_failed_event(record_, error));
+    // The record prevents a second copy for as long as the source is the one that was delivered.
+    return error.reason == TransferFailure::kSourceChanged ? remove(now) : save_record(now);
+  }
+  tells_peer = tells_peer && record_.is_offered;
+  if (tells_peer) context_.aborts.push_back({shared_from_this(), error.reason});
   // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
   const bool is_stream = record_.kind == TransferKind::kStream;
-  if (record_.phase != RecordPhase::kCompleted &&
-      is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size)) {
+  if (is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size,
+                   saved_record_.has_value())) {
+    raise_event(make_failed_event(record_, error));
     record_.phase = RecordPhase::kSuspended;
-    save_record(now);
-  } else {
-    remove(now);
+    return save_record(now);
   }
-  if (tells_peer && has_reached_peer_) {
-    context_.aborts.push_back({record_.peer, std::move(event)});
+  record_.phase = RecordPhase::kFailed;
+  record_.failure = error.reason;
+  // The receiver's part expires by itself.
+  record_.is_offered = tells_peer && error.reason != TransferFailure::kExpired;
+  activity_time_ = now;
+  TransferFailedEvent event = make_failed_event(record_, error);
+  if (keeps_spool()) {
+    event.message += fmt::format("; the {} bytes stored stay in {} until they expire", record_.size,
+                                 escape_transfer_name(record_.path));
+  }
+  if (error.reason == TransferFailure::kCancelled) {
+    cancellation_event_ = std::move(event);
+    awaits_abort_confirmation_ = tells_peer;
   } else {
     raise_event(std::move(event));
   }
+  if (!needs_abort() && !keeps_spool()) return remove(now);
+  save_record(now);
+  if (!is_stream || keeps_spool()) return;
+  tasks_.run_task([path = record_.path](
+                      FileSystem& file_system) { std::ignore = file_system.remove_file(path); },
+                  now);
+}
+
+bool OutgoingTransfer::keeps_spool() const {
+  return record_.kind == TransferKind::kStream && record_.size > 0 &&
+         (record_.failure == TransferFailure::kSourceChanged ||
+          record_.failure == TransferFailure::kHashMismatch);
+}
+
+bool OutgoingTransfer::needs_abort() const {
+  return !has_ended_ && record_.phase == RecordPhase::kFailed && record_.is_offered;
+}
+
+void OutgoingTransfer::handle_abort_confirmation(TimePoint now) {
+  if (!needs_abort()) return;
+  record_.is_offered = false;
+  return keeps_spool() ? save_record(now) : remove(now);
+}
+
+void OutgoingTransfer::handle_abort_timeout(TimePoint now) {
+  if (std::exchange(awaits_abort_confirmation_, false)) save_record(now);
 }
 
 void OutgoingTransfer::mark_ended() {
   has_ended_ = true;
   is_running_ = false;
+  context_.save_errors.erase(record_.id);
   context_.ended_transfers.push_back(record_.id);
 }
 
@@ -473,26 +649,48 @@ bool OutgoingTransfer::detach_record() {
 
 void OutgoingTransfer::remove(TimePoint now) {
   mark_ended();
-  tasks_.run_task(
-      [file = record_file_, record = record_](FileSystem& file_system) {
-        if (record.kind == TransferKind::kStream) {
-          std::ignore = file_system.remove_file(record.path);
-        }
-        std::ignore = file->remove(file_system);
-      },
-      now);
+  request_advance();
+  // This object may be destroyed before the removal is durable.
+  const StorageCallback finish = [&events = context_.events,
+                                  event = std::exchange(cancellation_event_, std::nullopt),
+                                  token = sync_token_ ? std::exchange(sync_token_, nullptr)
+                                                      : context_.sync_token](TimePoint /*time*/) {
+    if (event) events.emplace_back(*event);
+  };
+  if (record_.kind == TransferKind::kStream) {
+    return context_.storage.submit_task(
+        record_.id,
+        [file = record_file_, path = record_.path, finish](FileSystem& file_system) {
+          std::ignore = file_system.remove_file(path);
+          std::ignore = file->remove(file_system);
+          return finish;
+        },
+        now);
+  }
+  context_.batcher.add_change(
+      {record_file_,
+       [file = record_file_](FileSystem& file_system, SyncMode mode) {
+         return file->remove(file_system, mode).map([] { return false; });
+       },
+       [finish](const Result<void>& /*result*/, TimePoint time) { finish(time); }});
 }
 
 std::optional<TransferState> OutgoingTransfer::get_state() const {
-  if (has_ended_) return std::nullopt;
+  if (has_ended_ || record_.phase == RecordPhase::kFailed) return std::nullopt;
   if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
   if (!is_running_) return TransferState::kSuspended;
   return attempt_ && attempt_->buffer ? TransferState::kActive : TransferState::kWaiting;
 }
 
+bool OutgoingTransfer::is_delivering() const {
+  return attempt_ && attempt_->final_digest &&
+         attempt_->buffer->get_sent_offset() == attempt_->final_digest->size;
+}
+
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
-  fail({TransferFailure::kCancelled}, saved_record_.has_value(), now);
+  if (!sync_token_) sync_token_ = context_.sync_token;
+  fail({TransferFailure::kCancelled}, /*tells_peer=*/true, now);
 }
 
 void OutgoingTransfer::confirm(TimePoint now) {
@@ -502,13 +700,18 @@ void OutgoingTransfer::confirm(TimePoint now) {
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
   const bool is_completed = record_.phase == RecordPhase::kCompleted;
-  const bool is_exempt = is_running_ ? is_completed : context_.settings.is_temporary;
+  const bool is_exempt = !is_running_ && (is_completed || context_.settings.is_temporary);
   return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }
 
 void OutgoingTransfer::expire(TimePoint now) {
-  if (record_.phase == RecordPhase::kCompleted) return remove(now);
+  if (record_.phase == RecordPhase::kFailed) return remove(now);
   fail({TransferFailure::kExpired}, attempt_ != nullptr, now);
+}
+
+bool OutgoingTransfer::is_retired(TimePoint now) const {
+  return get_state() == TransferState::kCompleted && !is_running_ &&
+         !context_.settings.is_temporary && (now - activity_time_) / 2 >= context_.settings.expiry;
 }
 
 }  // namespace roamlink

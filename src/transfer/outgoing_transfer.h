@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "transfer/source_inspection.h"
 #include "transfer/source_reader.h"
 #include "transfer/spool_writer.h"
 #include "transfer/stored_transfer.h"
@@ -12,7 +13,8 @@ namespace roamlink {
 
 /// The sending end of one transfer. It runs as a series of attempts, each on one connection.
 /// Progress and completion are raised only after the record that holds them has been saved.
-class OutgoingTransfer final : public StoredTransfer {
+class OutgoingTransfer final : public StoredTransfer,
+                               public std::enable_shared_from_this<OutgoingTransfer> {
  public:
   /// Constructs a new transfer, which `submit` starts.
   OutgoingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
@@ -21,17 +23,20 @@ class OutgoingTransfer final : public StoredTransfer {
 
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();
+  /// Checks the source and saves the record for a submission by the application. Follows `submit`.
+  void store_submission(TimePoint now);
   [[nodiscard]] bool needs_preparation() const {
     return is_running_ && stage_ == Stage::kSubmitted;
   }
-  /// Checks the source and saves the record. Precondition: `needs_preparation()`.
+  /// Checks the source. Precondition: `needs_preparation()`.
   void prepare(TimePoint now);
-  /// Saves the record of a new transfer in one task, for a shutdown that runs no more callbacks.
-  void store_if_new(TimePoint now);
+  /// Repeats a save that failed.
+  void retry_save(TimePoint now);
+  /// Saves all that is unsaved, for a shutdown that runs no more callbacks.
+  void store_at_shutdown(TimePoint now);
   [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return is_running_; }
-  [[nodiscard]] bool has_ended() const { return has_ended_; }
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
   /// Confirms a completed file or directory, and leaves the removal of its record to the caller.
@@ -39,7 +44,13 @@ class OutgoingTransfer final : public StoredTransfer {
   [[nodiscard]] bool detach_record();
 
   Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
-  void finish_stream(TimePoint now);
+  Result<void> finish_stream(TimePoint now);
+
+  /// Returns whether the record is kept until the receiver confirms an abort.
+  [[nodiscard]] bool needs_abort() const;
+  void handle_abort_confirmation(TimePoint now);
+  /// Raises the event of a cancellation without waiting for the receiver any longer.
+  void handle_abort_timeout(TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
   [[nodiscard]] bool is_attempt_due(TimePoint now) const;
@@ -62,10 +73,13 @@ class OutgoingTransfer final : public StoredTransfer {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   [[nodiscard]] std::optional<TransferState> get_state() const override;
+  [[nodiscard]] bool is_delivering() const override;
   void cancel(TimePoint now) override;
   void confirm(TimePoint now) override;
   [[nodiscard]] bool is_expired(TimePoint now) const override;
   void expire(TimePoint now) override;
+  [[nodiscard]] bool is_retired(TimePoint now) const override;
+  void remove(TimePoint now) override;
 
  private:
   enum class Stage : std::uint8_t { kSubmitted, kPreparing, kPrepared };
@@ -88,36 +102,52 @@ class OutgoingTransfer final : public StoredTransfer {
     std::uint64_t written_size = 0;
     bool is_appending = false;
     bool is_finished = false;
+    bool is_rewound = false;  ///< Accepted bytes were dropped, and no event has said so yet.
     std::shared_ptr<SpoolWriter> writer;  ///< Used only by tasks. Null before the first append.
   };
 
-  void handle_inspection(TransferResult<TransferRecord> inspected, TimePoint now);
+  void start_inspection(bool is_final);
+  void handle_inspection(const Inspection& inspection, const Result<void>& result, TimePoint now);
+  void finish_preparation(TimePoint now);
   void repeat_completion(const TransferResult<void>& verification, TimePoint now);
   void start_sending(const TransferAcceptance& acceptance, TimePoint now);
   void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
+  void complete_stream(const PrefixDigest& delivered, TimePoint now);
   void complete(const ContentHash& delivered_hash, TimePoint now);
   void end_attempt(TimePoint now);
   void spool_input(TimePoint now);
+  void store_input_at_shutdown(TimePoint now);
+  /// Starts the next due inspection or save. If none is due, raises the events that awaited them.
   void save_record(TimePoint now);
-  void handle_record_saved(TransferRecord saved, TimePoint now);
+  void handle_record_saved(TransferRecord saved, const Result<void>& result, TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
   void mark_ended();
-  void remove(TimePoint now);
+  void raise_writable_event();
   void raise_started_event();
   void raise_completed_event();
   [[nodiscard]] bool is_awaiting_answer() const;
+  [[nodiscard]] bool keeps_spool() const;
 
   std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.
   std::optional<TransferRecord> saved_record_;
   std::unique_ptr<Attempt> attempt_;
   StreamInput input_;
+  SyncToken sync_token_;  ///< Of a change that no task has taken yet.
+  /// Raised when it is durable, so that a cancelled transfer does not return after a crash.
+  std::optional<TransferFailedEvent> cancellation_event_;
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   bool is_queued_ = false;
   bool is_running_ = false;
   Stage stage_ = Stage::kSubmitted;
   bool is_saving_ = false;
-  bool has_ended_ = false;
-  bool has_reached_peer_ = false;
+  bool is_inspecting_ = false;  ///< Implies `is_saving_`.
+  bool is_inspection_due_ = false;
+  bool is_submission_unsaved_ = false;
+  bool is_retry_due_ = false;
+  bool is_completion_due_ = false;
+  /// The receiver has reported the delivery since the transfer last started.
+  bool is_delivery_reported_ = false;
+  bool awaits_abort_confirmation_ = false;
   /// No attempt has opened the source since the latest submission.
   bool is_source_unread_ = false;
   bool has_waited_ = false;

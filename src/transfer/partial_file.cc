@@ -11,10 +11,19 @@ namespace {
 
 /// A disk or another program that damages every copy must not cause endless retransmission.
 constexpr unsigned kMaxFailedVerificationCount = 3;
+/// The blocks of a record and of a directory entry.
+constexpr std::uint64_t kEntryOverheadSize = 8192;
 
 TransferError to_receiver_error(const Error& error) {
   const bool is_full = error.code == ErrorCode::kLimitExceeded;
   return {is_full ? TransferFailure::kDiskFull : TransferFailure::kReceiverIoError, error.message};
+}
+
+/// Follows a symbolic link.
+Result<std::uint64_t> read_inode(FileSystem& file_system, const std::string& path) {
+  return file_system.open_file(path, OpenMode::kRead)
+      .and_then([](const auto& file) { return file->get_info(); })
+      .map([](const FileInfo& info) { return info.inode; });
 }
 
 }  // namespace
@@ -23,15 +32,24 @@ void PartialFile::close() {
   file_.reset();
   hasher_.reset();
   delivery_.reset();
+  mover_.reset();
   release_space(kMaxTransferOffset);
 }
 
 TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::string& directory) {
+  // The directory of an interrupted delivery may have been renamed or given up.
+  if (record_.phase == RecordPhase::kPublishing && record_.path != directory &&
+      !check_directory(file_system)) {
+    const Result<void> saved =
+        record_file_.get_store().prepare_directory(file_system, directory).and_then([&] {
+          return save_directory(file_system, directory);
+        });
+    if (!saved) return tl::unexpected(to_receiver_error(saved.error()));
+  }
   if (auto is_published = publish(file_system); !is_published.value_or(false)) return is_published;
   if (record_.phase != RecordPhase::kTransferring) return true;
-  auto is_done = (file_ ? Result<void>() : open_file(file_system, directory)).and_then([&] {
-    return verify_stored_bytes(file_system);
-  });
+  Result<bool> is_done = file_ ? true : open_file(file_system, directory);
+  if (is_done.value_or(false)) is_done = verify_stored_bytes(file_system);
   if (!is_done) {
     close();
     if (record_.acknowledged.size == 0) std::ignore = file_system.remove_file(get_path());
@@ -39,32 +57,38 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
   return is_done.map_error(to_receiver_error);
 }
 
-Result<void> PartialFile::open_file(FileSystem& file_system, const std::string& directory) {
+Result<bool> PartialFile::open_file(FileSystem& file_system, const std::string& directory) {
+  Result<void> result = record_file_.get_store().prepare_directory(file_system, directory);
+  if (result && record_.path != directory) {
+    if (!mover_) {
+      mover_ = std::make_unique<FileMover>(get_path(), get_partial_path(directory, record_.id),
+                                           record_.acknowledged.size);
+    }
+    if (auto is_moved = mover_->move_next_part(file_system); !is_moved.value_or(false)) {
+      return is_moved;
+    }
+    mover_.reset();
+  }
+  // A transfer that does not fit stores nothing.
+  if (result && !is_stored())
+    result = reserve_space(file_system, record_.size + kEntryOverheadSize);
   // The record precedes the partial file, so that no partial file is left without one.
-  return record_file_.get_store()
-      .prepare_directory(file_system, directory)
-      .and_then([&] {
-        if (record_.path != directory) move_to_directory(file_system, directory);
-        return save_record(file_system, record_);
-      })
+  return result.and_then([&] { return save_directory(file_system, directory); })
       .and_then([&] { return file_system.open_file(get_path(), OpenMode::kWrite); })
       .and_then([&](std::unique_ptr<File> file) {
         file_ = std::move(file);
+        file_->drop_cache();
         hasher_.emplace();
         return file_system.sync_directory(directory);
-      });
+      })
+      .map([] { return true; });
 }
 
-/// Follows a change of the receive directory. Bytes on another file system are reported as lost.
-void PartialFile::move_to_directory(FileSystem& file_system, const std::string& directory) {
-  const Result<void> moved =
-      file_system.rename_file(get_path(), get_partial_path(directory, record_.id));
-  // The target exists if both paths name the same directory.
-  if (!moved && moved.error().code != ErrorCode::kAlreadyExists) {
-    std::ignore = file_system.remove_file(get_path());
-  }
-  record_.path = directory;
-  std::ignore = record_file_.remove(file_system);  // Its slots are sized for the old path.
+Result<void> PartialFile::save_directory(FileSystem& file_system, const std::string& directory) {
+  TransferRecord record = record_;
+  record.path = directory;
+  record.source_stamp = 0;
+  return save_record(file_system, std::move(record));
 }
 
 Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
@@ -118,12 +142,16 @@ TransferResult<bool> PartialFile::append(FileSystem& file_system,
   if (!result || final_digest) close();
   if (!result) return tl::unexpected(to_receiver_error(result.error()));
   if (!final_digest) return true;
-  start_delivery(file_system, std::move(record));
+  start_delivery(std::move(record), /*is_renamed=*/false);
   return publish(file_system);
 }
 
 TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
-  if (!delivery_ && record_.phase == RecordPhase::kPublishing) start_delivery(file_system, record_);
+  if (!delivery_ && record_.phase == RecordPhase::kPublishing) {
+    const Result<bool> is_renamed = check_rename(file_system);
+    if (!is_renamed) return tl::unexpected(to_receiver_error(is_renamed.error()));
+    start_delivery(record_, *is_renamed);
+  }
   if (!delivery_) return true;
   const Result<bool> is_done = continue_delivery(file_system);
   if (is_done.value_or(true)) delivery_.reset();
@@ -136,16 +164,32 @@ TransferResult<void> PartialFile::finish_publishing(FileSystem& file_system) {
   return is_done.map([](bool /*is_done*/) {});
 }
 
-void PartialFile::start_delivery(FileSystem& file_system, TransferRecord record) {
-  const std::string final_path = fmt::format("{}/{}", record.path, record.stored_name);
-  bool is_renamed = false;
-  if (!record.stored_name.empty()) {
-    const Result<FileInfo> partial = file_system.get_info(get_path());
-    const Result<FileInfo> target = file_system.get_info(final_path);
-    // Without a journal, a power loss can leave both names.
-    is_renamed = target && (partial ? partial->inode == target->inode
-                                    : partial.error().code == ErrorCode::kNotFound);
+Result<bool> PartialFile::check_rename(FileSystem& file_system) const {
+  if (record_.stored_name.empty()) return false;
+  const Result<FileInfo> partial = file_system.get_info(get_path());
+  const Result<FileInfo> target =
+      file_system.get_info(fmt::format("{}/{}", record_.path, record_.stored_name));
+  for (const Result<FileInfo>* info : {&partial, &target}) {
+    if (!*info && info->error().code != ErrorCode::kNotFound) return tl::unexpected(info->error());
   }
+  // Without a journal, a power loss can leave both names.
+  if (partial) return target && partial->inode == target->inode;
+  if (target) return true;
+  return check_directory(file_system).map([] { return false; });
+}
+
+Result<void> PartialFile::check_directory(FileSystem& file_system) const {
+  return read_inode(file_system, record_.path).and_then([&](std::uint64_t inode) -> Result<void> {
+    if (record_.source_stamp == 0 || inode == record_.source_stamp) return {};
+    return make_error(ErrorCode::kIo,
+                      fmt::format("{} is not the directory that received the file; mount that one, "
+                                  "or cancel the transfer",
+                                  record_.path));
+  });
+}
+
+void PartialFile::start_delivery(TransferRecord record, bool is_renamed) {
+  const std::string final_path = fmt::format("{}/{}", record.path, record.stored_name);
   FileVerifier verifier(is_renamed ? final_path : get_path(), record.acknowledged);
   delivery_ =
       std::make_unique<Delivery>(Delivery{std::move(record), is_renamed, std::move(verifier)});
@@ -172,7 +216,7 @@ Result<bool> PartialFile::continue_delivery(FileSystem& file_system) {
   }
   if (has_matched) {
     // The change may have been one of the metadata only.
-    start_delivery(file_system, std::move(record));
+    start_delivery(std::move(record), /*is_renamed=*/false);
     return false;
   }
   // The next `open` finds which bytes are lost.
@@ -213,6 +257,7 @@ Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRec
 Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Delivery& delivery) {
   TransferRecord record = delivery.record;
   record.phase = RecordPhase::kPublishing;
+  record.source_stamp = read_inode(file_system, record.path).value_or(0);
   const std::string_view base_name = get_base_name(record.name);
   const Result<std::string> parent = create_stored_directories(
       file_system, record.path, record.name.substr(0, record.name.size() - base_name.size()));
@@ -242,7 +287,9 @@ Result<void> PartialFile::finish_rename(FileSystem& file_system,
 
 void PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes) {
   close();
-  std::ignore = finish_publishing(file_system);
+  const bool prevents_rename =
+      failure == TransferFailure::kCancelled && !check_rename(file_system).value_or(false);
+  if (!prevents_rename) std::ignore = finish_publishing(file_system);
   if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed) return;
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
@@ -252,6 +299,7 @@ void PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool
 }
 
 void PartialFile::confirm(FileSystem& file_system) {
+  spool_reader_.reset();
   // If the save fails, the event repeats after the next start.
   if (save_phase(file_system, RecordPhase::kConfirmed) && record_.kind == TransferKind::kStream) {
     std::ignore = file_system.remove_file(get_path());
@@ -259,19 +307,35 @@ void PartialFile::confirm(FileSystem& file_system) {
   record_.phase = RecordPhase::kConfirmed;
 }
 
-void PartialFile::remove(FileSystem& file_system) {
+void PartialFile::remove_bytes(FileSystem& file_system) {
   close();
   if (file_system.remove_file(get_path())) std::ignore = file_system.sync_directory(record_.path);
+}
+
+void PartialFile::remove(FileSystem& file_system) {
+  remove_bytes(file_system);
   std::ignore = record_file_.remove(file_system);
 }
 
-TransferResult<Bytes> PartialFile::read(FileSystem& file_system, std::uint64_t offset,
-                                        std::size_t size) const {
-  Bytes data(size);
-  return file_system.open_file(get_path(), OpenMode::kRead)
-      .and_then([&](const auto& file) { return read_exactly(*file, offset, data); })
-      .map([&] { return std::move(data); })
-      .map_error(to_receiver_error);
+TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
+                                                       std::uint64_t offset, std::size_t size) {
+  if (offset + size > record_.acknowledged.size) return std::nullopt;
+  if (size == 0) return Bytes();
+  if (!spool_reader_) spool_reader_ = std::make_unique<SpoolReader>();
+  Result<Bytes> data =
+      file_system.open_file(get_path(), OpenMode::kRead).and_then([&](const auto& file) {
+        return spool_reader_->read(*file, record_.acknowledged, offset, size);
+      });
+  if (data) return std::move(*data);
+  const ErrorCode code = data.error().code;
+  if (record_.phase != RecordPhase::kTransferring ||
+      (code != ErrorCode::kCorruptData && code != ErrorCode::kNotFound)) {
+    return tl::unexpected(to_receiver_error(data.error()));
+  }
+  const Result<void> reset = reset_progress(file_system);
+  if (!reset) return tl::unexpected(to_receiver_error(reset.error()));
+  close();
+  return std::nullopt;
 }
 
 Result<void> PartialFile::save_record(FileSystem& file_system, TransferRecord record) {
@@ -287,6 +351,7 @@ Result<void> PartialFile::save_phase(FileSystem& file_system, RecordPhase phase)
 Result<void> PartialFile::reset_progress(FileSystem& file_system) {
   TransferRecord record = record_;
   record.acknowledged = {};
+  spool_reader_.reset();
   return save_record(file_system, std::move(record));
 }
 

@@ -3,7 +3,9 @@
 #include <memory>
 #include <span>
 
+#include "transfer/file_mover.h"
 #include "transfer/file_verifier.h"
+#include "transfer/spool_reader.h"
 #include "transfer/transfer_error.h"
 
 namespace roamlink {
@@ -20,6 +22,7 @@ class PartialFile {
 
   /// Returns the record as last saved.
   [[nodiscard]] const TransferRecord& get_record() const { return record_; }
+  [[nodiscard]] bool is_stored() const { return record_file_.is_stored(); }
 
   /// Closes the file, so that the next `open` starts again.
   void close();
@@ -40,10 +43,14 @@ class PartialFile {
   /// Moves an undelivered transfer to RecordPhase::kFailed.
   void abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
   void confirm(FileSystem& file_system);
+  /// Deletes the partial file.
+  void remove_bytes(FileSystem& file_system);
   /// Deletes the partial file and the record.
   void remove(FileSystem& file_system);
-  [[nodiscard]] TransferResult<Bytes> read(FileSystem& file_system, std::uint64_t offset,
-                                           std::size_t size) const;
+  /// Returns verified bytes of a stream. If those of an open stream are lost, closes the file,
+  /// resets the record and returns `std::nullopt`.
+  [[nodiscard]] TransferResult<std::optional<Bytes>> read(FileSystem& file_system,
+                                                          std::uint64_t offset, std::size_t size);
 
  private:
   /// A transfer with all of its bytes, which are being read back.
@@ -56,18 +63,23 @@ class PartialFile {
   Result<void> save_record(FileSystem& file_system, TransferRecord record);
   Result<void> save_phase(FileSystem& file_system, RecordPhase phase);
   Result<void> reset_progress(FileSystem& file_system);
-  Result<void> open_file(FileSystem& file_system, const std::string& directory);
+  /// Returns false if it must be called again.
+  Result<bool> open_file(FileSystem& file_system, const std::string& directory);
   Result<bool> verify_stored_bytes(FileSystem& file_system);
   Result<void> reserve_space(FileSystem& file_system, std::uint64_t size);
   void release_space(std::uint64_t size);
-  void start_delivery(FileSystem& file_system, TransferRecord record);
+  /// Returns whether the rename of a record in RecordPhase::kPublishing has happened.
+  Result<bool> check_rename(FileSystem& file_system) const;
+  /// Fails unless the directory that held the partial file is in its place.
+  Result<void> check_directory(FileSystem& file_system) const;
+  void start_delivery(TransferRecord record, bool is_renamed);
   Result<bool> continue_delivery(FileSystem& file_system);
   /// Returns false if the file changed after it was read.
   Result<bool> complete_delivery(FileSystem& file_system, const Delivery& delivery);
   Result<void> finish_rename(FileSystem& file_system, const std::string& final_directory);
   Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
   Result<bool> move_to_final_path(FileSystem& file_system, const Delivery& delivery);
-  void move_to_directory(FileSystem& file_system, const std::string& directory);
+  Result<void> save_directory(FileSystem& file_system, const std::string& directory);
   [[nodiscard]] std::string get_path() const;
 
   TransferRecord record_;
@@ -75,6 +87,8 @@ class PartialFile {
   std::unique_ptr<File> file_;           ///< Null while closed.
   std::optional<ContentHasher> hasher_;  ///< Has a value while `file_` is not null.
   std::unique_ptr<Delivery> delivery_;
+  std::unique_ptr<FileMover> mover_;
+  std::unique_ptr<SpoolReader> spool_reader_;
   unsigned failed_verification_count_ = 0;
 };
 

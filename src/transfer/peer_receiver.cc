@@ -33,6 +33,12 @@ bool is_allowed_sender(const TransferSettings& settings, std::string_view sender
 
 }  // namespace
 
+PeerReceiver::PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel)
+    : context_(context),
+      table_(table),
+      channel_(channel),
+      inquirer_(context, table, compute_device_id(channel.get_peer_name())) {}
+
 void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPacket& packet,
                                   TimePoint now) {
   IncomingTransfer* transfer = find_transfer(segment.handle, now);
@@ -62,6 +68,16 @@ void PeerReceiver::handle_message(const TransferMessage& message, const Transfer
                           record_route();
                           handle_abort(abort, now);
                         },
+                        [&](const OfferPart& part) {
+                          record_route();
+                          handle_offer_part(part, now);
+                        },
+                        [&](const RecordQuery& query) {
+                          record_route();
+                          send_message(answer_record_query(context_, table_, query), latest_route_,
+                                       now);
+                        },
+                        [&](const RecordReply& reply) { inquirer_.handle_reply(reply, now); },
                         [](const auto& /*body*/) {}},
              message);
 }
@@ -77,11 +93,11 @@ void PeerReceiver::handle_offer(const TransferOffer& offer, TimePoint now) {
   if (IncomingTransfer* transfer = find_transfer(offer.handle, now)) {
     return transfer->handle_repeated_offer();
   }
-  if (auto error = check_offer(offer, table_.find_transfer(offer.id).get())) {
-    return refuse_offer(offer, *error, now);
-  }
+  std::shared_ptr<StoredTransfer> stored = table_.find_transfer(offer.id);
+  auto transfer = std::dynamic_pointer_cast<IncomingTransfer>(stored);
+  if (transfer && transfer->has_ended()) stored = transfer = nullptr;
+  if (auto error = check_offer(offer, stored.get())) return refuse_offer(offer, *error, now);
   const TransferRecord record = make_record(offer);
-  auto transfer = table_.find_transfer<IncomingTransfer>(offer.id);
   if (!transfer) {
     transfer = std::make_shared<IncomingTransfer>(context_, record, now);
     table_.insert_transfer(transfer);
@@ -89,6 +105,16 @@ void PeerReceiver::handle_offer(const TransferOffer& offer, TimePoint now) {
   if (transfer->get_handle() > offer.handle) return;  // A delayed offer of an earlier attempt.
   transfer->start_attempt(offer, record.path, now);
   attempts_[offer.handle] = {std::move(transfer), now};
+}
+
+void PeerReceiver::handle_offer_part(const OfferPart& part, TimePoint now) {
+  TransferOffer offer = part.offer;
+  if (name_parts_.size() > kMaxAttemptCount) name_parts_.erase(name_parts_.begin());
+  const auto parts = std::span(name_parts_[offer.handle]).first(part.count);
+  parts[part.index] = std::exchange(offer.name, {});
+  if (std::ranges::any_of(parts, &std::string::empty)) return;
+  for (const std::string& text : parts) offer.name += text;
+  handle_offer(offer, now);
 }
 
 TransferRecord PeerReceiver::make_record(const TransferOffer& offer) const {
@@ -119,6 +145,15 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
       return TransferError{TransferFailure::kSourceChanged};
     }
     if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
+  }
+  if (const UnreadRecords& unread = context_.unread_records;
+      stored == nullptr && unread.may_contain(offer.id)) {
+    // A new record would replace the unread one.
+    if (!unread.error)
+      return TransferError{TransferFailure::kReceiverIoError, "a newer release stored it"};
+    return TransferError{context_.is_load_failure_persistent ? TransferFailure::kReceiverIoError
+                                                             : TransferFailure::kPeerUnreachable,
+                         unread.error->message};
   }
   if (!is_allowed_sender(settings, channel_.get_peer_name())) {
     return TransferError{TransferFailure::kRefused, "the sender is not allowed"};
@@ -176,8 +211,11 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
 
 void PeerReceiver::handle_abort(const TransferAbort& abort, TimePoint now) {
   const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
-  if (transfer && transfer->get_record().peer == channel_.get_peer_name()) {
-    transfer->handle_abort(abort.failure, now);
+  if (!transfer && context_.unread_records.may_contain(abort.id)) return;
+  if (transfer && !transfer->has_ended() &&
+      transfer->get_record().peer == channel_.get_peer_name()) {
+    if (std::ranges::find(aborted_transfers_, transfer) != aborted_transfers_.end()) return;
+    if (transfer->handle_abort(abort.failure, now)) return aborted_transfers_.push_back(transfer);
   }
   send_message(AbortConfirmation{abort.id}, latest_route_, now);
 }
@@ -196,6 +234,14 @@ void PeerReceiver::advance(TimePoint now) {
     send_message(space.tracker.take_acknowledgement(id, now), space.route, now);
   }
   advance_attempts(now);
+  std::erase_if(aborted_transfers_, [&](const auto& transfer) {
+    if (!transfer->is_finished()) return false;
+    send_message(AbortConfirmation{transfer->get_record().id}, latest_route_, now);
+    return true;
+  });
+  if (const auto query = inquirer_.poll_query(now)) {
+    send_transfer_message(channel_, std::nullopt, *query, now);
+  }
 }
 
 void PeerReceiver::advance_attempts(TimePoint now) {
@@ -237,7 +283,7 @@ void PeerReceiver::send_message(const TransferMessage& message, const ArrivalRou
 }
 
 TimePoint PeerReceiver::get_next_timeout() const {
-  TimePoint timeout = kNever;
+  TimePoint timeout = inquirer_.get_next_timeout();
   for (const auto& [id, space] : spaces_) {
     timeout = std::min(timeout, space.tracker.get_next_timeout());
   }

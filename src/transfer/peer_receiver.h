@@ -2,13 +2,14 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "transfer/acknowledgement_tracker.h"
 #include "transfer/path_group.h"
-#include "transfer/transfer_table.h"
+#include "transfer/record_inquirer.h"
 
 namespace roamlink {
 
@@ -16,11 +17,10 @@ namespace roamlink {
 class PeerReceiver {
  public:
   /// The references must outlive this object.
-  PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel)
-      : context_(context), table_(table), channel_(channel) {}
+  PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel);
 
   void handle_segment(const FileSegment& segment, const TransferPacket& packet, TimePoint now);
-  /// Ignores the messages that a receiver sends.
+  /// Ignores the messages that a receiver sends, but answers a RecordQuery.
   void handle_message(const TransferMessage& message, const TransferPacket& packet, TimePoint now);
   /// Ends all attempts. Must precede the destruction of this object, except at shutdown.
   void handle_disconnected(CloseReason reason, TimePoint now);
@@ -51,6 +51,7 @@ class PeerReceiver {
 
   void advance_attempts(TimePoint now);
   void handle_offer(const TransferOffer& offer, TimePoint now);
+  void handle_offer_part(const OfferPart& part, TimePoint now);
   void handle_abort(const TransferAbort& abort, TimePoint now);
   [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,
                                                          const StoredTransfer* stored) const;
@@ -66,6 +67,10 @@ class PeerReceiver {
   std::map<PacketSpace, FileSpace> spaces_;
   absl::btree_map<TransferHandle, Attempt> attempts_;
   ArrivalRoute latest_route_;
+  RecordInquirer inquirer_;
+  std::map<TransferHandle, std::array<std::string, kMaxNamePartCount>> name_parts_;
+  /// Their aborts are confirmed once they are durable.
+  std::vector<std::shared_ptr<IncomingTransfer>> aborted_transfers_;
   /// The latest refused offers, so that a repeated one raises no second event.
   std::vector<TransferHandle> refused_handles_;
 };

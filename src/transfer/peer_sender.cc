@@ -9,11 +9,12 @@
 namespace roamlink {
 namespace {
 
-/// Preparing takes two fsyncs. With few at a time, a long queue does not delay running transfers.
+/// With few at a time, a long queue that resumes does not delay new submissions.
 constexpr std::size_t kMaxPreparingCount = 4;
 /// Long enough to connect to a peer that is online.
 constexpr Duration kAbortTimeout = 3s;
 constexpr Duration kAbortInterval = 200ms;
+constexpr Duration kLateAbortInterval = 2s;
 /// Bounds the time that one `advance` takes from voice to about a millisecond.
 constexpr unsigned kMaxPacketsPerAdvance = 256;
 
@@ -27,8 +28,9 @@ void PeerSender::submit_transfer(const std::shared_ptr<OutgoingTransfer>& transf
   }
 }
 
-void PeerSender::enqueue_abort(TransferFailedEvent event, TimePoint now) {
-  aborts_.push_back({std::move(event), now, now + kAbortTimeout});
+void PeerSender::enqueue_abort(PendingAbort abort, TimePoint now) {
+  abort_deadlines_.emplace_back(now + kAbortTimeout, abort.transfer);
+  aborts_.push_back({std::move(abort.transfer), abort.reason, now, now + kAbortTimeout});
 }
 
 void PeerSender::handle_connected(PeerChannel& channel, TimePoint now) {
@@ -43,9 +45,14 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
     reason = TransferFailure::kPeerUnreachable;
   }
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
+  if (reason == TransferFailure::kRevoked) {
+    for (const Abort& abort : std::exchange(aborts_, {})) {
+      abort.transfer->handle_abort_confirmation(now);
+    }
+  }
   if (reason != TransferFailure::kPeerUnreachable) {
     outage_ = {reason, 0, submission_count_};
-  } else if (!outage_ || outage_->reason != reason) {
+  } else if (!outage_) {  // A final reason ends only after the whole queue has been notified.
     outage_ = {reason, 0, std::numeric_limits<std::uint64_t>::max()};
   }
 }
@@ -60,17 +67,15 @@ void PeerSender::handle_message(const TransferMessage& message, TimePoint now) {
     if (OutgoingTransfer* transfer = find_transfer(body.handle))
       transfer->handle_message(body, now);
   };
-  std::visit(
-      Overloaded{
-          [&](const PacketAcknowledgement& body) { paths_->handle_acknowledgement(body, now); },
-          [&](const TransferAcceptance& body) { dispatch(body); },
-          [&](const TransferProgress& body) { dispatch(body); },
-          [&](const TransferRejection& body) { dispatch(body); },
-          [&](const AbortConfirmation& body) {
-            finish_aborts([&](const Abort& abort) { return abort.event.transfer == body.id; });
-          },
-          [](const auto& /*body*/) {}},
-      message);
+  std::visit(Overloaded{[&](const PacketAcknowledgement& body) {
+                          paths_->handle_acknowledgement(body, now);
+                        },
+                        [&](const TransferAcceptance& body) { dispatch(body); },
+                        [&](const TransferProgress& body) { dispatch(body); },
+                        [&](const TransferRejection& body) { dispatch(body); },
+                        [&](const AbortConfirmation& body) { confirm_abort(body.id, now); },
+                        [](const auto& /*body*/) {}},
+             message);
 }
 
 OutgoingTransfer* PeerSender::find_transfer(TransferHandle handle) const {
@@ -90,7 +95,9 @@ void PeerSender::advance(TimePoint now) {
     for (const auto& transfer : active_) {
       if (transfer->is_attempt_due(now)) transfer->start_attempt(context_.allocate_handle(), now);
       if (auto message = transfer->poll_message(paths_->get_max_rtt(), now)) {
-        paths_->send_message(*message, now);
+        for (const TransferMessage& part : split_message(std::move(*message))) {
+          paths_->send_message(part, now);
+        }
       }
     }
     send_segments(now);
@@ -125,8 +132,9 @@ void PeerSender::advance_queues(TimePoint now) {
       ++stopped_count;
       continue;
     }
-    entry->second->prepare(now);
-    preparing_indices_.push_back(entry++->first);
+    if (entry->second->needs_preparation()) entry->second->prepare(now);
+    if (entry->second->is_preparing()) preparing_indices_.push_back(entry->first);
+    ++entry;
   }
   // A final reason applies to the queue as a whole, so no transfer may leave it unnotified.
   const bool is_failing = outage_ && outage_->reason != TransferFailure::kPeerUnreachable;
@@ -173,12 +181,23 @@ void PeerSender::notify_queue(TimePoint now) {
 }
 
 void PeerSender::advance_aborts(TimePoint now) {
-  finish_aborts([&](const Abort& abort) { return now >= abort.deadline; });
+  for (; !abort_deadlines_.empty() && now >= abort_deadlines_.front().first;
+       abort_deadlines_.pop_front()) {
+    const auto transfer = abort_deadlines_.front().second.lock();
+    if (transfer) transfer->handle_abort_timeout(now);
+  }
   // The later ones wait, so that cancelling a long queue sends no burst.
-  for (Abort& abort : std::span(aborts_).first(get_sendable_abort_count())) {
+  for (std::size_t index = 0; index < get_sendable_abort_count();) {
+    Abort& abort = aborts_[index];
+    const bool is_late = now >= abort.deadline;
+    if (abort.transfer->is_running() || (is_late && !abort.transfer->needs_abort())) {
+      aborts_.erase(aborts_.begin() + static_cast<std::ptrdiff_t>(index));
+      continue;
+    }
+    ++index;
     if (!paths_ || now < abort.send_time) continue;
-    paths_->send_message(TransferAbort{abort.event.transfer, abort.event.reason}, now);
-    abort.send_time = now + kAbortInterval;
+    paths_->send_message(TransferAbort{abort.transfer->get_record().id, abort.reason}, now);
+    abort.send_time = now + (is_late ? kLateAbortInterval : kAbortInterval);
   }
 }
 
@@ -186,11 +205,16 @@ std::size_t PeerSender::get_sendable_abort_count() const {
   return std::min(aborts_.size(), kMaxActiveTransfersPerPeer);
 }
 
-void PeerSender::finish_aborts(const std::function<bool(const Abort&)>& is_finished) {
-  for (const Abort& abort : aborts_) {
-    if (is_finished(abort)) context_.events.emplace_back(abort.event);
+void PeerSender::confirm_abort(TransferId id, TimePoint now) {
+  const auto end = aborts_.begin() + static_cast<std::ptrdiff_t>(get_sendable_abort_count());
+  const auto found = std::ranges::find(
+      aborts_.begin(), end, id, [](const Abort& abort) { return abort.transfer->get_record().id; });
+  if (found == end) return;
+  // The confirmation of an earlier failure says nothing about a later one.
+  if (found->reason == found->transfer->get_record().failure) {
+    found->transfer->handle_abort_confirmation(now);
   }
-  std::erase_if(aborts_, is_finished);
+  aborts_.erase(found);
 }
 
 void PeerSender::requeue_lost_segments() {
@@ -225,10 +249,10 @@ TimePoint PeerSender::get_next_timeout() const {
   TimePoint timeout = paths_ && !active_.empty() ? paths_->get_next_timeout() : kNever;
   timeout = std::min(timeout, step_time_);
   for (const auto& transfer : active_) timeout = std::min(timeout, transfer->get_next_timeout());
-  for (const Abort& abort : std::span(aborts_).first(get_sendable_abort_count())) {
-    timeout = std::min({timeout, abort.deadline, paths_ ? abort.send_time : kNever});
+  for (std::size_t index = 0; paths_ && index < get_sendable_abort_count(); ++index) {
+    timeout = std::min(timeout, aborts_[index].send_time);
   }
-  return timeout;
+  return abort_deadlines_.empty() ? timeout : std::min(timeout, abort_deadlines_.front().first);
 }
 
 bool PeerSender::has_work() const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -19,8 +20,9 @@ class PeerSender {
 
   /// Starts or resumes `transfer`.
   void submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now);
-  /// Tells the peer of a failure, and raises `event` when it confirms or after a timeout.
-  void enqueue_abort(TransferFailedEvent event, TimePoint now);
+  /// Tells the peer of a failure: until it confirms if OutgoingTransfer::needs_abort is true, and
+  /// otherwise for a few seconds.
+  void enqueue_abort(PendingAbort abort, TimePoint now);
 
   /// `channel` must stay valid until `handle_disconnected`.
   void handle_connected(PeerChannel& channel, TimePoint now);
@@ -45,7 +47,8 @@ class PeerSender {
   };
 
   struct Abort {
-    TransferFailedEvent event;
+    std::shared_ptr<OutgoingTransfer> transfer;
+    TransferFailure reason{};
     TimePoint send_time;
     TimePoint deadline;
   };
@@ -54,7 +57,7 @@ class PeerSender {
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;
-  void finish_aborts(const std::function<bool(const Abort&)>& is_finished);
+  void confirm_abort(TransferId id, TimePoint now);
   void requeue_lost_segments();
   void send_segments(TimePoint now);
   bool send_next_segment(PathSender& path, TimePoint now);
@@ -71,7 +74,8 @@ class PeerSender {
   bool has_connected_ = false;
   std::vector<std::shared_ptr<OutgoingTransfer>> active_;
   std::size_t next_active_index_ = 0;
-  std::vector<Abort> aborts_;
+  std::deque<Abort> aborts_;
+  std::deque<std::pair<TimePoint, std::weak_ptr<OutgoingTransfer>>> abort_deadlines_;
   std::optional<PathGroup> paths_;  ///< Has a value while the peer is connected.
 };
 

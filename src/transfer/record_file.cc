@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cassert>
-#include <set>
 
 #include "transfer/file_operations.h"
+#include "transfer/partial_path.h"
 
 namespace roamlink {
 namespace {
@@ -14,8 +14,11 @@ namespace {
 constexpr std::string_view kRecordExtension = ".transfer";
 /// A file of copies of the records that are being deleted. Its own deletion commits theirs.
 constexpr std::string_view kUndoLogExtension = ".undo";
+/// Follows the name of a record file while its replacement is written.
+constexpr std::string_view kReplacementExtension = ".new";
 constexpr std::uint32_t kRecordMagic = 0x524c5452;  // "RLTR"
 constexpr std::uint8_t kRecordVersion = 1;
+constexpr std::uint8_t kTrailerVersion = 1;
 /// 35 years; keeps time points far from overflow.
 constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 40;
 constexpr std::size_t kSectorSize = 512;
@@ -28,6 +31,33 @@ struct Slot {
   std::chrono::milliseconds save_uptime{};
   TransferRecord record;
 };
+
+bool is_outgoing_stream(const TransferRecord& record) {
+  return record.direction == TransferDirection::kOutgoing && record.kind == TransferKind::kStream;
+}
+
+/// Reads a checksum, and returns whether it is that of the part of `bytes` before it.
+bool verify_checksum(ByteView bytes, ByteReader& reader) {
+  const ContentHash checksum =
+      compute_content_hash(bytes.first(bytes.size() - reader.get_remaining_size()));
+  return reader.read_array<sizeof(ContentHash)>() == checksum;
+}
+
+/// A release without the trailer leaves it outdated when it writes the slot, which its checksum
+/// reveals.
+void decode_trailer(ByteView bytes, ByteReader& reader, TransferRecord& record) {
+  const auto version = reader.read<std::uint8_t>();
+  const auto submission_index = reader.read<std::uint64_t>();
+  const bool is_inspected = read_enumerator(reader, true);
+  const bool is_offered = read_enumerator(reader, true);
+  const ContentHash hash = reader.read_array<sizeof(ContentHash)>();
+  record.is_offered = true;
+  if (version != kTrailerVersion || !verify_checksum(bytes, reader)) return;
+  record.submission_index = submission_index;
+  record.is_inspected = is_inspected;
+  record.is_offered = is_offered;
+  record.acknowledged.hash = hash;
+}
 
 Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord& record) {
   Bytes slot(kMaxSlotSize);
@@ -45,11 +75,20 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
   writer.write(record.size);
   writer.write(record.source_stamp);
   writer.write(record.acknowledged.size);
-  writer.write_bytes(record.acknowledged.hash);
+  // Release 0.1.0 would keep a stream's hash here while it appends.
+  writer.write_bytes(is_outgoing_stream(record) ? ContentHash{} : record.acknowledged.hash);
   for (const std::string* text : {&record.peer, &record.name, &record.path, &record.stored_name}) {
     writer.write_sized_bytes(as_byte_view(*text));
   }
   writer.write_bytes(compute_content_hash(writer.get_written()));
+  if (record.direction == TransferDirection::kOutgoing) {
+    writer.write(kTrailerVersion);
+    writer.write(record.submission_index);
+    writer.write(record.is_inspected);
+    writer.write(record.is_offered);
+    writer.write_bytes(record.acknowledged.hash);
+    writer.write_bytes(compute_content_hash(writer.get_written()));
+  }
   slot.resize(writer.get_size());
   return slot;
 }
@@ -78,10 +117,9 @@ Result<Slot> decode_slot(ByteView bytes) {
              read_text(),
              read_text(),
              read_text()}};
-  const ContentHash checksum =
-      compute_content_hash(bytes.first(bytes.size() - reader.get_remaining_size()));
-  if (reader.read_array<sizeof(ContentHash)>() != checksum) {
-    return make_error(ErrorCode::kCorruptData, {});
+  if (!verify_checksum(bytes, reader)) return make_error(ErrorCode::kCorruptData, {});
+  if (slot.record.direction == TransferDirection::kOutgoing) {
+    decode_trailer(bytes, reader, slot.record);
   }
   return slot;
 }
@@ -90,6 +128,7 @@ Result<Slot> decode_newest_slot(ByteView content) {
   Result<Slot> first = decode_slot(content.first(content.size() / 2));
   Result<Slot> second = decode_slot(content.subspan(content.size() / 2));
   if (first && second) return first->sequence > second->sequence ? first : second;
+  if (!first && first.error().code != ErrorCode::kCorruptData) return first;
   const bool is_second_torn = !second && second.error().code == ErrorCode::kCorruptData;
   return is_second_torn ? first : second;
 }
@@ -111,18 +150,35 @@ Result<Bytes> read_record_file(File& file) {
 Result<LoadedRecord> load_record(FileSystem& file_system,
                                  const std::shared_ptr<TransferStore>& store,
                                  const std::string& path) {
-  auto file = file_system.open_file(path, OpenMode::kWrite);
+  auto file = file_system.open_file(path, OpenMode::kRead);
   const Result<Bytes> content =
       file.and_then([](auto& opened) { return read_record_file(*opened); });
   auto slot = content.and_then(decode_newest_slot);
   if (!slot) return tl::unexpected(slot.error());
+  TransferRecord& record = slot->record;
   // A killed process may have left the newest slot in the page cache only. A confirmed record
-  // promises nothing more than its predecessor.
-  if (slot->record.phase != RecordPhase::kConfirmed) {
-    if (auto synced = (*file)->sync(); !synced) return tl::unexpected(synced.error());
+  // promises nothing more than its predecessor, and a sender's record promises nothing to the peer.
+  if (record.phase != RecordPhase::kConfirmed) {
+    const Result<void> synced = (*file)->sync();
+    if (!synced && record.direction == TransferDirection::kIncoming) {
+      return tl::unexpected(synced.error());
+    }
+  }
+  // The state directory may have moved.
+  if (record.kind == TransferKind::kStream) {
+    const std::string& directory = store->get_record_directory();
+    record.path = is_outgoing_stream(record) ? get_partial_path(directory, record.id) : directory;
   }
   RecordFile record_file(store, slot->record.id, slot->sequence, content->size() / 2);
   return LoadedRecord{std::move(slot->record), std::move(record_file), slot->save_uptime};
+}
+
+Result<void> write_file(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                        ByteView data, SyncMode mode) {
+  if (mode == SyncMode::kImmediate) return write_durably(file_system, path, offset, data);
+  return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
+    return file->write(offset, data);
+  });
 }
 
 /// Writes the newest slot of each record of `ids`, preceded by its size in 2 bytes.
@@ -147,12 +203,10 @@ Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
       [&] { return file_system.sync_directory(store.get_record_directory()); });
 }
 
-/// Saves the records of `log` that `records` lacks, and adds them. A torn log ends early, but no
-/// record was deleted before it was durable.
+/// Saves the records of `log` that have no file, and adds them to `records`. A torn log ends early,
+/// but no record was deleted before it was durable.
 Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
                             File& log, std::vector<LoadedRecord>& records) {
-  std::set<TransferId> ids;
-  for (const LoadedRecord& loaded : records) ids.insert(loaded.record.id);
   for (std::uint64_t offset = 0;;) {
     Bytes entry(sizeof(std::uint16_t));
     Result<Slot> slot = read_exactly(log, offset, entry)
@@ -165,9 +219,12 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
     if (!slot && slot.error().code == ErrorCode::kCorruptData) return {};
     if (!slot) return tl::unexpected(slot.error());
     offset += entry.size();
-    if (!ids.insert(slot->record.id).second) continue;
+    const auto info =
+        file_system.get_info(make_store_path(*store, slot->record.id, kRecordExtension));
+    if (info) continue;
+    if (info.error().code != ErrorCode::kNotFound) return tl::unexpected(info.error());
     RecordFile file(store, slot->record.id);
-    std::ignore = file.save(file_system, slot->record);  // A full disk still sends files.
+    if (auto saved = file.save(file_system, slot->record); !saved) return saved;
     records.push_back({std::move(slot->record), std::move(file), slot->save_uptime});
   }
 }
@@ -178,42 +235,84 @@ RecordFile::RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std:
                        std::size_t slot_size)
     : store_(std::move(store)),
       path_(make_store_path(*store_, id, kRecordExtension)),
-      sequence_(sequence),
-      slot_size_(slot_size) {}
+      durable_{sequence, slot_size} {}
 
-Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& record) {
-  if (slot_size_ == 0) {
-    return create(file_system, encode_slot(0, store_->get_uptime(), record),
-                  record.name.size() + kStoredNameSpareSize);
+bool RecordFile::is_stored() const {
+  const std::scoped_lock lock(*mutex_);
+  return durable_.slot_size != 0;
+}
+
+Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& record, SyncMode mode,
+                              bool is_final) {
+  const std::scoped_lock lock(*mutex_);
+  if (is_final_) return {};
+  is_final_ = is_final;
+  unsynced_.reset();
+  const Position next{durable_.sequence + 1, durable_.slot_size};
+  const Bytes slot = encode_slot(next.sequence, store_->get_uptime(), record);
+  Result<Position> position;
+  if (next.slot_size == 0) {
+    position = create(file_system, path_, record, mode);
+  } else if (slot.size() > next.slot_size) {
+    position = enlarge(file_system, record);
+    mode = SyncMode::kImmediate;
+  } else {
+    position =
+        write_file(file_system, path_, next.sequence % 2 * next.slot_size, slot, mode).map([&] {
+          return next;
+        });
   }
-  const std::uint64_t sequence = sequence_ + 1;
-  const Bytes slot = encode_slot(sequence, store_->get_uptime(), record);
-  if (slot.size() > slot_size_) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      fmt::format("a record of {} bytes exceeds the slot size of {} bytes in {}",
-                                  slot.size(), slot_size_, path_));
-  }
-  return write_durably(file_system, path_, sequence % 2 * slot_size_, slot).map([&] {
-    sequence_ = sequence;
+  // Until a slot is durable, each save overwrites it again, so that the other one stays valid.
+  return position.map([&](const Position& written) {
+    (mode == SyncMode::kImmediate ? durable_ : unsynced_.emplace()) = written;
   });
 }
 
-Result<void> RecordFile::create(FileSystem& file_system, Bytes slot, std::size_t spare_size) {
+void RecordFile::mark_synced() {
+  const std::scoped_lock lock(*mutex_);
+  durable_ = std::exchange(unsynced_, std::nullopt).value_or(durable_);
+}
+
+Result<RecordFile::Position> RecordFile::create(FileSystem& file_system, const std::string& path,
+                                                const TransferRecord& record, SyncMode mode) {
+  Bytes slot = encode_slot(0, store_->get_uptime(), record);
+  const std::size_t spare_size = record.name.size() + kStoredNameSpareSize;
   const std::size_t slot_size = ((slot.size() + spare_size) / kSectorSize + 1) * kSectorSize;
   // Both slots are allocated now, so that a later save succeeds on a full disk.
   slot.resize(2 * slot_size);
   const std::string& directory = store_->get_record_directory();
-  return store_->prepare_directory(file_system, directory)
-      .and_then([&] { return write_durably(file_system, path_, 0, slot); })
-      .and_then([&] { return file_system.sync_directory(directory); })
-      .map([&] { slot_size_ = slot_size; });
+  const Result<void> result =
+      store_->prepare_directory(file_system, directory)
+          .and_then([&] { return write_file(file_system, path, 0, slot, mode); })
+          .and_then([&] {
+            return mode == SyncMode::kImmediate ? file_system.sync_directory(directory)
+                                                : Result<void>();
+          });
+  if (!result) std::ignore = file_system.remove_file(path);
+  return result.map([&] { return Position{0, slot_size}; });
 }
 
-Result<void> RecordFile::remove(FileSystem& file_system) {
-  sequence_ = 0;
-  slot_size_ = 0;
-  return file_system.remove_file(path_).and_then(
-      [&] { return file_system.sync_directory(store_->get_record_directory()); });
+Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
+                                                 const TransferRecord& record) {
+  const std::string new_path = path_ + std::string(kReplacementExtension);
+  return create(file_system, new_path, record, SyncMode::kImmediate)
+      .and_then([&](const Position& position) {
+        return file_system.replace_file(new_path, path_)
+            .and_then([&] {
+              durable_ = position;
+              return file_system.sync_directory(store_->get_record_directory());
+            })
+            .map([&] { return position; });
+      });
+}
+
+Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
+  const std::scoped_lock lock(*mutex_);
+  is_final_ = true;
+  return file_system.remove_file(path_).and_then([&] {
+    return mode == SyncMode::kImmediate ? file_system.sync_directory(store_->get_record_directory())
+                                        : Result<void>();
+  });
 }
 
 void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
@@ -235,36 +334,62 @@ void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<Tr
                     .and_then([&] { return file_system.sync_directory(directory); });
 }
 
+bool UnreadRecords::may_contain(TransferId id) const {
+  const std::string name = to_string(id) + std::string(kRecordExtension);
+  return (error && names.empty()) || names.contains(name) || newer_names.contains(name);
+}
+
 std::vector<LoadedRecord> load_records(FileSystem& file_system,
-                                       const std::shared_ptr<TransferStore>& store) {
+                                       const std::shared_ptr<TransferStore>& store,
+                                       UnreadRecords& unread) {
   const std::string& directory = store->get_record_directory();
   std::vector<LoadedRecord> records;
-  const auto names = file_system.list_directory(directory);
+  const auto names = unread.names.empty() ? file_system.list_directory(directory)
+                                          : std::vector(unread.names.begin(), unread.names.end());
+  unread.names.clear();
+  unread.error.reset();
+  if (!names && names.error().code != ErrorCode::kNotFound) unread.error = names.error();
   if (!names) return records;
+  const auto record_failure = [&](const std::string& name, const Error& error) {
+    if (error.code == ErrorCode::kUnsupportedVersion) {
+      unread.newer_names.insert(name);
+    } else if (error.code != ErrorCode::kNotFound) {
+      unread.names.insert(name);
+      unread.error = error;
+    }
+  };
   for (const std::string& name : *names) {
-    if (!name.ends_with(kRecordExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
+    if (name.ends_with(kReplacementExtension)) std::ignore = file_system.remove_file(path);
+    if (!name.ends_with(kRecordExtension)) continue;
     auto loaded = load_record(file_system, store, path);
     if (loaded) {
       records.push_back(std::move(*loaded));
     } else if (loaded.error().code == ErrorCode::kCorruptData) {
       std::ignore = file_system.remove_file(path);
+    } else {
+      record_failure(name, loaded.error());
     }
   }
-  Duration uptime = store->read_uptime(file_system);
-  for (const LoadedRecord& loaded : records) uptime = std::max(uptime, loaded.save_uptime);
-  store->set_uptime(uptime);
+  store->raise_uptime(store->read_uptime(file_system));
+  for (const LoadedRecord& loaded : records) store->raise_uptime(loaded.save_uptime);
   for (const std::string& name : *names) {
     if (!name.ends_with(kUndoLogExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
-    std::ignore = file_system.open_file(path, OpenMode::kRead)
-                      .and_then([&](const auto& log) {
-                        return apply_undo_log(file_system, store, *log, records);
-                      })
-                      .and_then([&] { return file_system.remove_file(path); });
+    const Result<void> applied =
+        file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& log) {
+          return apply_undo_log(file_system, store, *log, records);
+        });
+    if (applied) {
+      std::ignore = file_system.remove_file(path);
+    } else {
+      record_failure(name, applied.error());
+    }
   }
   std::ignore = file_system.sync_directory(directory);
-  std::ranges::stable_sort(records, {}, &LoadedRecord::save_uptime);
+  std::ranges::stable_sort(records, {}, [](const LoadedRecord& loaded) {
+    return std::pair(loaded.record.submission_index, loaded.save_uptime);
+  });
   return records;
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,7 +20,7 @@ enum class RecordPhase : std::uint8_t {
   kPublishing,  ///< Receiver: verified, and about to be renamed to `stored_name`.
   kCompleted,
   kConfirmed,  ///< Receiver: kept only to recognize a repeated offer.
-  kFailed,     ///< Receiver: kept only to tell the sender.
+  kFailed,     ///< Kept only to tell the peer, or for the bytes of a stream.
 };
 
 /// What one end stores about one transfer. See docs/formats/transfer.md.
@@ -29,7 +32,9 @@ struct TransferRecord {
   TransferFailure failure{};  ///< Valid in RecordPhase::kFailed.
   bool is_size_final = true;  ///< False while a stream is open.
   std::uint64_t size = 0;
-  std::uint64_t source_stamp = 0;  ///< FileInfo::modification_stamp of the source.
+  /// Sender: FileInfo::modification_stamp of the source. Receiver, in RecordPhase::kPublishing: the
+  /// inode of `path`, or zero.
+  std::uint64_t source_stamp = 0;
   /// The acknowledged prefix. The sender's hash is instead that of all `size` bytes, or zero: a
   /// file has it on completion, and a stream after each write.
   PrefixDigest acknowledged;
@@ -40,11 +45,22 @@ struct TransferRecord {
   /// Receiver: the final path, relative to `path`.
   std::string stored_name;
 
+  // Only the sender has the remaining members.
+  std::uint64_t submission_index = 0;  ///< Orders the queue.
+  bool is_inspected = true;            ///< `kind`, `size` and `source_stamp` describe the source.
+  /// The receiver may know the transfer. In RecordPhase::kFailed, it must still be told.
+  bool is_offered = false;
+
   friend bool operator==(const TransferRecord&, const TransferRecord&) = default;
 };
 
+enum class SyncMode : std::uint8_t {
+  kImmediate,  ///< The change is durable when the call returns.
+  kDeferred,   ///< The change survives a kill, but a power loss only after a later sync.
+};
+
 /// The file that holds one record in two slots, which are overwritten alternately, so that a torn
-/// write leaves the previous version. All methods block.
+/// write leaves the previous version. All methods block. Thread-safe.
 class RecordFile {
  public:
   /// A `slot_size` of 0 means that the file does not exist yet.
@@ -52,18 +68,34 @@ class RecordFile {
              std::size_t slot_size = 0);
 
   [[nodiscard]] TransferStore& get_store() const { return *store_; }
+  /// Returns whether a version of the record is durable.
+  [[nodiscard]] bool is_stored() const;
 
-  /// Returns when `record` is durable.
-  Result<void> save(FileSystem& file_system, const TransferRecord& record);
-  Result<void> remove(FileSystem& file_system);
+  /// With `is_final`, all later saves are ignored, as they are after `remove`.
+  Result<void> save(FileSystem& file_system, const TransferRecord& record,
+                    SyncMode mode = SyncMode::kImmediate, bool is_final = false);
+  /// Reports that the whole file system was synced after a save with SyncMode::kDeferred.
+  void mark_synced();
+  Result<void> remove(FileSystem& file_system, SyncMode mode = SyncMode::kImmediate);
 
  private:
-  Result<void> create(FileSystem& file_system, Bytes slot, std::size_t spare_size);
+  /// Where the newest version of the record is.
+  struct Position {
+    std::uint64_t sequence = 0;
+    std::size_t slot_size = 0;
+  };
+
+  Result<Position> create(FileSystem& file_system, const std::string& path,
+                          const TransferRecord& record, SyncMode mode);
+  /// Replaces the file with one whose slots are large enough for `record`.
+  Result<Position> enlarge(FileSystem& file_system, const TransferRecord& record);
 
   std::shared_ptr<TransferStore> store_;
   std::string path_;
-  std::uint64_t sequence_;
-  std::size_t slot_size_;
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
+  Position durable_;
+  std::optional<Position> unsynced_;
+  bool is_final_ = false;
 };
 
 struct LoadedRecord {
@@ -77,10 +109,21 @@ struct LoadedRecord {
 void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
                                std::span<const TransferId> ids);
 
-/// Returns the stored records, oldest first, makes them durable, and restores the uptime of
-/// `store`. Deletes record files whose creation was interrupted, and skips those that it cannot
-/// read or whose version is unknown.
+/// What a load could not read. Any transfer may be stored there.
+struct UnreadRecords {
+  std::optional<Error> error;  ///< The latest failure, if the load must be repeated.
+  /// The files that failed. Empty, despite `error`, if the directory could not be listed.
+  std::set<std::string> names;
+  std::set<std::string> newer_names;  ///< The records of an unknown version.
+
+  [[nodiscard]] bool may_contain(TransferId id) const;
+};
+
+/// Returns the stored records in submission order, makes them durable, and restores the uptime of
+/// `store`. Deletes record files whose creation was interrupted. Adds those that it cannot read to
+/// `unread`; if that already has names, loads only those.
 [[nodiscard]] std::vector<LoadedRecord> load_records(FileSystem& file_system,
-                                                     const std::shared_ptr<TransferStore>& store);
+                                                     const std::shared_ptr<TransferStore>& store,
+                                                     UnreadRecords& unread);
 
 }  // namespace roamlink

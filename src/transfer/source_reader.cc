@@ -49,6 +49,7 @@ TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferR
     return tl::unexpected(checked.error());
   }
   record.kind = is_file ? TransferKind::kFile : TransferKind::kDirectory;
+  record.is_inspected = true;
   record.size = is_file ? info->size : 0;
   record.source_stamp = is_file ? info->modification_stamp : 0;
   return record;
@@ -63,9 +64,7 @@ TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
     auto file = file_system.open_file(record_.path, is_stream ? OpenMode::kWrite : OpenMode::kRead);
     if (!file) return tl::unexpected(to_source_error(file.error()));
     file_ = std::move(*file);
-    const auto change_stamp = check_metadata();
-    if (!change_stamp) return tl::unexpected(change_stamp.error());
-    initial_change_stamp_ = *change_stamp;
+    if (auto checked = check_metadata(); !checked) return tl::unexpected(checked.error());
   }
   auto is_done = hash_next_part(*file_, prefix.size, hasher_).map_error(to_source_error);
   if (is_done.value_or(false) && hasher_.get_digest() != prefix) {
@@ -80,35 +79,37 @@ TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, b
   if (!file_) return Chunk{{}, hasher_.get_digest()};
   const SharedBuffer buffer = allocate_shared_bytes(size);
   const MutableByteView data(buffer.get(), size);
-  const auto change_stamp =
+  const auto read =
       read_exactly(*file_, hasher_.get_size(), data).map_error(to_source_error).and_then([&] {
         return check_metadata();
       });
-  if (!change_stamp) return tl::unexpected(change_stamp.error());
+  if (!read) return tl::unexpected(read.error());
   hasher_.append(data);
   if (!is_last) return Chunk{{buffer, data}, std::nullopt};
-  // A writer may have restored the modification time, but a rename or chmod is no change.
-  if (*change_stamp != initial_change_stamp_) {
-    if (auto verified = verify_whole_source(); !verified) return tl::unexpected(verified.error());
-  }
-  return Chunk{{buffer, data}, hasher_.get_digest()};
+  return verify_whole_source().map([&](bool is_done) {
+    return Chunk{{buffer, data}, is_done ? std::optional(hasher_.get_digest()) : std::nullopt};
+  });
 }
 
-TransferResult<std::uint64_t> SourceReader::check_metadata() {
-  if (record_.kind == TransferKind::kStream) return 0;
+TransferResult<void> SourceReader::check_metadata() {
+  if (record_.kind == TransferKind::kStream) return {};
   const Result<FileInfo> info = file_->get_info();
   if (!info) return tl::unexpected(to_source_error(info.error()));
   if (info->size != record_.size || info->modification_stamp != record_.source_stamp) {
     return make_transfer_error(TransferFailure::kSourceChanged);
   }
-  return info->change_stamp;
+  return {};
 }
 
-TransferResult<void> SourceReader::verify_whole_source() {
-  const Result<ContentHasher> hasher = hash_prefix(*file_, hasher_.get_size());
-  if (!hasher) return tl::unexpected(to_source_error(hasher.error()));
-  if (hasher->get_digest() == hasher_.get_digest()) return {};
-  return make_transfer_error(TransferFailure::kSourceChanged);
+/// No time stamp reveals a write through a memory mapping. A stream has the hash of its writer.
+TransferResult<bool> SourceReader::verify_whole_source() {
+  if (record_.kind == TransferKind::kStream) return true;
+  auto is_done =
+      hash_next_part(*file_, hasher_.get_size(), verification_hasher_).map_error(to_source_error);
+  if (is_done.value_or(false) && verification_hasher_.get_digest() != hasher_.get_digest()) {
+    return make_transfer_error(TransferFailure::kSourceChanged);
+  }
+  return is_done;
 }
 
 }  // namespace roamlink

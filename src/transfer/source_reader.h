@@ -15,7 +15,7 @@ namespace roamlink {
 /// Returns the failure that `error` means for a source or a spool file.
 [[nodiscard]] TransferError to_source_error(const Error& error);
 
-/// Reads a source once, in order, for one attempt, and detects that it changed. All methods block.
+/// Reads a source in order, for one attempt, and detects that it changed. All methods block.
 class SourceReader {
  public:
   struct Chunk {
@@ -27,19 +27,21 @@ class SourceReader {
 
   /// Compares the start of the source with `prefix`. Returns false if it must be called again.
   TransferResult<bool> verify_prefix(FileSystem& file_system, const PrefixDigest& prefix);
+  /// With `is_last`, it must be called again with a `size` of 0 until the chunk has the digest.
   /// Precondition: `verify_prefix` returned true.
   TransferResult<Chunk> read_chunk(std::size_t size, bool is_last);
   void close() { file_.reset(); }
 
  private:
-  /// Returns FileInfo::change_stamp if the size and the modification time are as recorded.
-  TransferResult<std::uint64_t> check_metadata();
-  TransferResult<void> verify_whole_source();
+  /// Fails unless the size and the modification time are as recorded.
+  TransferResult<void> check_metadata();
+  /// Reads the source a second time. Returns false if it must be called again.
+  TransferResult<bool> verify_whole_source();
 
   TransferRecord record_;
   std::unique_ptr<File> file_;  ///< Null for a directory.
   ContentHasher hasher_;
-  std::uint64_t initial_change_stamp_ = 0;
+  ContentHasher verification_hasher_;
 };
 
 }  // namespace roamlink

@@ -16,6 +16,8 @@ class SpoolWriter {
   /// kCorruptData if the file had to be read and differs from `stored`, whose hash may be unknown
   /// (zero).
   Result<ContentHash> append(FileSystem& file_system, const PrefixDigest& stored, ByteView data);
+  /// Returns the digest of the bytes up to the end of the last successful `append`.
+  [[nodiscard]] PrefixDigest get_digest() const { return hasher_.get_digest(); }
 
  private:
   Result<void> restore_hasher(FileSystem& file_system, const PrefixDigest& stored);

@@ -52,15 +52,26 @@ class StoredTransfer {
   /// Returns `std::nullopt` if the application has nothing more to do with the transfer.
   [[nodiscard]] std::optional<TransferStatus> get_status(TimePoint now) const;
 
+  /// Returns whether the record is deleted, so that this object only awaits its destruction.
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
   [[nodiscard]] virtual std::optional<TransferState> get_state() const = 0;
-  /// Precondition: the state is neither `std::nullopt` nor TransferState::kCompleted.
+  /// Returns whether the delivery has started and can no longer be prevented.
+  [[nodiscard]] virtual bool is_delivering() const = 0;
+  /// Precondition: the state is neither `std::nullopt` nor TransferState::kCompleted, and
+  /// `is_delivering()` is false.
   virtual void cancel(TimePoint now) = 0;
   /// Precondition: the state is TransferState::kCompleted.
   virtual void confirm(TimePoint now) = 0;
   /// Returns whether the transfer has been inactive for too long.
   [[nodiscard]] virtual bool is_expired(TimePoint now) const = 0;
-  /// Fails an unfinished transfer, or deletes the record of a finished one.
+  /// Fails an unfinished transfer, or releases what a finished one occupies.
   virtual void expire(TimePoint now) = 0;
+  /// Returns whether the transfer is finished, has outlived its expiry, and is kept only to prevent
+  /// a second delivery.
+  [[nodiscard]] virtual bool is_retired(TimePoint now) const = 0;
+  /// Deletes the record.
+  virtual void remove(TimePoint now) = 0;
 
  protected:
   void request_advance() { context_.ready_peers.insert(peer_id_); }
@@ -71,6 +82,7 @@ class StoredTransfer {
   TaskScope tasks_;
   RateMeter rate_meter_;
   TimePoint activity_time_;
+  bool has_ended_ = false;
 
  private:
   DeviceId peer_id_;

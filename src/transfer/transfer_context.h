@@ -12,16 +12,21 @@
 #include "roamlink/transfer_storage.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
-#include "transfer/transfer_store.h"
+#include "transfer/record_batcher.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
 
-/// A sender's failure, which is raised once the receiver has been told.
+class OutgoingTransfer;
+
+/// A sender's failure that the receiver must be told.
 struct PendingAbort {
-  std::string peer;
-  TransferFailedEvent event;
+  std::shared_ptr<OutgoingTransfer> transfer;
+  TransferFailure reason{};
 };
+
+/// Each change that is not yet durable holds a copy, so that a sync can wait for its release.
+using SyncToken = std::shared_ptr<std::monostate>;
 
 /// Work on many queued transfers runs in steps of this size, at this interval, so that neither it
 /// nor its events delay a frame.
@@ -34,6 +39,12 @@ struct SenderUsage {
   std::uint64_t byte_count = 0;
 };
 
+/// The incoming transfers of one sender that are remembered only until it has forgotten them.
+struct RetiredTransfers {
+  absl::btree_set<TransferId> ids;
+  std::uint64_t insertion_count = 0;
+};
+
 /// What the transfers of one Endpoint share, and their requests to the TransferManager.
 struct TransferContext {
   TransferSettings settings;
@@ -41,6 +52,12 @@ struct TransferContext {
   TransferStorage& storage;
   RandomSource& random;
   std::shared_ptr<TransferStore> store = std::make_shared<TransferStore>(settings.record_directory);
+  RecordBatcher batcher{storage, store};
+  SyncToken sync_token = std::make_shared<std::monostate>();
+  UnreadRecords unread_records;
+  bool is_load_failure_persistent = false;
+  std::map<TransferId, Error> save_errors;  ///< Of the outgoing transfers whose last save failed.
+  std::map<DeviceId, RetiredTransfers> retired_transfers;
 
   std::list<TransferEvent> events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.

@@ -43,7 +43,7 @@ TransferFailedEvent make_failed_event(const TransferRecord& record, const Transf
       record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);
   if (!error.detail.empty()) message += fmt::format(" ({})", escape_transfer_name(error.detail));
   if (!text.remedy.empty()) message += fmt::format("; {}", text.remedy);
-  return {record.id, record.direction, error.reason, std::move(message)};
+  return {record.id, record.direction, error.reason, std::move(message), record.peer, record.name};
 }
 
 }  // namespace roamlink

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/random.h"
 #include "crypto/certificate.h"
@@ -17,6 +18,11 @@ namespace {
 
 /// Describing this many transfers takes about a millisecond.
 constexpr std::size_t kTransferPageSize = 1024;
+/// The loads that the start tries before it leaves unreadable records to the retry timer.
+constexpr int kInitialLoadCount = 3;
+/// Records that could not be loaded or saved are tried again at this interval.
+constexpr Duration kStorageRetryInterval = 3s;
+constexpr std::size_t kMaxSaveRetryCount = 256;
 
 Result<void> validate_submission(const TransferRecord& record) {
   if (auto valid = validate_device_name(record.peer); !valid) return valid;
@@ -44,9 +50,15 @@ class TransferManager::Implementation {
       : context_{settings, tuning, storage, random}, connector_(connector), latest_time_(now) {
     std::string& directory = context_.settings.receive_directory;
     while (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
-    for (LoadedRecord& loaded : load_records(storage.get_file_system(), context_.store)) {
-      restore_transfer(std::move(loaded), now);
+    std::vector<LoadedRecord> records;
+    for (int count = 0; count == 0 || (context_.unread_records.error && count < kInitialLoadCount);
+         ++count) {
+      std::ranges::move(
+          load_records(storage.get_file_system(), context_.store, context_.unread_records),
+          std::back_inserter(records));
     }
+    for (LoadedRecord& loaded : records) restore_transfer(std::move(loaded), now);
+    if (context_.unread_records.error) retry_time_ = now + kStorageRetryInterval;
     expiry_timer_.emplace(context_, table_, now);
   }
 
@@ -60,17 +72,40 @@ class TransferManager::Implementation {
     }
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
-    if (!transfer || transfer->has_ended()) {
+    if (!transfer || !transfer->get_state()) {
+      if (const std::optional<Error>& error = context_.unread_records.error) {
+        return make_error(ErrorCode::kIo,
+                          fmt::format("a stored transfer is unreadable, so a new one could deliver "
+                                      "a second copy: {}; repair or delete that path",
+                                      error->message));
+      }
       if (table_.is_full_of_outgoing()) {
         return make_error(ErrorCode::kLimitExceeded,
                           fmt::format("{} transfers are stored; confirm or cancel some",
                                       kMaxStoredTransferCount));
       }
+      record.submission_index = ++latest_submission_index_;
       transfer = std::make_shared<OutgoingTransfer>(context_, record, now);
       table_.insert_transfer(transfer);
     }
     enqueue_transfer(transfer, now);
+    transfer->store_submission(now);
     return transfer->get_record().id;
+  }
+
+  void request_sync(SyncCallback callback) {
+    pending_syncs_.emplace_back(
+        std::exchange(context_.sync_token, std::make_shared<std::monostate>()),
+        std::move(callback));
+  }
+
+  void store_at_shutdown(TimePoint now) {
+    for (const auto& [id, transfer] : table_.get_transfers()) {
+      auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
+      if (outgoing != nullptr) outgoing->store_at_shutdown(now);
+    }
+    context_.batcher.flush(now);
+    expiry_timer_->save_uptime(now);
   }
 
   /// Returns the transfer `id` if the application can still act on it.
@@ -131,13 +166,19 @@ class TransferManager::Implementation {
   void advance(TimePoint now) {
     latest_time_ = now;
     expiry_timer_->advance(now);
+    context_.batcher.advance(now);
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
+    retry_storage(now);
+    for (; is_sync_finished(); pending_syncs_.pop_front()) {
+      pending_syncs_.front().second(check_saves());
+    }
     if (context_.aborts.empty() && timers_.empty() && context_.ready_peers.empty() &&
         context_.ended_transfers.empty()) {
       return;
     }
     for (PendingAbort& abort : std::exchange(context_.aborts, {})) {
-      obtain_session(abort.peer, now).get_sender().enqueue_abort(std::move(abort.event), now);
+      PeerSession& session = obtain_session(abort.transfer->get_record().peer, now);
+      session.get_sender().enqueue_abort(std::move(abort), now);
     }
     for (; !timers_.empty() && timers_.begin()->first <= now; timers_.erase(timers_.begin())) {
       context_.ready_peers.insert(timers_.begin()->second);
@@ -154,9 +195,12 @@ class TransferManager::Implementation {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
-    if (!context_.ready_peers.empty()) return latest_time_;
+    if (!context_.ready_peers.empty() || !context_.aborts.empty() ||
+        context_.batcher.is_batch_due() || is_sync_finished()) {
+      return latest_time_;
+    }
     const TimePoint timeout =
-        std::min({timers_.empty() ? kNever : timers_.begin()->first,
+        std::min({retry_time_, timers_.empty() ? kNever : timers_.begin()->first,
                   context_.ended_transfers.empty() ? kNever : latest_time_ + kBulkStepInterval,
                   context_.storage.get_next_timeout(), expiry_timer_->get_next_timeout()});
     return std::max(timeout, latest_time_);
@@ -168,7 +212,55 @@ class TransferManager::Implementation {
     TimePoint timeout = kNever;
   };
 
+  [[nodiscard]] bool is_sync_finished() const {
+    return !pending_syncs_.empty() && pending_syncs_.front().first.expired();
+  }
+
+  /// Fails if the record of a transfer that is still to be delivered is not durable.
+  [[nodiscard]] Result<void> check_saves() const {
+    for (const auto& [id, error] : context_.save_errors) {
+      const TransferRecord& record = table_.find_transfer(id)->get_record();
+      if (record.phase == RecordPhase::kCompleted) continue;
+      return make_error(ErrorCode::kIo,
+                        fmt::format(R"(cannot store the transfer of "{}": {})",
+                                    escape_transfer_name(record.name), error.message));
+    }
+    return {};
+  }
+
+  void retry_storage(TimePoint now) {
+    if (now >= retry_time_) {
+      retry_time_ = kNever;
+      if (context_.unread_records.error && !is_loading_) repeat_load(now);
+      for (const auto& [id, error] : context_.save_errors | std::views::take(kMaxSaveRetryCount)) {
+        table_.find_transfer<OutgoingTransfer>(id)->retry_save(now);
+      }
+    }
+    if (context_.unread_records.error || !context_.save_errors.empty()) {
+      retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
+    }
+  }
+
+  void repeat_load(TimePoint now) {
+    is_loading_ = true;
+    tasks_.run_task(
+        [store = context_.store, previous = context_.unread_records](FileSystem& file_system) {
+          UnreadRecords unread = previous;
+          auto records = load_records(file_system, store, unread);
+          return std::pair(std::make_shared<decltype(records)>(std::move(records)), unread);
+        },
+        [this](auto outcome, TimePoint time) {
+          is_loading_ = false;
+          context_.is_load_failure_persistent = true;
+          context_.unread_records = std::move(outcome.second);
+          for (LoadedRecord& loaded : *outcome.first) restore_transfer(std::move(loaded), time);
+        },
+        now);
+  }
+
   void restore_transfer(LoadedRecord loaded, TimePoint now) {
+    if (table_.find_transfer(loaded.record.id)) return;
+    latest_submission_index_ = std::max(latest_submission_index_, loaded.record.submission_index);
     if (loaded.record.direction == TransferDirection::kIncoming) {
       table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
       return;
@@ -178,6 +270,9 @@ class TransferManager::Implementation {
     const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
     table_.insert_transfer(transfer);
     if (should_resume) enqueue_transfer(transfer, now);
+    if (transfer->needs_abort()) {
+      context_.aborts.push_back({transfer, transfer->get_record().failure});
+    }
   }
 
   void enqueue_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
@@ -219,6 +314,11 @@ class TransferManager::Implementation {
   absl::flat_hash_map<DeviceId, SessionEntry> sessions_;
   absl::btree_set<std::pair<TimePoint, DeviceId>> timers_;
   TimePoint latest_time_;
+  TaskScope tasks_{context_.storage, TransferId{}};
+  std::deque<std::pair<std::weak_ptr<std::monostate>, SyncCallback>> pending_syncs_;
+  std::uint64_t latest_submission_index_ = 0;
+  TimePoint retry_time_ = kNever;
+  bool is_loading_ = false;
   std::optional<ExpiryTimer> expiry_timer_;  ///< Has a value once the records are loaded.
 };
 
@@ -235,7 +335,8 @@ Result<TransferId> TransferManager::send_file(std::string_view peer, std::string
   return implementation_->submit_transfer(
       {.peer = std::string(peer),
        .name = options.name.empty() ? std::string(get_base_name(path)) : options.name,
-       .path = std::string(path)},
+       .path = std::string(path),
+       .is_inspected = false},
       now);
 }
 
@@ -255,8 +356,8 @@ Result<std::size_t> TransferManager::write_stream(TransferId id, std::uint64_t o
 }
 
 Result<void> TransferManager::finish_stream(TransferId id, TimePoint now) {
-  return implementation_->find_stream<OutgoingTransfer>(id).map(
-      [&](const auto& transfer) { transfer->finish_stream(now); });
+  return implementation_->find_stream<OutgoingTransfer>(id).and_then(
+      [&](const auto& transfer) { return transfer->finish_stream(now); });
 }
 
 Result<void> TransferManager::read_stream(TransferId id, std::uint64_t offset, std::size_t max_size,
@@ -270,6 +371,10 @@ Result<void> TransferManager::cancel_transfer(TransferId id, TimePoint now) {
     if (transfer->get_state() == TransferState::kCompleted) {
       return make_error(ErrorCode::kClosed,
                         fmt::format("transfer {} is already complete", to_string(id)));
+    }
+    if (transfer->is_delivering()) {
+      return make_error(ErrorCode::kClosed,
+                        fmt::format("transfer {} is already being delivered", to_string(id)));
     }
     transfer->cancel(now);
     return {};
@@ -301,19 +406,23 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
   }
   if (detached_ids.empty()) return;
   TransferContext& context = implementation_->get_context();
-  TaskScope tasks(context.storage, detached_ids.front());
-  tasks.run_task(
-      [store = context.store, removed_ids = std::move(detached_ids)](FileSystem& file_system) {
-        remove_records_atomically(file_system, store, removed_ids);
-      },
-      now);
+  // In the batcher's order, so that a later record of the same file is not durable earlier.
+  context.batcher.add_change(
+      {nullptr,
+       [store = context.store, removed_ids = std::move(detached_ids)](FileSystem& file_system,
+                                                                      SyncMode /*mode*/) {
+         remove_records_atomically(file_system, store, removed_ids);
+         return Result<bool>(false);
+       },
+       [token = context.sync_token](const Result<void>& /*result*/, TimePoint /*time*/) {}});
+}
+
+void TransferManager::request_sync(SyncCallback callback) {
+  implementation_->request_sync(std::move(callback));
 }
 
 void TransferManager::store_submitted_transfers(TimePoint now) {
-  for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
-    if (auto* outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get()))
-      outgoing->store_if_new(now);
-  }
+  implementation_->store_at_shutdown(now);
 }
 
 std::vector<TransferStatus> TransferManager::list_transfers(TimePoint now) const {

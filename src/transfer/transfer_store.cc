@@ -21,6 +21,12 @@ constexpr std::uint64_t kBlockSize = 4096;
 
 }  // namespace
 
+void TransferStore::raise_uptime(Duration uptime) {
+  Duration current = get_uptime();
+  while (current < uptime && !uptime_.compare_exchange_weak(current, uptime)) {
+  }
+}
+
 Duration TransferStore::read_uptime(FileSystem& file_system) const {
   UptimeBytes bytes{};
   const std::size_t size = file_system.open_file(get_uptime_path(), OpenMode::kRead)
@@ -60,9 +66,14 @@ Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId tr
   const std::scoped_lock lock(reservation_mutex_);
   reservations_.erase(transfer);
   if (size == 0) return {};
+  // Unlike FileSystem::get_info, this follows a symbolic link.
+  const std::uint64_t device = file_system.open_file(directory, OpenMode::kRead)
+                                   .and_then([](const auto& file) { return file->get_info(); })
+                                   .value_or(FileInfo())
+                                   .device;
   std::uint64_t reserved_size = 0;
   for (const auto& [id, reservation] : reservations_) {
-    if (reservation.directory != directory) continue;
+    if (reservation.device != device) continue;
     reserved_size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
   }
   return file_system.get_free_bytes(directory).and_then([&](auto free_size) -> Result<void> {
@@ -73,7 +84,7 @@ Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId tr
                       "are required",
                       directory, free_size, reserved_size, size));
     }
-    reservations_[transfer] = {directory, size};
+    reservations_[transfer] = {device, size};
     return {};
   });
 }

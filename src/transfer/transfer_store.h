@@ -21,7 +21,8 @@ class TransferStore {
 
   [[nodiscard]] const std::string& get_record_directory() const { return record_directory_; }
   [[nodiscard]] Duration get_uptime() const { return uptime_.load(std::memory_order_relaxed); }
-  void set_uptime(Duration uptime) { uptime_.store(uptime, std::memory_order_relaxed); }
+  /// Has no effect if the uptime is already larger.
+  void raise_uptime(Duration uptime);
 
   // The remaining methods block.
 
@@ -34,7 +35,8 @@ class TransferStore {
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
   /// Replaces the reservation of `transfer` with `size` bytes in `directory`. Fails with
-  /// kLimitExceeded if the free space does not cover it and all other reservations there.
+  /// kLimitExceeded if the free space does not cover it and all other reservations on its
+  /// file system.
   Result<void> reserve_space(FileSystem& file_system, TransferId transfer,
                              const std::string& directory, std::uint64_t size);
   /// Reduces the reservation of `transfer` by up to `size` bytes.
@@ -42,7 +44,7 @@ class TransferStore {
 
  private:
   struct Reservation {
-    std::string directory;
+    std::uint64_t device = 0;
     std::uint64_t size = 0;
   };
 

@@ -25,13 +25,16 @@ class TransferTable {
   void insert_transfer(const std::shared_ptr<StoredTransfer>& transfer) {
     const TransferRecord& record = transfer->get_record();
     transfers_[record.id] = transfer;
-    if (record.direction == TransferDirection::kOutgoing)
+    if (record.direction == TransferDirection::kOutgoing && record.phase != RecordPhase::kFailed) {
       outgoing_ids_[make_key(record)] = record.id;
+    }
   }
 
+  /// Has no effect unless the transfer has ended; a new offer may have reused `id`.
   void erase_transfer(TransferId id) {
-    const auto node = transfers_.extract(id);
-    if (!node) return;
+    const auto found = transfers_.find(id);
+    if (found == transfers_.end() || !found->second->has_ended()) return;
+    const auto node = transfers_.extract(found);
     const auto entry = outgoing_ids_.find(make_key(node.mapped()->get_record()));
     if (entry != outgoing_ids_.end() && entry->second == id) outgoing_ids_.erase(entry);
   }

@@ -145,6 +145,44 @@ void read_body(ByteReader& reader, AbortConfirmation& message) {
   message.id = reader.read<TransferId>();
 }
 
+void write_body(const RecordQuery& message, ByteWriter& writer) {
+  writer.write_varint(message.ids.size());
+  for (const TransferId id : message.ids) writer.write(id);
+}
+
+void read_body(ByteReader& reader, RecordQuery& message) {
+  message.ids.resize(read_bounded_varint(reader, kMaxQueriedIdCount));
+  for (TransferId& id : message.ids) id = reader.read<TransferId>();
+  if (message.ids.empty()) reader.invalidate();
+}
+
+void write_body(const RecordReply& message, ByteWriter& writer) {
+  writer.write(message.stored_mask);
+  write_body(message.query, writer);
+}
+
+void read_body(ByteReader& reader, RecordReply& message) {
+  message.stored_mask = reader.read<std::uint64_t>();
+  read_body(reader, message.query);
+}
+
+void write_body(const OfferPart& message, ByteWriter& writer) {
+  writer.write(message.index);
+  writer.write(message.count);
+  write_body(message.offer, writer);
+}
+
+void read_body(ByteReader& reader, OfferPart& message) {
+  message.index = reader.read<std::uint8_t>();
+  message.count = reader.read<std::uint8_t>();
+  read_body(reader, message.offer);
+  const std::size_t size = message.offer.name.size();
+  if (message.index >= message.count || message.count > kMaxNamePartCount || size == 0 ||
+      size > kNamePartSize || message.index * kNamePartSize + size > kMaxTransferNameSize) {
+    reader.invalidate();
+  }
+}
+
 /// Reads the alternative whose index is `type`.
 template <std::size_t Index = 0>
 std::optional<TransferMessage> read_message(std::size_t type, ByteReader& reader) {
@@ -160,6 +198,19 @@ std::optional<TransferMessage> read_message(std::size_t type, ByteReader& reader
 }
 
 }  // namespace
+
+std::vector<TransferMessage> split_message(TransferMessage message) {
+  const auto* offer = std::get_if<TransferOffer>(&message);
+  if (offer == nullptr || offer->name.size() <= kNamePartSize) return {std::move(message)};
+  const auto count = static_cast<std::uint8_t>((offer->name.size() - 1) / kNamePartSize + 1);
+  std::vector<TransferMessage> parts;
+  for (std::uint8_t index = 0; index < count; ++index) {
+    OfferPart part{index, count, *offer};
+    part.offer.name = offer->name.substr(index * kNamePartSize, kNamePartSize);
+    parts.emplace_back(std::move(part));
+  }
+  return parts;
+}
 
 void encode_segment_header(const FileSegment& segment, ByteWriter& writer) {
   writer.write(segment.sender_link);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "roamlink/link.h"
 #include "roamlink/transfer_types.h"
@@ -30,6 +31,10 @@ inline constexpr std::uint64_t kMaxTransferOffset = std::uint64_t{1} << 56;
 inline constexpr std::size_t kMaxSegmentHeaderSize = 14;
 inline constexpr std::size_t kMaxTransferMessageSize = kMaxTransferNameSize + 40;
 inline constexpr std::size_t kMaxAcknowledgedRangeCount = 16;
+/// With these, every message fits a path with an MTU of 576 bytes.
+inline constexpr std::size_t kNamePartSize = 384;
+inline constexpr std::size_t kMaxQueriedIdCount = 48;
+inline constexpr std::size_t kMaxNamePartCount = (kMaxTransferNameSize - 1) / kNamePartSize + 1;
 inline constexpr TransferFailure kLastTransferFailure = TransferFailure::kQuotaExceeded;
 
 /// The payload of a packet in a file space.
@@ -132,10 +137,37 @@ struct AbortConfirmation {
   friend bool operator==(const AbortConfirmation&, const AbortConfirmation&) = default;
 };
 
+/// Asks a sender which of `ids` it still stores.
+struct RecordQuery {
+  std::vector<TransferId> ids;
+
+  friend bool operator==(const RecordQuery&, const RecordQuery&) = default;
+};
+
+struct RecordReply {
+  std::uint64_t stored_mask = 0;  ///< Bit n is set if the sender may still offer `query.ids[n]`.
+  RecordQuery query;
+
+  friend bool operator==(const RecordReply&, const RecordReply&) = default;
+};
+
+/// An offer with only one part of a long name.
+struct OfferPart {
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  TransferOffer offer;
+
+  friend bool operator==(const OfferPart&, const OfferPart&) = default;
+};
+
 /// The payload of a packet in PacketSpace::kTransferControl. The index is the type on the wire.
 using TransferMessage =
     std::variant<PacketAcknowledgement, TransferOffer, TransferAcceptance, TransferQuery,
-                 TransferProgress, TransferRejection, TransferAbort, AbortConfirmation>;
+                 TransferProgress, TransferRejection, TransferAbort, AbortConfirmation, RecordQuery,
+                 RecordReply, OfferPart>;
+
+/// Returns `message`, or the parts of an offer whose name exceeds `kNamePartSize`.
+[[nodiscard]] std::vector<TransferMessage> split_message(TransferMessage message);
 
 /// Writes everything that precedes `segment.data`.
 void encode_segment_header(const FileSegment& segment, ByteWriter& writer);

@@ -8,6 +8,14 @@
 namespace roamlink::test {
 namespace {
 
+std::vector<LoadedRecord> load_all_records(FileSystem& disk,
+                                           const std::shared_ptr<TransferStore>& store) {
+  UnreadRecords unread;
+  std::vector<LoadedRecord> records = load_records(disk, store, unread);
+  EXPECT_FALSE(unread.error);
+  return records;
+}
+
 TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   VirtualFileSystem disk;
   const auto store = std::make_shared<TransferStore>("/records");
@@ -19,9 +27,9 @@ TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   ASSERT_FALSE(file.save(disk, record));
   disk.set_operation_limit(std::nullopt);
 
-  ASSERT_EQ(load_records(disk, store).at(0).record, record);
+  ASSERT_EQ(load_all_records(disk, store).at(0).record, record);
   disk.lose_power(0);
-  EXPECT_EQ(load_records(disk, store).at(0).record, record);
+  EXPECT_EQ(load_all_records(disk, store).at(0).record, record);
 }
 
 TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
@@ -40,11 +48,11 @@ TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
       disk.set_operation_limit(std::nullopt);
       if (seed % 4 != 1) disk.lose_power(seed);
 
-      const std::size_t record_count = load_records(disk, store).size();
+      const std::size_t record_count = load_all_records(disk, store).size();
       EXPECT_THAT(record_count, testing::AnyOf(0, is_halted ? ids.size() : 0))
           << "seed " << seed << ", operation " << operation_count;
       disk.lose_power(0);
-      EXPECT_EQ(load_records(disk, store).size(), record_count);
+      EXPECT_EQ(load_all_records(disk, store).size(), record_count);
       EXPECT_EQ(disk.list_directory("/records")->size(), record_count);
     }
   }
@@ -70,7 +78,7 @@ TEST(UptimeFileTest, SavesVersion1) {
   VirtualFileSystem disk;
   disk.put_file("/records/uptime", SparseContent(1, 8));
   TransferStore store("/records");
-  store.set_uptime(std::chrono::seconds(256));
+  store.raise_uptime(std::chrono::seconds(256));
   store.save_uptime(disk);
   Bytes bytes(20);
   bytes.resize(disk.find_node("/records/uptime")->content.read(0, bytes));

@@ -244,7 +244,8 @@ TEST_F(ResumptionTest, CompletedRecordWithoutHashGetsItFromTheReceiver) {
   ASSERT_TRUE(wait_for_completion());
   alice.kill();
   const auto store = std::make_shared<TransferStore>(alice.get_settings().record_directory);
-  LoadedRecord loaded = load_records(alice.get_disk(), store).at(0);
+  UnreadRecords unread;
+  LoadedRecord loaded = std::move(load_records(alice.get_disk(), store, unread).at(0));
   loaded.record.acknowledged.hash = {};
   ASSERT_THAT(loaded.file.save(alice.get_disk(), loaded.record), IsOk());
   alice.start();

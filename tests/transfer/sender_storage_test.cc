@@ -25,6 +25,13 @@ class SenderStorageTest : public TransferFixture {
     alice.start();
   }
 
+  Result<void> sync_transfers() {
+    std::optional<Result<void>> result;
+    alice.get_manager().request_sync([&](Result<void> outcome) { result = std::move(outcome); });
+    EXPECT_TRUE(network.run_until([&] { return result.has_value(); }, 1min));
+    return result.value();
+  }
+
   std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
 };
 
@@ -35,6 +42,26 @@ TEST_F(SenderStorageTest, StoresALongQueueWithFewSyncs) {
   network.run_for(1s);
   restart_after_power_loss();
   EXPECT_EQ(count_transfers(), 1000);
+}
+
+TEST_F(SenderStorageTest, SyncEndsWhenSubmissionsAndCancellationsAreDurable) {
+  bob.kill();
+  alice.get_storage().set_sync_latency(20ms);
+  send_files(1000);
+  send_file("missing");
+  ASSERT_THAT(sync_transfers(), IsOk());
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
+  ASSERT_THAT(alice.get_manager().cancel_transfer(send_file("7"), get_time()), IsOk());
+  ASSERT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 999);
+}
+
+TEST_F(SenderStorageTest, SyncFailsOnAFullDisk) {
+  bob.kill();
+  alice.get_disk().set_capacity(0);
+  send_files(1);
+  EXPECT_THAT(sync_transfers(), IsError(ErrorCode::kIo, "no space"));
 }
 
 TEST_F(SenderStorageTest, ShutdownStoresALongQueueWithFewSyncs) {

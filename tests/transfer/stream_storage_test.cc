@@ -31,10 +31,16 @@ class StreamStorageTest : public TransferFixture {
   Result<void> finish_stream() { return alice.get_manager().finish_stream(id_, get_time()); }
 
   void expect_content() {
-    const std::size_t event_count = bob.count_events<StreamDataEvent>();
-    ASSERT_THAT(bob.get_manager().read_stream(id_, 0, 10 * kPartSize, get_time()), IsOk());
-    ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob, event_count + 1));
-    EXPECT_TRUE(bob.get_events<StreamDataEvent>().back().data == content_);
+    Bytes output;
+    while (output.size() < content_.size()) {
+      const std::size_t event_count = bob.count_events<StreamDataEvent>();
+      ASSERT_TRUE(bob.get_manager().read_stream(id_, output.size(), 10 * kPartSize, get_time()));
+      ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob, event_count + 1));
+      const Bytes data = bob.get_events<StreamDataEvent>().back().data;
+      ASSERT_FALSE(data.empty());
+      output.insert(output.end(), data.begin(), data.end());
+    }
+    EXPECT_TRUE(output == content_);
   }
 
   void expect_delivery() {

@@ -36,7 +36,10 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
       TransferRejection{kHandle, TransferFailure::kExpired, 9},
       TransferRejection{kHandle},
       TransferAbort{TransferId{7}, TransferFailure::kSourceChanged},
-      AbortConfirmation{TransferId{7}}};
+      AbortConfirmation{TransferId{7}},
+      RecordQuery{std::vector(kMaxQueriedIdCount, TransferId{7})},
+      RecordReply{2, {{TransferId{7}, TransferId{8}}}},
+      OfferPart{1, 3, {.handle = kHandle, .name = std::string(kNamePartSize, 'x')}}};
   for (const TransferMessage& message : messages) {
     Bytes bytes = encode_message(message);
     EXPECT_TRUE(decode_transfer_message(bytes) == message) << message.index();
@@ -54,7 +57,7 @@ TEST(TransferMessagesTest, MatchesDocumentedEncoding) {
 TEST(TransferMessagesTest, RejectsRangeBelowZeroAndUnknownType) {
   EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 1, 2, 3, 4, 5, 10, 11}));
   EXPECT_FALSE(decode_transfer_message(Bytes{0, 2, 1, 2, 3, 4, 5, 10, 2, 9, 1}));
-  EXPECT_FALSE(decode_transfer_message(Bytes{8}));
+  EXPECT_FALSE(decode_transfer_message(Bytes{11}));
   EXPECT_FALSE(decode_file_segment(Bytes{kMaxLinkCount, 1, 0}));
 }
 

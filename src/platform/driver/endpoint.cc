@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <future>
 
 #include "platform/driver/endpoint_driver.h"
 #include "roamlink/transfer_manager.h"
@@ -83,6 +84,25 @@ Result<Transfer> Endpoint::open_stream(std::string_view peer, std::string_view n
 void Endpoint::confirm_transfers(std::span<const TransferId> ids) {
   driver_->get_core().update_core(
       [&](EndpointCore& core, TimePoint now) { core.get_transfers().confirm_transfers(ids, now); });
+}
+
+Result<void> Endpoint::sync_transfers() {
+  auto promise = std::make_shared<std::promise<Result<void>>>();
+  std::future<Result<void>> future = promise->get_future();
+  GuardedCore& guarded_core = driver_->get_core();
+  Result<void> result = guarded_core.update_core([&](EndpointCore& core, TimePoint /*now*/) {
+    core.get_transfers().request_sync(
+        [promise](Result<void> outcome) { promise->set_value(std::move(outcome)); });
+  });
+  if (!result) return result;
+  promise.reset();
+  try {
+    result = future.get();
+  } catch (const std::future_error&) {
+    return make_error(ErrorCode::kClosed, "the Endpoint is closed");
+  }
+  guarded_core.advance();  // Waits until the events of the callback's `advance` are queued.
+  return result;
 }
 
 std::vector<TransferStatus> Endpoint::list_transfers() const { return driver_->list_transfers(); }

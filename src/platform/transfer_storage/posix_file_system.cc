@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <utility>
 
 #include "platform/fleet/file_io.h"
 
@@ -20,6 +21,8 @@ constexpr mode_t kPrivateDirectoryMode = 0700;
 /// Senders leave this fraction of a file system, up to this size, to the device's other data.
 constexpr std::uint64_t kKeptFreeDivisor = 50;
 constexpr std::uint64_t kMaxKeptFreeSize = 256 << 20;
+/// A quarter of Linux's usual limit. Further files are opened again for each operation.
+constexpr std::size_t kMaxKeptDescriptorCount = 256;
 
 /// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
@@ -65,65 +68,117 @@ FileInfo to_file_info(const struct stat& status) {
           .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count())};
 }
 
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+  // O_NONBLOCK keeps a FIFO from blocking the worker, and has no effect on a regular file.
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kFileMode));
+  if (!descriptor.is_valid()) return make_storage_error("open", path);
+  return descriptor;
+}
+
+Result<void> sync_path(const std::string& directory, int (*sync_function)(int)) {
+  return open_descriptor(directory, O_RDONLY | O_DIRECTORY).and_then([&](const auto& descriptor) {
+    return check_status(sync_function(descriptor.get()), "synchronize", directory);
+  });
+}
+
 class PosixFile final : public File {
  public:
-  PosixFile(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  /// The file keeps its descriptor between operations only if few others share `token`.
+  PosixFile(FileDescriptor descriptor, std::string path, int flags,
+            const std::shared_ptr<void>& token)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), flags_(flags & ~O_CREAT) {
+    if (std::cmp_less_equal(token.use_count(), kMaxKeptDescriptorCount)) token_ = token;
+    release_descriptor();
+  }
 
   Result<std::size_t> read(std::uint64_t offset, MutableByteView output) override {
-    std::size_t size = 0;
-    while (size < output.size()) {
-      const ssize_t count =
-          TEMP_FAILURE_RETRY(pread(descriptor_.get(), &output[size], output.size() - size,
-                                   static_cast<off_t>(offset + size)));
-      if (count < 0) return make_storage_error("read", path_);
-      if (count == 0) break;
-      size += count;
-    }
-    return size;
-  }
-
-  Result<void> write(std::uint64_t offset, ByteView data) override {
-    while (!data.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pwrite(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset)));
-      if (count < 0) return make_storage_error("write", path_);
-      offset += count;
-      data = data.subspan(count);
-    }
-    return {};
-  }
-
-  Result<void> truncate(std::uint64_t size) override {
-    return check_status(ftruncate(descriptor_.get(), static_cast<off_t>(size)), "truncate", path_);
-  }
-
-  Result<void> sync() override {
-    return check_status(fdatasync(descriptor_.get()), "synchronize", path_);
-  }
-
-  Result<FileInfo> get_info() override {
-    struct stat status {};
-    return check_status(fstat(descriptor_.get(), &status), "inspect", path_).map([&] {
-      return to_file_info(status);
+    return use_descriptor([&](int descriptor) -> Result<std::size_t> {
+      std::size_t size = 0;
+      while (size < output.size()) {
+        const ssize_t count = TEMP_FAILURE_RETRY(pread(
+            descriptor, &output[size], output.size() - size, static_cast<off_t>(offset + size)));
+        if (count < 0) return make_storage_error("read", path_);
+        if (count == 0) break;
+        size += count;
+      }
+      return size;
     });
   }
 
-  void drop_cache() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+  Result<void> write(std::uint64_t offset, ByteView data) override {
+    has_unsynced_write_ = true;
+    return use_descriptor([&](int descriptor) -> Result<void> {
+      while (!data.empty()) {
+        const ssize_t count = TEMP_FAILURE_RETRY(
+            pwrite(descriptor, data.data(), data.size(), static_cast<off_t>(offset)));
+        if (count < 0) return make_storage_error("write", path_);
+        offset += count;
+        data = data.subspan(count);
+      }
+      return {};
+    });
+  }
+
+  Result<void> truncate(std::uint64_t size) override {
+    return use_descriptor([&](int descriptor) {
+      return check_status(ftruncate(descriptor, static_cast<off_t>(size)), "truncate", path_);
+    });
+  }
+
+  Result<void> sync() override {
+    has_unsynced_write_ = false;
+    return use_descriptor(
+        [&](int descriptor) { return check_status(fdatasync(descriptor), "synchronize", path_); });
+  }
+
+  Result<FileInfo> get_info() override {
+    return use_descriptor([&](int descriptor) {
+      struct stat status {};
+      return check_status(fstat(descriptor, &status), "inspect", path_).map([&] {
+        return to_file_info(status);
+      });
+    });
+  }
+
+  void drop_cache() override {
+    std::ignore = use_descriptor([](int descriptor) {
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      return Result<void>();
+    });
+  }
 
  private:
+  template <typename Operation>
+  std::invoke_result_t<Operation, int> use_descriptor(const Operation& operation) {
+    if (!descriptor_.is_valid()) {
+      Result<FileDescriptor> opened = open_descriptor(path_, flags_);
+      if (!opened) return tl::unexpected(opened.error());
+      descriptor_ = std::move(*opened);
+    }
+    auto result = operation(descriptor_.get());
+    release_descriptor();
+    return result;
+  }
+
+  /// Only the descriptor that wrote is sure to get the error of a failed writeback.
+  void release_descriptor() {
+    if (!token_ && !has_unsynced_write_) descriptor_ = FileDescriptor();
+  }
+
   FileDescriptor descriptor_;
   std::string path_;
+  int flags_;
+  std::shared_ptr<void> token_;
+  bool has_unsynced_write_ = false;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
-  // O_NONBLOCK keeps a FIFO from blocking the worker, and has no effect on a regular file.
   const int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
-  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, kFileMode));
-  if (!descriptor.is_valid()) return make_storage_error("open", path);
-  return std::make_unique<PosixFile>(std::move(descriptor), path);
+  return open_descriptor(path, flags).map([&](FileDescriptor descriptor) -> std::unique_ptr<File> {
+    return std::make_unique<PosixFile>(std::move(descriptor), path, flags, descriptor_token_);
+  });
 }
 
 Result<FileInfo> PosixFileSystem::get_info(const std::string& path) {
@@ -152,11 +207,11 @@ Result<void> PosixFileSystem::create_directory(const std::string& path, Director
 }
 
 Result<void> PosixFileSystem::sync_directory(const std::string& path) {
-  return roamlink::sync_directory(path);
+  return sync_path(path, fsync);
 }
 
 Result<void> PosixFileSystem::sync_file_system(const std::string& directory) {
-  return roamlink::sync_file_system(directory);
+  return sync_path(directory, syncfs);
 }
 
 Result<void> PosixFileSystem::replace_file(const std::string& source, const std::string& target) {
@@ -169,9 +224,14 @@ Result<void> PosixFileSystem::rename_file(const std::string& source, const std::
   };
   const std::scoped_lock lock(rename_mutex_);
   int status = rename_entry(RENAME_NOREPLACE);
-  // NFS and many FUSE file systems reject the flag, but only after the kernel has found that
-  // `target` does not exist. The lock keeps other workers from renaming to it in the meantime.
-  if (status != 0 && errno == EINVAL) status = rename_entry(0);
+  // NFS and many FUSE file systems reject the flag, but a hard link refuses an existing `target`
+  // too. Where there are no links either, the kernel has just found that `target` does not exist,
+  // and the lock keeps other workers from renaming to it in the meantime.
+  if (status != 0 && errno == EINVAL) {
+    status = link(source.c_str(), target.c_str());
+    if (status == 0) return remove_file(source);
+    if (errno != EEXIST) status = rename_entry(0);
+  }
   return check_creation_status(status, target);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <mutex>
 
 #include "roamlink/transfer_storage.h"
@@ -21,6 +22,8 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   std::mutex rename_mutex_;
+  /// Each file that keeps its descriptor has a copy.
+  std::shared_ptr<void> descriptor_token_ = std::make_shared<char>();
 };
 
 }  // namespace roamlink
