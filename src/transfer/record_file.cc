@@ -250,7 +250,7 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   unsynced_.reset();
   const Position next{durable_.sequence + 1, durable_.slot_size};
   const Bytes slot = encode_slot(next.sequence, store_->get_uptime(), record);
-  Result<Position> position;
+  Result<Position> position = next;
   if (next.slot_size == 0) {
     position = create(file_system, path_, record, mode);
   } else if (slot.size() > next.slot_size) {
@@ -264,7 +264,11 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   }
   // Until a slot is durable, each save overwrites it again, so that the other one stays valid.
   return position.map([&](const Position& written) {
-    (mode == SyncMode::kImmediate ? durable_ : unsynced_.emplace()) = written;
+    if (mode == SyncMode::kImmediate) {
+      durable_ = written;
+    } else {
+      unsynced_ = written;
+    }
   });
 }
 
