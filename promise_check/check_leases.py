@@ -17,23 +17,24 @@ PAUSE_END_S = 0.05
 def check_leases(history: History, verdict: Verdict) -> None:
     verdict.counts["p1.address_takeovers"] += len(history.takeover_times)
     verdict.counts["p1.control_packets_to_unleased"] += history.unleased_control_packet_count
-    flows: dict[tuple[str, str, bytes], list[StrayPacket]] = defaultdict(list)
+    # One connection reaches an address directly and through each relay, under one time limit.
+    flows: dict[tuple[str, bytes], list[StrayPacket]] = defaultdict(list)
     for packet in history.stray_packets:
         message = f"media from {packet.source} to {packet.destination}"
         verdict.expect(not packet.has_plaintext, "p1.ciphertext", packet.time, message)
         was_leased = packet.destination in history.takeover_times
         verdict.expect(was_leased, "p1.lease", packet.time, f"{message}, which never answered")
         if was_leased:
-            flows[packet.source, packet.destination, packet.connection_id].append(packet)
+            flows[packet.destination, packet.connection_id].append(packet)
     for packets in flows.values():
-        _check_flow(history, packets, verdict)
+        _check_flow(history, sorted(packets, key=lambda packet: packet.time), verdict)
 
 
 def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) -> None:
     first, last = packets[0], packets[-1]
     change_time = history.takeover_times[first.destination]
     # What a paused relay has in its socket buffer is in flight, up to its age limit for media.
-    relay = history.servers_by_address.get(first.source, "")
+    relay = history.servers_by_address.get(last.source, "")
     pauses = history.find_faults([relay], last.time - PAUSE_END_S, last.time, FaultKind.PAUSE)
     for check, start_time, limit_ms in (
         ("p1.stop_after_unanswered", first.time, UNANSWERED_LIMIT_MS),
@@ -51,7 +52,8 @@ def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) 
                 check,
                 first.time,
                 f"{len(packets)} media packets of connection {first.connection_id.hex()} from "
-                f"{first.source} to {first.destination} for {duration_ms:.0f} ms",
+                f"{sorted({packet.source for packet in packets})} to {first.destination} "
+                f"for {duration_ms:.0f} ms",
                 excess_ms=excess_ms,
                 stall_ms=min(pause_ms, RELAY_MEDIA_AGE_MS)
                 + history.get_path_stall_ms(devices, last.time, last.time),

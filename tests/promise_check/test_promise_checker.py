@@ -319,6 +319,11 @@ def test_pause_explains_no_media_beyond_the_relays_age_limit(history):
     assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
 
 
+def test_stray_media_is_timed_across_the_relays_that_forward_it(history):
+    history.stray_packets.append(StrayPacket(20.5, "198.18.0.3", OLD_ADDRESS, b"abcd", False))
+    assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
+
+
 def test_pause_that_begins_at_the_end_of_stray_media_explains_none_of_it(history):
     history.servers_by_address = {"198.18.0.2": "server1"}
     history.add_fault(Fault(FaultKind.PAUSE, "server1", 21.49, 24))
