@@ -6,7 +6,7 @@
 - **Cause:** The directory had only the replaced certificate, and nothing compared a revocation with the pool
   afterwards.
 - **Fix:** `pool sync` imports the certificate. For a revocation that precedes the sync, the directory keeps the name in
-  `unverified-revocations` until a home server has shown its record. If the pool has another valid certificate, the
+  `unverified-revocations` until its home servers have shown its record. If the pool has another valid certificate, the
   command names it and exits with 1. It does not revoke it: a backup made between `revoke --no-publish` and a later,
   legitimate replacement has exactly the same state.
 - **Test:** `test_offline_revocation_does_not_miss_a_replacement_phone` in `tests/fleet/test_outdated_directory.py`.

@@ -1,7 +1,10 @@
 #include "certificate_import.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/time_util.h"
@@ -12,6 +15,46 @@ namespace {
 
 /// Since the last reply of any server.
 constexpr Duration kReplyTimeout = 2s;
+
+/// Returns whether a majority of the homes of `name` are up to date, so that one has its record.
+bool has_current_quorum(const PoolSnapshot& pool, const std::string& name) {
+  const HomeServers homes = pool.map->get_home_servers(compute_device_id(name));
+  const std::size_t current_count = std::ranges::count_if(homes, [&](ServerId home) {
+    const auto& status =
+        pool.statuses[pool.map->find_server(home) - pool.map->get_servers().data()];
+    return status && !status->is_recovering();
+  });
+  return current_count > homes.size() / 2;
+}
+
+/// Returns the names of `revocations` that have a valid certificate other than their replacement.
+std::set<std::string> list_missed_names(const UnverifiedRevocations& revocations,
+                                        const PoolMap& pool_map, IssuedCertificates issued,
+                                        std::vector<Certificate> certificates) {
+  std::ranges::move(std::views::values(issued.newest), std::back_inserter(certificates));
+  std::ranges::move(issued.earlier, std::back_inserter(certificates));
+  std::set<std::string> names;
+  for (const Certificate& certificate : certificates) {
+    const auto revocation = revocations.find(certificate.name);
+    if (revocation != revocations.end() && certificate.serial != revocation->second &&
+        !pool_map.is_revoked(certificate)) {
+      names.insert(certificate.name);
+    }
+  }
+  return names;
+}
+
+Result<void> record_verification(const std::string& fleet_directory,
+                                 std::span<const Certificate> certificates,
+                                 const std::set<std::string>& verified_names) {
+  // A read-only copy can publish, and repeats the verification each time.
+  if (access(fleet_directory.c_str(), W_OK) != 0) return {};
+  return FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
+    return fleet.import_certificates(certificates).and_then([&] {
+      return fleet.mark_revocations_verified(verified_names);
+    });
+  });
+}
 
 }  // namespace
 
@@ -30,30 +73,39 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
 }
 
 Result<void> verify_revocations(const std::string& fleet_directory) {
-  Result<FleetDirectory> fleet = FleetDirectory::open(fleet_directory);
-  if (!fleet) return tl::unexpected(fleet.error());
-  const std::vector<std::string> names = fleet->list_unverified_revocations();
-  if (names.empty()) return {};
-  const FleetAuthority& authority = fleet->get_authority();
-  const Result<RegisteredCertificates> found =
-      distribute_map(authority, kReplyTimeout).and_then([&](const PoolSnapshot& pool) {
-        return find_registered_certificates(get_operator_identity(authority), pool.statuses, names,
-                                            kReplyTimeout);
-      });
+  const Result<UnverifiedRevocations> revocations = load_unverified_revocations(fleet_directory);
+  if (!revocations) return tl::unexpected(revocations.error());
+  if (revocations->empty()) return {};
+  Result<IssuedCertificates> issued = load_certificates(fleet_directory);
+  if (!issued) return tl::unexpected(issued.error());
+  const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  const Result<PoolSnapshot> pool = distribute_map(*authority, kReplyTimeout);
+  if (!pool) return tl::unexpected(pool.error());
+  const auto keys = std::views::keys(*revocations);
+  const std::vector<std::string> names(keys.begin(), keys.end());
+  const Result<RegisteredCertificates> found = find_registered_certificates(
+      get_operator_identity(*authority), pool->statuses, names, kReplyTimeout);
   if (!found) return tl::unexpected(found.error());
-  std::set<std::string> answered_names(names.begin(), names.end());
-  for (const std::string& name : found->unanswered_names) answered_names.erase(name);
-  const auto missed_names = fleet->import_certificates(found->certificates).and_then([&] {
-    return fleet->verify_revocations(answered_names);
-  });
-  if (!missed_names) return tl::unexpected(missed_names.error());
-  if (!missed_names->empty()) {
+
+  const std::set<std::string> missed_names =
+      list_missed_names(*revocations, *pool->map, *std::move(issued), found->certificates);
+  std::set<std::string> verified_names = missed_names;
+  for (const std::string& name : names) {
+    if (has_current_quorum(*pool, name)) verified_names.insert(name);
+  }
+  for (const std::string& name : found->unanswered_names) verified_names.erase(name);
+  if (auto result = record_verification(fleet_directory, found->certificates, verified_names);
+      !result) {
+    return result;
+  }
+  if (!missed_names.empty()) {
     return make_error(
         ErrorCode::kAlreadyExists,
         fmt::format("the revocation did not cover another phone of {}, which the fleet directory "
                     "lacked and which is still valid; run 'roamlink fleet revoke' for each that is "
                     "lost, or 'roamlink fleet enroll --replace'",
-                    fmt::join(*missed_names, ", ")));
+                    fmt::join(missed_names, ", ")));
   }
   if (found->unanswered_names.empty()) return {};
   return make_error(ErrorCode::kUnavailable,

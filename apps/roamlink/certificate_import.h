@@ -14,7 +14,7 @@ namespace roamlink {
 [[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
 
 /// Compares the unverified revocations with the certificates in the pool. Fails if one has missed a
-/// phone, or if no home server of its name answers.
+/// phone, or if no home server of its name answers. It stays unverified until a majority does.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
 
 }  // namespace roamlink

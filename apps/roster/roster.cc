@@ -107,6 +107,7 @@ struct ListLayout {
   std::map<std::size_t, CsvRow> titles;  // Of the first list, by distance from its header.
   // The number of each repeated header, and that of the last non-empty row above it.
   std::map<std::size_t, std::size_t> repeated_headers;
+  std::size_t min_written_cell_count = kMaxCsvColumnCount;  // Of the other rows below the header.
 };
 
 ListLayout find_list_layout(std::string_view text, const Header& header) {
@@ -118,6 +119,9 @@ ListLayout find_list_layout(std::string_view text, const Header& header) {
     } else if (row.number > header.row.number && row.cells == header.row.cells &&
                layout.repeated_headers.size() < kMaxDeviceCount) {
       layout.repeated_headers.emplace(row.number, previous_row_number);
+    } else if (row.number > header.row.number) {
+      layout.min_written_cell_count =
+          std::min(layout.min_written_cell_count, row.written_cell_count);
     }
     previous_row_number = row.number;
   });
@@ -199,7 +203,12 @@ class RosterBuilder {
     const auto title = layout_.titles.find(next_header->first - row.number);
     const bool resembles_title = title != layout_.titles.end() &&
                                  count_filled_cells(title->second) == count_filled_cells(row);
-    if (resembles_title && (follows_empty_row || title->second.cells == row.cells)) return true;
+    const bool has_valid_name =
+        validate_device_name(get_cell(row, header_.name_indexes[0])).has_value();
+    if (resembles_title &&
+        (title->second.cells == row.cells || (follows_empty_row && !has_valid_name))) {
+      return true;
+    }
     const bool is_lone_cell = row.number == next_header->second && count_filled_cells(row) == 1 &&
                               (follows_empty_row || count_filled_cells(header_.row) > 1);
     if (!resembles_title && !is_lone_cell) return false;
@@ -209,16 +218,22 @@ class RosterBuilder {
         next_header->first));
   }
 
-  // An unquoted delimiter in an earlier column moves the name right, and leaves extra empty cells.
-  [[nodiscard]] bool may_have_shifted_name(const CsvRow& row) const {
-    const std::size_t name_index = header_.name_indexes[0];
-    if (name_index == 0) return false;
-    for (std::size_t shift = 1; header_.row.written_cell_count + shift <= row.written_cell_count &&
-                                name_index + shift < row.cells.size();
-         ++shift) {
-      if (validate_device_name(row.cells[name_index + shift])) return true;
-    }
-    return false;
+  // An unquoted delimiter moves the later cells right, which may leave only extra empty cells.
+  // Those are harmless if every row has them and the cells that would have moved hold no value of
+  // theirs.
+  [[nodiscard]] bool may_have_shifted_cells(const CsvRow& row) const {
+    const std::size_t column_count = header_.row.written_cell_count;
+    if (row.written_cell_count <= column_count) return false;
+    const auto may_be_shifted = [&](const std::vector<std::size_t>& indexes, auto is_valid) {
+      if (indexes.empty() || indexes[0] == 0) return false;
+      const std::string_view moved =
+          get_cell(row, indexes[0] + row.written_cell_count - column_count);
+      return row.written_cell_count > layout_.min_written_cell_count ||
+             (!moved.empty() && is_valid(moved).has_value());
+    };
+    return may_be_shifted(header_.name_indexes, validate_device_name) ||
+           may_be_shifted(header_.key_indexes, parse_public_key) ||
+           may_be_shifted(header_.emergency_indexes, parse_emergency_cell);
   }
 
   // A summary has its label in the name column, or its count.
@@ -234,7 +249,7 @@ class RosterBuilder {
       return make_roster_error(fmt::format(
           "it looks like a header but differs from row {}; keep one of them", header_.row.number));
     }
-    const bool is_shifted = may_have_shifted_name(row);
+    const bool is_shifted = may_have_shifted_cells(row);
     if (is_shifted || row.cells.size() > header_.row.cells.size()) {
       return make_roster_error(fmt::format(
           "it has {} cells but the header has {}; name every column, and quote cells with {:?}",

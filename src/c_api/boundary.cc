@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "platform/driver/endpoint_driver.h"
+
 namespace roamlink::c_api {
 namespace {
 
@@ -60,6 +62,12 @@ Duration to_duration(std::int64_t microseconds) {
 
 std::int64_t to_microseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
+roamlink_status check_is_open(const roamlink_endpoint& handle) {
+  const bool is_closed =
+      handle.is_closed || EndpointDriver::get_driver(handle.endpoint).get_core().is_inherited();
+  return is_closed ? record_failure(ROAMLINK_CLOSED, "the endpoint is closed") : ROAMLINK_OK;
 }
 
 }  // namespace roamlink::c_api

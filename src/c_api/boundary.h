@@ -90,10 +90,8 @@ roamlink_status run_guarded(const Function& function) noexcept {
   }
 }
 
-/// Follows a listing, which `close` cuts short.
-inline roamlink_status check_is_open(const roamlink_endpoint& handle) {
-  return handle.is_closed ? record_failure(ROAMLINK_CLOSED, "the endpoint is closed") : ROAMLINK_OK;
-}
+/// Fails after `close` and in a child of fork(), where a listing or a wait returns nothing.
+[[nodiscard]] roamlink_status check_is_open(const roamlink_endpoint& handle);
 
 /// Like `run_guarded`, passing the Endpoint of `handle`.
 template <typename Function>

@@ -180,8 +180,9 @@ roamlink_status roamlink_wait_event(roamlink_endpoint* endpoint, int64_t timeout
     *require_pointer(event, "event") = nullptr;
     std::optional<Event> received = self.wait_event(to_timeout(timeout_us));
     if (!received) {
-      return endpoint->is_closed
-                 ? check_is_open(*endpoint)
+      const roamlink_status status = check_is_open(*endpoint);
+      return status != ROAMLINK_OK
+                 ? status
                  : record_failure(ROAMLINK_TIMEOUT, "no event arrived in timeout_us");
     }
     *event = std::make_unique<OwnedEvent>(std::move(*received)).release();

@@ -134,6 +134,49 @@ def test_exception_in_wait_event_loses_no_event(endpoint, monkeypatch):
     assert [event.call for event in received] == [call.id for call in calls]
 
 
+def test_listing_works_in_a_signal_handler_and_at_exit(stopped_pool):
+    application = start_application(
+        stopped_pool.add_device("alice"),
+        """
+        import signal
+        endpoint = roamlink.Endpoint(discovers_links=False)
+        endpoint.send_file("bob", sys.executable)
+        counts = []
+        signal.signal(signal.SIGALRM, lambda *_: counts.append(len(endpoint.list_transfers())))
+        for index in range(200):
+            signal.setitimer(signal.ITIMER_REAL, 0.001)
+            while len(counts) == index:
+                endpoint.list_transfers()
+        assert counts == [1] * 200
+
+        class Reporter:
+            def __del__(self, endpoint=endpoint):
+                endpoint.list_transfers()
+
+        reporter = Reporter()
+        """,
+    )
+    assert application.wait_for_exit() == 0
+
+
+def test_forked_child_finds_the_endpoint_closed(stopped_pool):
+    application = start_application(
+        stopped_pool.add_device("alice"),
+        """
+        endpoint = roamlink.Endpoint(discovers_links=False)
+        for operation in (endpoint.poll_event, endpoint.list_transfers):
+            if os.fork() == 0:
+                try:
+                    operation()
+                except roamlink.RoamlinkError as error:
+                    os._exit(error.status != roamlink.Status.CLOSED)
+                os._exit(1)
+            assert os.wait()[1] == 0, operation
+        """,
+    )
+    assert application.wait_for_exit() == 0
+
+
 def test_listing_after_close_fails(endpoint):
     endpoint.send_file("bob", sys.executable)
     endpoint.close()

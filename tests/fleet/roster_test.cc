@@ -74,12 +74,12 @@ TEST(RosterTest, ReadsQuotedCellsAndConcatenatedLists) {
   for (const char* text : {
            "name,note\na,\"5\"\" screen,\nBerlin, Germany\"\nb,\"\"\"Doc\"\", Smith\"\n",
            "\xef\xbb\xbf\"Name\"\r\n\"a\"\r\n\xef\xbb\xbf\"Name\"\r\n\"b\"\r\n",
-           "North,\nName,Owner\na,Jose\n,\nSouth,\nName,Owner\nb,Zoe\n",
-           "Crew,North\n\nOwner,Name\nJose,a\n\nCrew,South\n\nOwner,Name\nZoe,b\n",
+           "Crew North,\nName,Owner\na,Jose\n,\nCrew South,\nName,Owner\nb,Zoe\n",
+           "Crew:,North 1\n\nOwner,Name\nJose,a\n\nCrew:,South 1\n\nOwner,Name\nZoe,b\n",
            "Roster\nName\na\nRoster\nName\nb\n",
            "Name;Surname, first name\na;Garcia, Jose\nb;Adams, Zoe\n",
            "Name;\"Surname, name\"\na;Garcia, Jose\nb;Adams, Zoe\n",
-           "Owner,Name\nJose,a,\nZoe,b,,\n",
+           "Owner,Name\nJose,a,\nZoe,b,\n",
            "Name,Damage\na,Total\nb,Sum\n",
        }) {
     const auto enrollments = parse_roster(text, "name");
@@ -96,6 +96,9 @@ TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
       {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Owner,Name,Notes\nZoe,a,\nSmith, John,b,\n", "row 3: it has 4 cells"},
+      {"Phones\nName\na\n\nb\nName\nc\n", "row 5: it may be a title"},
+      {"Owner,Name,Notes\nZoe,a,\nSmith, John,,\n", "row 3: it has 4 cells"},
+      {"Name,Owner,Team,Emergency priority,Notes\na,Smith, John,,yes,\n", "row 2: it has 6 cells"},
       {"Crew,Name\nNorth,7\nGrand total:,12\n", "row 3: '12' looks like a summary"},
       {"Crew,Name\nNorth,a\nSouth,b\nGesamt,2\n", "row 4: '2' looks like a summary"},
   };

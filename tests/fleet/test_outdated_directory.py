@@ -2,8 +2,11 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
+
+from lab import wait_until
 
 
 @pytest.fixture
@@ -117,4 +120,38 @@ def test_offline_revocation_does_not_miss_a_replacement_phone(
         assert "bob" in result.stderr
         run_operator(backup, "fleet", *command, "bob")
     run_operator(backup, "pool", "publish")
+    expect_revoked(bob)
+
+
+def test_one_stale_server_does_not_verify_a_revocation(
+    loopback_pool, bob, backup, run_operator, build_directory
+):
+    def start_server(index):
+        directory = loopback_pool.fleet_directory / f"servers/server{index}"
+        program = build_directory / "bin/roamlink-server"
+        server = loopback_pool.start_process(program, "--state-dir", directory)
+        wait_until(lambda: server.get_system_process().connections("udp"), "the server's sockets")
+
+    bob.start_up().terminate()
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    loopback_pool.servers[2].terminate()
+    bob.start_up().terminate()
+    for server in loopback_pool.servers[:2]:
+        server.terminate()
+    start_server(2)
+    shutil.copy(loopback_pool.fleet_directory / "pool-map", backup)
+    run_operator(backup, "fleet", "revoke", "bob")
+
+    for index in (0, 1):
+        start_server(index)
+    assert "another phone of bob" in run_operator(backup, "pool", "sync", expected_status=1).stderr
+
+
+def test_revocation_is_published_from_a_read_only_directory(
+    bob, backup, run_operator, build_directory
+):
+    run_operator(backup, "fleet", "revoke", "--no-publish", "bob")
+    script = 'mount --bind -o ro "$1" "$1" && "$0" pool publish --fleet-dir "$1"'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+    subprocess.run([*command, build_directory / "bin/roamlink", backup], check=True)
     expect_revoked(bob)

@@ -4,10 +4,10 @@ import ctypes
 import dataclasses
 import enum
 import math
+import operator
 import os
-import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from ctypes import (
     CFUNCTYPE,
     POINTER,
@@ -179,7 +179,7 @@ Event = _define_struct(
     **dict.fromkeys(["is_group", "can_hear"], c_bool),
     state=c_char_p,
 )
-Visitor = CFUNCTYPE(None, c_void_p, c_void_p)
+Visitor = CFUNCTYPE(None, ctypes.py_object, c_void_p)
 
 _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "close_endpoint": [],
@@ -188,7 +188,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "remove_link": [c_uint8],
     "add_peer_candidate": [c_char_p, c_char_p],
     "start_lookup": [c_char_p, POINTER(c_uint64)],
-    "list_paths": [c_char_p, Visitor, c_void_p],
+    "list_paths": [c_char_p, Visitor, ctypes.py_object],
     "open_call_with_options": [c_char_p, POINTER(CallOptions), POINTER(c_uint64)],
     "get_target_bitrate": [c_uint64, POINTER(c_uint32)],
     "send_frame_with_options": [c_uint64, c_char_p, c_size_t, POINTER(FrameOptions)],
@@ -200,7 +200,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "open_group_call": [POINTER(c_char_p), c_size_t, POINTER(CallOptions), POINTER(c_uint64)],
     "add_member": [c_uint64, c_char_p],
     "remove_member": [c_uint64, c_char_p],
-    "list_members": [c_uint64, Visitor, c_void_p],
+    "list_members": [c_uint64, Visitor, ctypes.py_object],
     "send_file": [c_char_p, c_char_p, c_char_p, POINTER(c_uint64)],
     "cancel_transfer": [c_uint64],
     "confirm_transfer": [c_uint64],
@@ -208,7 +208,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "write_stream": [c_uint64, c_uint64, c_char_p, c_size_t, POINTER(c_size_t)],
     "finish_stream": [c_uint64],
     "read_stream": [c_uint64, c_uint64, c_size_t],
-    "list_transfers": [Visitor, c_void_p],
+    "list_transfers": [Visitor, ctypes.py_object],
     "wait_event": [c_int64, POINTER(POINTER(Event))],
     "get_event_descriptor": [POINTER(c_int)],
 }
@@ -274,28 +274,33 @@ def convert_struct(struct: Any, record_type: type[Record], **members: object) ->
     return record_type(**members)
 
 
+_CALL_CONTEXT = Visitor(operator.call)
+
+
 def collect_records(
-    visit_all: Callable[[Any], object], struct_type: Any, record_type: type[Record]
+    visit_all: Callable[[Any, Any], object], struct_type: Any, record_type: type[Record]
 ) -> list[Record]:
+    """`visit_all` passes a visitor and its context to a native listing function."""
     records: list[Record] = []
-    errors: list[Exception] = []
+    errors: list[BaseException] = []
 
-    def append_record(_context: object, address: int) -> None:
-        records.append(convert_struct(struct_type.from_address(address), record_type))
-
-    def visit_records() -> None:
+    # ctypes discards what a signal handler raises in a callback. A function can be interrupted
+    # before its `try`, but a generator resumes within it.
+    def receive_records() -> Generator[None, int, None]:
         try:
-            visit_all(Visitor(append_record))
-        except Exception as error:
+            while True:
+                address = yield
+                records.append(convert_struct(struct_type.from_address(address), record_type))
+        except GeneratorExit:
+            raise
+        except BaseException as error:
             errors.append(error)
+        while True:
+            yield
 
-    if threading.current_thread() is threading.main_thread():
-        # Signal handlers run on the main thread, and ctypes discards what they raise in a callback.
-        thread = threading.Thread(target=visit_records)
-        thread.start()
-        thread.join()
-    else:
-        visit_records()
+    receiver = receive_records()
+    next(receiver)
+    visit_all(_CALL_CONTEXT, receiver.send)
     if errors:
         raise errors.pop()
     return records

@@ -260,14 +260,14 @@ class Endpoint:
     def list_transfers(self) -> list[TransferStatus]:
         """Return the unfinished and the unconfirmed transfers."""
         return _native.collect_records(
-            lambda visit: library.roamlink_list_transfers(self._handle, visit, None),
+            lambda *visitor: library.roamlink_list_transfers(self._handle, *visitor),
             _native.TransferStatus,
             TransferStatus,
         )
 
     def list_paths(self, peer: str) -> list[Path]:
         return _native.collect_records(
-            lambda visit: library.roamlink_list_paths(self._handle, encode_text(peer), visit, None),
+            lambda *visitor: library.roamlink_list_paths(self._handle, encode_text(peer), *visitor),
             _native.Path,
             Path,
         )

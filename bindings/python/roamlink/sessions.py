@@ -126,7 +126,7 @@ class GroupCall(Call):
     def list_members(self) -> list[Member]:
         """Return the other members."""
         return _native.collect_records(
-            lambda visit: library.roamlink_list_members(self._handle, self.id, visit, None),
+            lambda *visitor: library.roamlink_list_members(self._handle, self.id, *visitor),
             _native.Member,
             Member,
         )

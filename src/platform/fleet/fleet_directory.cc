@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "base/random.h"
@@ -243,28 +242,9 @@ Result<void> FleetDirectory::stage_revocations(std::span<const std::string> name
       .and_then([&] { return store_pool_map(path, *authority_.get_pool_map()); });
 }
 
-std::vector<std::string> FleetDirectory::list_unverified_revocations() const {
-  const auto names = std::views::keys(unverified_revocations_);
-  return {names.begin(), names.end()};
-}
-
-Result<std::vector<std::string>> FleetDirectory::verify_revocations(
-    const std::set<std::string>& names) {
-  std::set<std::string> missed_names;
-  const auto check_certificate = [&](const Certificate& certificate) {
-    const auto revocation = unverified_revocations_.find(certificate.name);
-    if (revocation != unverified_revocations_.end() && names.contains(certificate.name) &&
-        certificate.serial != revocation->second &&
-        !authority_.get_pool_map()->is_revoked(certificate)) {
-      missed_names.insert(certificate.name);
-    }
-  };
-  std::ranges::for_each(std::views::values(certificates_.newest), check_certificate);
-  std::ranges::for_each(certificates_.earlier, check_certificate);
+Result<void> FleetDirectory::mark_revocations_verified(const std::set<std::string>& names) {
   for (const std::string& name : names) unverified_revocations_.erase(name);
-  return store_unverified_revocations(directory_, unverified_revocations_).map([&] {
-    return std::vector(missed_names.begin(), missed_names.end());
-  });
+  return store_unverified_revocations(directory_, unverified_revocations_);
 }
 
 Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {

@@ -59,12 +59,8 @@ class FleetDirectory {
   /// Revokes every certificate of all of the devices, or none. The epoch is unchanged if all were
   /// already revoked.
   [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
-  /// Returns the names that were revoked or replaced since their last `verify_revocations`.
-  [[nodiscard]] std::vector<std::string> list_unverified_revocations() const;
-  /// Marks the revocations of `names`, whose certificates were just imported from the pool, as
-  /// verified. Returns the names that have a valid certificate which their revocation missed.
-  [[nodiscard]] Result<std::vector<std::string>> verify_revocations(
-      const std::set<std::string>& names);
+  /// Removes `names` from the `UnverifiedRevocations`, to which each revocation adds its name.
+  [[nodiscard]] Result<void> mark_revocations_verified(const std::set<std::string>& names);
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
   /// writes the map to the fleet directory and to each server's state directory within it.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);

@@ -8,7 +8,7 @@
 
 #include "crypto/certificate.h"
 
-// The files that only a fleet directory has. Use `FleetDirectory` instead of these functions.
+// The files that only a fleet directory has. Change them only through `FleetDirectory`.
 
 namespace roamlink {
 
