@@ -11,3 +11,6 @@
   `SyncEndsWhenSubmissionsAndCancellationsAreDurable` covers the new call.
 - **Cost:** A batch of 8 or more waits for other programs' unsynced data on the file system. Sources
   are inspected on one thread.
+
+**The CLI.** `send` waits for `sync_transfers` before it says that files are queued, and says so if they could not be
+stored. The timeout after a signal no longer covers closing the Endpoint. `test_queue_is_stored_when_send_says_so` shows it.

@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "roamlink/call_types.h"
@@ -31,10 +32,15 @@ constexpr int kWaitStepCount = kDeviceTimeout / kWaitStep;
 /// Runs `work` on a new thread, and returns its result unless `kDeviceTimeout` passes first. ALSA
 /// blocks for 30 s to open or close a device of a sound server that hangs.
 template <typename Work>
-auto run_with_timeout(Work work) -> std::optional<decltype(work())> {
-  std::packaged_task<decltype(work())()> task(std::move(work));
+auto run_with_timeout(const Work& work) -> std::optional<decltype(work())> {
+  std::packaged_task<decltype(work())()> task(work);
   auto result = task.get_future();
-  std::thread thread(std::move(task));
+  std::thread thread;
+  try {
+    thread = std::thread(std::move(task));
+  } catch (const std::system_error&) {
+    return work();  // The process is at its limit of threads.
+  }
   for (int step = 0; step < kWaitStepCount; ++step) {
     if (result.wait_for(kWaitStep) == std::future_status::ready) {
       thread.join();

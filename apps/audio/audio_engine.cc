@@ -4,6 +4,7 @@
 #include <array>
 #include <cassert>
 #include <condition_variable>
+#include <system_error>
 #include <vector>
 
 namespace roamlink {
@@ -31,7 +32,7 @@ std::jthread AudioEngine::start_channel(AudioChannel<Stream>& channel,
   if (!channel.stream && !channel.reopen) {
     return {};
   }
-  return std::jthread([this, &channel, run](const std::stop_token& stop_token) {
+  const auto run_channel = [this, &channel, run](const std::stop_token& stop_token) {
     while (true) {
       if (channel.stream) {
         const Result<void> result = (this->*run)(stop_token);
@@ -46,7 +47,14 @@ std::jthread AudioEngine::start_channel(AudioChannel<Stream>& channel,
       }
       channel.stream = channel.reopen().value_or(nullptr);
     }
-  });
+  };
+  try {
+    return std::jthread(run_channel);
+  } catch (const std::system_error& error) {
+    callbacks_.handle_error(
+        {ErrorCode::kLimitExceeded, "cannot start an audio thread: " + error.code().message()});
+    return {};
+  }
 }
 
 void AudioEngine::start_capture() {

@@ -45,6 +45,7 @@ Result<void> ClientHandler::execute_other_request(const std::string& command, co
       {"call", &ClientHandler::start_call},
       {"hang_up", &ClientHandler::hang_up},
       {"send_file", &ClientHandler::send_file},
+      {"sync_transfers", &ClientHandler::sync_transfers},
       {"confirm_transfer", &ClientHandler::confirm_transfer},
       {"confirm_sent_files", &ClientHandler::confirm_sent_files},
       {"cancel_transfer", &ClientHandler::cancel_transfer}};
@@ -92,14 +93,23 @@ Result<void> ClientHandler::send_file(const Json& request) {
                       fmt::format("peer '{}' is this device; name another device of the fleet",
                                   context_.endpoint.get_name()));
   }
-  const bool has_more = request.value("has_more", false);
-  return context_.endpoint
-      .send_file(request.at("peer").get<std::string>(), request.at("path").get<std::string>(),
-                 {.name = request.at("name")})
-      .map([&](const Transfer& transfer) {
-        sends_.add_transfer(*this, transfer.get_id(), has_more);
-        send_reply(to_string(transfer.get_id()));
-      });
+  return sends_
+      .send_file(*this,
+                 {request.at("peer").get<std::string>(), request.at("path").get<std::string>(),
+                  request.at("name").get<std::string>()})
+      .map([this](TransferId id) { send_reply(to_string(id)); });
+}
+
+Result<void> ClientHandler::sync_transfers(const Json& /*request*/) {
+  context_.run_in_background([&endpoint = context_.endpoint] { return endpoint.sync_transfers(); },
+                             [this, weak_self = weak_from_this()](const Result<void>& result) {
+                               if (const auto self = weak_self.lock()) {
+                                 context_.forward_events();
+                                 result ? send_reply(nullptr)
+                                        : send_event(make_error_event(result.error()));
+                               }
+                             });
+  return {};
 }
 
 Result<void> ClientHandler::confirm_transfer(const Json& request) {
@@ -107,16 +117,17 @@ Result<void> ClientHandler::confirm_transfer(const Json& request) {
   return {};
 }
 
-Result<void> ClientHandler::confirm_sent_files(const Json& /*request*/) {
+Result<void> ClientHandler::confirm_sent_files(const Json& request) {
   sends_.confirm_transfers(*this);
-  send_reply(nullptr);
-  return {};
+  return sync_transfers(request);
 }
 
 Result<void> ClientHandler::cancel_transfer(const Json& request) {
-  const std::string id = request.at("id");
-  return find_transfer(context_.endpoint, request).and_then(&Transfer::cancel).map([&] {
-    send_reply({{"event", "transfer_cancelled"}, {"id", id}, {"message", "Cancelled " + id}});
+  return find_transfer(context_.endpoint, request).and_then([this](const Transfer& transfer) {
+    return transfer.cancel().map([&] {
+      cancelled_ids_.insert(transfer.get_id());
+      send_reply(nullptr);
+    });
   });
 }
 

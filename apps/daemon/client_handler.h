@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "daemon/call_manager.h"
 #include "daemon/send_tracker.h"
@@ -20,7 +21,7 @@ class ClientHandler final : public InspectionHandler {
   ClientHandler& operator=(const ClientHandler&) = delete;
 
   [[nodiscard]] bool follows_transfer(TransferId id) const {
-    return sends_.follows_transfer(*this, id);
+    return sends_.follows_transfer(*this, id) || cancelled_ids_.contains(id);
   }
 
  private:
@@ -28,6 +29,7 @@ class ClientHandler final : public InspectionHandler {
   Result<void> start_call(const Json& request);
   Result<void> hang_up(const Json& request);
   Result<void> send_file(const Json& request);
+  Result<void> sync_transfers(const Json& request);
   Result<void> confirm_transfer(const Json& request);
   Result<void> confirm_sent_files(const Json& request);
   Result<void> cancel_transfer(const Json& request);
@@ -36,6 +38,7 @@ class ClientHandler final : public InspectionHandler {
   CallManager& calls_;
   SendTracker& sends_;
   std::weak_ptr<Conversation> conversation_;
+  std::set<TransferId> cancelled_ids_;
 };
 
 }  // namespace roamlink

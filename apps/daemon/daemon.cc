@@ -175,7 +175,7 @@ bool Daemon::has_active_client() const {
                              [](const auto& entry) { return !entry.second->is_watching(); });
 }
 
-void Daemon::handle_events() {
+bool Daemon::handle_events() {
   const Overloaded handle_event{
       [this](const RegisteredEvent& event) {
         emit_device_event({{"event", "registered"},
@@ -187,11 +187,12 @@ void Daemon::handle_events() {
   for (int index = 0; index < kMaxEventsPerWakeup; ++index) {
     const std::optional<Event> event = endpoint_.poll_event();
     if (!event) {
-      return;
+      return false;
     }
     calls_.handle_event(*event);
     std::visit(handle_event, *event);
   }
+  return true;
 }
 
 void Daemon::handle_transfer_event(const TransferEvent& event) {

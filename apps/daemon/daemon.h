@@ -45,7 +45,8 @@ class Daemon {
   void accept_clients();
   void stop_listening();
   [[nodiscard]] bool has_active_client() const;
-  void handle_events();
+  /// Returns true if further events may be queued.
+  bool handle_events();
   void handle_transfer_event(const TransferEvent& event);
   void emit_device_event(const Json& event);
 
@@ -55,9 +56,16 @@ class Daemon {
   std::unique_ptr<TraceWriter> trace_writer_;
   EventLoop loop_;
   EventLoop worker_;
-  BackgroundTasks tasks_;
-  DaemonContext context_{endpoint_, loop_, worker_, tasks_,
-                         trace_writer_ ? &trace_writer_->get_recorder() : nullptr};
+  BackgroundTasks tasks_{worker_};
+  DaemonContext context_{endpoint_,
+                         loop_,
+                         worker_,
+                         tasks_,
+                         trace_writer_ ? &trace_writer_->get_recorder() : nullptr,
+                         [this] {
+                           while (handle_events()) {
+                           }
+                         }};
   TransferDescriber transfer_describer_{endpoint_};
   std::weak_ptr<ClientHandler> owner_;
   CallManager calls_;

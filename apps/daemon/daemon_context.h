@@ -16,10 +16,11 @@ using EventSink = std::function<void(const Json& event)>;
 /// What the parts of a Daemon share.
 struct DaemonContext {
   Endpoint& endpoint;
-  EventLoop& loop;         ///< Carries frames, so nothing that runs on it may block.
-  EventLoop& worker;       ///< For computations that take long.
-  BackgroundTasks& tasks;  ///< For work that blocks.
-  TraceRecorder* trace;    ///< Null without `--trace`.
+  EventLoop& loop;          ///< Carries frames, so nothing that runs on it may block.
+  EventLoop& worker;        ///< For computations that take long.
+  BackgroundTasks& tasks;   ///< For work that blocks.
+  TraceRecorder* trace;     ///< Null without `--trace`.
+  Callback forward_events;  ///< Passes all of the Endpoint's queued events to the clients.
 
   /// Runs `work` on a thread of its own, then passes its result to `complete` on the main loop.
   template <typename Work, typename Complete>

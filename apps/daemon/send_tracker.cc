@@ -5,34 +5,39 @@
 #include <vector>
 
 namespace roamlink {
-namespace {
 
-bool has_common_id(const std::set<TransferId>& first, const std::set<TransferId>& second) {
-  return std::ranges::any_of(first, [&](TransferId id) { return second.contains(id); });
-}
-
-}  // namespace
-
-void SendTracker::add_transfer(const ClientHandler& client, TransferId id, bool has_more) {
-  Send& send = sends_[&client];
-  send.ids.insert(id);
-  send.is_submitting = has_more;
-  if (!has_more) process_confirmations();
+Result<TransferId> SendTracker::send_file(const ClientHandler& client, const FileKey& file) {
+  Send& send = sends_.try_emplace(&client, Send{.start_index = success_count_}).first->second;
+  for (auto& [other_client, other] : sends_) {
+    const auto sent = other.inherited_files.find(file);
+    if (sent != other.inherited_files.end() && sent->second.success_index <= send.start_index) {
+      confirm_files(std::exchange(other.inherited_files, {}));
+    }
+  }
+  const auto& [peer, path, name] = file;
+  return endpoint_.send_file(peer, path, {.name = name}).map([&](const Transfer& transfer) {
+    send.ids.insert(transfer.get_id());
+    send.files[file] = {transfer.get_id()};
+    return transfer.get_id();
+  });
 }
 
 void SendTracker::confirm_transfers(const ClientHandler& client) {
   auto node = sends_.extract(&client);
   if (!node) return;
-  node.mapped().ids.merge(node.mapped().inherited_ids);
-  confirmations_.push_back(std::move(node.mapped().ids));
-  process_confirmations();
-}
-
-void SendTracker::remove_client(const ClientHandler& client) {
-  const auto node = sends_.extract(&client);
-  if (!node) return;
-  confirmations_.remove_if([&](const auto& ids) { return has_common_id(ids, node.mapped().ids); });
-  process_confirmations();
+  SentFiles& files = node.mapped().files;
+  ++success_count_;
+  for (auto& [key, file] : files) file.success_index = success_count_;
+  files.merge(node.mapped().inherited_files);
+  const auto overlapping = std::ranges::find_if(sends_, [&](const auto& entry) {
+    return std::ranges::any_of(
+        files, [&](const auto& file) { return entry.second.ids.contains(file.second.id); });
+  });
+  if (overlapping != sends_.end()) {
+    overlapping->second.inherited_files.merge(files);
+  } else {
+    confirm_files(files);
+  }
 }
 
 bool SendTracker::follows_transfer(const ClientHandler& client, TransferId id) const {
@@ -40,19 +45,11 @@ bool SendTracker::follows_transfer(const ClientHandler& client, TransferId id) c
   return entry != sends_.end() && entry->second.ids.contains(id);
 }
 
-void SendTracker::process_confirmations() {
-  if (std::ranges::any_of(sends_, [](const auto& entry) { return entry.second.is_submitting; })) {
-    return;
-  }
-  for (std::set<TransferId>& ids : std::exchange(confirmations_, {})) {
-    const auto overlapping = std::ranges::find_if(
-        sends_, [&](const auto& entry) { return has_common_id(ids, entry.second.ids); });
-    if (overlapping != sends_.end()) {
-      overlapping->second.inherited_ids.merge(ids);
-    } else {
-      endpoint_.confirm_transfers(std::vector(ids.begin(), ids.end()));
-    }
-  }
+void SendTracker::confirm_files(const SentFiles& files) {
+  std::vector<TransferId> ids;
+  ids.reserve(files.size());
+  for (const auto& [key, file] : files) ids.push_back(file.id);
+  endpoint_.confirm_transfers(ids);
 }
 
 }  // namespace roamlink

@@ -52,6 +52,8 @@ Json describe(const TransferFailedEvent& event) {
   return make_event("transfer_failed", event.transfer,
                     {{"direction", to_string(event.direction)},
                      {"reason", to_string(event.reason)},
+                     {"peer", event.peer},
+                     {"name", event.name},
                      {"message", event.message}});
 }
 

@@ -1,3 +1,10 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
 #include "command.h"
 #include "device_session.h"
 
@@ -25,6 +32,44 @@ std::vector<std::string> list_unfinished_ids(const Json& status, const std::stri
   return ids;
 }
 
+/// With --peer, a transfer that is delivered after it was listed is only a warning.
+void record_failure(const CancelOptions& options, const std::string& message,
+                    std::vector<std::string>& failures) {
+  if (options.peer.empty()) {
+    failures.push_back(message);
+  } else {
+    spdlog::warn("{}", message);
+  }
+}
+
+/// Reports each of `ids` once its cancellation is durable and the peer has had time to learn of it.
+Result<void> wait_for_cancellations(DeviceSession& session, const CancelOptions& options,
+                                    std::set<std::string> ids, std::vector<std::string> failures) {
+  while (!ids.empty()) {
+    const Result<Json> event = session.receive_event(kReplyTimeout);
+    if (!event) {
+      return tl::unexpected(event.error());
+    }
+    const std::string name = get_event_name(*event);
+    const std::string id = event->value("id", "");
+    if (name == "timeout" || name == "interrupted") {
+      failures.push_back(
+          fmt::format("{} cancellations are unconfirmed; check 'roamlink status'", ids.size()));
+      break;
+    }
+    if (name == "transfer_failed" && ids.erase(id) > 0) {
+      print_event(options.device.is_json,
+                  {{"event", "transfer_cancelled"}, {"id", id}, {"message", "Cancelled " + id}});
+    } else if ((name == "transfer_completed" || name.ends_with("_received")) && ids.erase(id) > 0) {
+      record_failure(options, fmt::format("transfer {} is already complete", id), failures);
+    }
+  }
+  if (!failures.empty()) {
+    return make_error(ErrorCode::kUnavailable, absl::StrJoin(failures, "; "));
+  }
+  return {};
+}
+
 Result<void> cancel_transfers(DeviceSession& session, const CancelOptions& options) {
   Result<std::vector<std::string>> ids = options.transfer_ids;
   if (!options.peer.empty()) {
@@ -35,19 +80,30 @@ Result<void> cancel_transfers(DeviceSession& session, const CancelOptions& optio
   if (!ids) {
     return tl::unexpected(ids.error());
   }
-  for (const std::string& id : *ids) {
-    const Result<Json> event =
-        session.execute_request({{"command", "cancel_transfer"}, {"id", id}});
-    if (event) {
-      print_event(options.device.is_json, *event);
+  std::set<std::string> pending_ids;
+  std::vector<std::string> failures;
+  for (std::string& id : *ids) {
+    absl::AsciiStrToLower(&id);
+    if (pending_ids.contains(id)) {
       continue;
     }
-    // A listed transfer may have ended since.
-    if (options.peer.empty() || event.error().code != ErrorCode::kNotFound) {
-      return tl::unexpected(event.error());
+    const Result<Json> reply = session.execute_request({{"command", "cancel_transfer"}, {"id", id}},
+                                                       OnSignal::kQueueEvent);
+    if (reply) {
+      pending_ids.insert(id);
+      continue;
+    }
+    // Only an error about this transfer is followed by the reply to a ping.
+    const bool has_ended =
+        reply.error().code == ErrorCode::kNotFound || reply.error().code == ErrorCode::kClosed;
+    if (!has_ended || !session.execute_request({{"command", "ping"}}, OnSignal::kQueueEvent)) {
+      return tl::unexpected(reply.error());
+    }
+    if (options.peer.empty() || reply.error().code == ErrorCode::kClosed) {
+      record_failure(options, reply.error().message, failures);
     }
   }
-  return {};
+  return wait_for_cancellations(session, options, std::move(pending_ids), std::move(failures));
 }
 
 }  // namespace

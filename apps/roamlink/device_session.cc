@@ -135,11 +135,12 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
                                     "it first, or use another --state-dir",
                                     directory.string()));
     }
-    if (socket || socket.error().code != ErrorCode::kUnavailable) {
-      if (socket && options.has_endpoint_options) {
+    if (socket) {
+      if (options.has_endpoint_options) {
         spdlog::warn("ignoring the Endpoint options, because an Endpoint is already running");
       }
-      return socket.map([this](FileDescriptor& descriptor) { socket_ = std::move(descriptor); });
+      socket_ = std::move(*socket);
+      return {};
     }
     Result<FileDescriptor> lock = lock_state_directory(directory);
     if (lock) {
@@ -147,6 +148,10 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
         daemon_ = std::move(daemon);
         socket_ = daemon_->take_owner_socket();
       });
+    }
+    // With the lock free, a socket that refuses this user would have been a stale one.
+    if (socket.error().code != ErrorCode::kUnavailable) {
+      return tl::unexpected(socket.error());
     }
     if (lock.error().code != ErrorCode::kUnavailable || steady_clock::now() > deadline) {
       return tl::unexpected(lock.error());
@@ -179,7 +184,7 @@ Result<Json> DeviceSession::receive_event(std::optional<Duration> timeout) {
   return event;
 }
 
-Result<Json> DeviceSession::execute_request(Json request) {
+Result<Json> DeviceSession::execute_request(Json request, OnSignal on_signal) {
   send_request(std::move(request));
   while (true) {
     Result<Json> event = read_event(kReplyTimeout);
@@ -190,7 +195,7 @@ Result<Json> DeviceSession::execute_request(Json request) {
     if (name == "reply") {
       return Result<Json>(tl::in_place, std::move(event->at("value")));
     }
-    if (name == "interrupted") {
+    if (name == "interrupted" && on_signal == OnSignal::kFail) {
       return make_interruption_error();
     }
     if (name == "timeout") {

@@ -23,6 +23,9 @@ inline constexpr std::chrono::seconds kReplyTimeout{30};
 /// Prints `event` as JSON or its "message" as text. Without `is_json`, a warning goes to stderr.
 void print_event(bool is_json, const Json& event);
 
+/// What a termination signal does to a request that waits for its reply.
+enum class OnSignal : std::uint8_t { kFail, kQueueEvent };
+
 /// A command's connection to the device's Endpoint, which runs in another process or in this one.
 /// At most one may exist, and it must be opened before any thread starts.
 class DeviceSession {
@@ -37,8 +40,10 @@ class DeviceSession {
   /// Returns the Endpoint's next event, {"event":"timeout"} after `timeout`, or
   /// {"event":"interrupted"}, once, for a termination signal. An "error" event becomes an error.
   [[nodiscard]] Result<Json> receive_event(std::optional<Duration> timeout = std::nullopt);
+  /// Returns true if `receive_event` has an event that arrived before the last reply.
+  [[nodiscard]] bool has_queued_event() const { return !queued_events_.empty(); }
   /// Sends `request` and returns the value of its "reply" event. Other events stay queued.
-  [[nodiscard]] Result<Json> execute_request(Json request);
+  [[nodiscard]] Result<Json> execute_request(Json request, OnSignal on_signal = OnSignal::kFail);
 
   /// Opens a session for one request.
   [[nodiscard]] static Result<Json> execute_single_request(const DeviceOptions& options,

@@ -15,6 +15,9 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr double kMaxTimeoutSeconds = 365.0 * 24 * 3600;
+/// After a failure that affects all transfers, those that do not follow within this time stay
+/// queued.
+constexpr Duration kPeerFailureTimeout = std::chrono::seconds(5);
 
 struct SendCommandOptions {
   DeviceOptions device;
@@ -36,40 +39,20 @@ class SendOperation {
   SendOperation(DeviceSession& session, const SendCommandOptions& options)
       : session_(session), options_(options) {}
 
-  Result<void> submit_files(const std::vector<SourceFile>& sources) {
-    for (const SourceFile& source : sources) {
-      const Result<Json> id = session_.execute_request({{"command", "send_file"},
-                                                        {"peer", options_.peer},
-                                                        {"path", source.path},
-                                                        {"name", source.name},
-                                                        {"has_more", &source != &sources.back()}});
-      if (!id) {
-        return tl::unexpected(id.error());
-      }
-      if (transfers_.try_emplace(*id, TrackedTransfer{.name = source.name}).second) {
-        progress_.size_bytes += source.size_bytes;
-        ++progress_.file_count;
-      }
-    }
-    last_progress_time_ = steady_clock::now();
-    return {};
-  }
-
-  Result<void> wait_for_completion() {
-    const bool shows_bar = !options_.device.is_json && isatty(STDOUT_FILENO) != 0;
-    while (progress_.completed_file_count + failures_.size() < progress_.file_count) {
-      Result<void> result =
-          session_.receive_event(ProgressBar::kRefreshInterval).and_then([this](Json event) {
-            return handle_event(event);
-          });
-      if (!result) {
-        return result;
-      }
-      if (shows_bar) {
-        bar_.update_progress(progress_, steady_clock::now());
-      }
-    }
+  Result<void> send_files(const std::vector<SourceFile>& sources) {
+    Result<void> result = submit_files(sources).and_then([this] { return follow_transfers(); });
     bar_.clear_line();
+    if (!result) {
+      print_failures();
+      return result;
+    }
+    if (get_unfinished_count() > 0) {
+      const Result<void> stored = store_queue();
+      if (get_unfinished_count() > 0) {
+        print_failures();
+        return make_stop_error(stored);
+      }
+    }
     return failures_.empty() ? confirm_transfers() : report_failures();
   }
 
@@ -81,34 +64,112 @@ class SendOperation {
     bool is_finished = false;
   };
 
-  [[nodiscard]] tl::unexpected<Error> make_stop_error(std::string_view cause) const {
-    return make_error(ErrorCode::kClosed,
-                      fmt::format("{}; {}", cause,
-                                  session_.owns_endpoint()
-                                      ? "the unsent files stay queued: run 'roamlink up', or the "
-                                        "same command again to resume"
-                                      : "the running Endpoint continues the transfer: run the same "
-                                        "command again to follow it, or use 'roamlink cancel'"));
+  [[nodiscard]] std::size_t get_unfinished_count() const {
+    return progress_.file_count - progress_.completed_file_count - failure_count_;
   }
 
-  Result<void> handle_event(Json& event) {
+  Result<void> submit_files(const std::vector<SourceFile>& sources) {
+    for (const SourceFile& source : sources) {
+      const Result<Json> id = session_.execute_request({{"command", "send_file"},
+                                                        {"peer", options_.peer},
+                                                        {"path", source.path},
+                                                        {"name", source.name}});
+      if (!id) {
+        return make_submission_error(id.error(), sources.size());
+      }
+      if (transfers_.try_emplace(*id, TrackedTransfer{.name = source.name}).second) {
+        progress_.size_bytes += source.size_bytes;
+        ++progress_.file_count;
+      }
+    }
+    last_progress_time_ = steady_clock::now();
+    return {};
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_submission_error(Error error,
+                                                            std::size_t source_count) const {
+    if (progress_.file_count > 0) {
+      error.message += fmt::format(
+          "; only the first {} of {} files were submitted: run the same "
+          "command again to send all, or use 'roamlink cancel'",
+          progress_.file_count, source_count);
+    }
+    return tl::unexpected(std::move(error));
+  }
+
+  /// Returns when every transfer has finished, or with `stop_cause_` set.
+  Result<void> follow_transfers() {
+    const bool shows_bar = !options_.device.is_json && isatty(STDOUT_FILENO) != 0;
+    while (get_unfinished_count() > 0 && stop_cause_.empty()) {
+      const Duration timeout =
+          std::min(convert_seconds(options_.timeout_seconds),
+                   peer_failure_.empty() ? Duration::max() : kPeerFailureTimeout);
+      const bool is_overdue = steady_clock::now() - last_progress_time_ > timeout;
+      // Events that wait, as after Ctrl-Z, may show progress.
+      Result<Json> event =
+          session_.receive_event(is_overdue ? Duration::zero() : ProgressBar::kRefreshInterval);
+      if (!event) {
+        return tl::unexpected(event.error());
+      }
+      if (is_overdue && get_event_name(*event) == "timeout") {
+        stop_cause_ = fmt::format("no progress with {} for {} s", options_.peer,
+                                  std::chrono::duration<double>(timeout).count());
+      }
+      handle_event(*event);
+      if (shows_bar) {
+        bar_.update_progress(progress_, steady_clock::now());
+      }
+    }
+    return {};
+  }
+
+  /// Waits until the unfinished transfers are durable, and learns which of them have ended.
+  Result<void> store_queue() {
+    const Result<Json> reply =
+        session_.execute_request({{"command", "sync_transfers"}}, OnSignal::kQueueEvent);
+    while (session_.has_queued_event()) {
+      Json event = session_.receive_event().value();
+      handle_event(event);
+    }
+    return reply.map([](const Json& /*value*/) {});
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_stop_error(const Result<void>& stored) const {
+    std::string text = stop_cause_;
+    if (failure_count_ > 0) {
+      text += fmt::format("; {} of {} files have failed and are not queued", failure_count_,
+                          progress_.file_count);
+    }
+    if (!stored) {
+      text += fmt::format(
+          "; the unsent files may not outlast the Endpoint's process ({}): run the "
+          "same command again to send them",
+          stored.error().message);
+    } else if (session_.owns_endpoint()) {
+      text +=
+          "; the unsent files stay queued: run 'roamlink up', or the same command again to resume";
+    } else {
+      text +=
+          "; the running Endpoint continues the transfer: run the same command again to follow "
+          "it, or use 'roamlink cancel'";
+    }
+    return make_error(ErrorCode::kClosed, text);
+  }
+
+  void handle_event(Json& event) {
     const std::string name = get_event_name(event);
     if (name == "interrupted") {
-      return make_stop_error("interrupted by a signal");
-    }
-    if (steady_clock::now() - last_progress_time_ > convert_seconds(options_.timeout_seconds)) {
-      return make_stop_error(
-          fmt::format("no progress with {} for {} s", options_.peer, options_.timeout_seconds));
+      stop_cause_ = "interrupted by a signal";
     }
     const auto entry = transfers_.find(event.value("id", ""));
     if (entry == transfers_.end() || entry->second.is_finished) {
-      return {};
+      return;
     }
     TrackedTransfer& transfer = entry->second;
     transfer.has_started |= name == "transfer_started";
     // Such an event precedes this submission, after which the source is checked again.
     if (name == "transfer_completed" && !transfer.has_started) {
-      return {};
+      return;
     }
     event["name"] = transfer.name;
     if (name == "transfer_interrupted") {
@@ -123,13 +184,17 @@ class SendOperation {
     }
     if (name == "transfer_failed") {
       transfer.is_finished = true;
-      failures_.push_back(event.at("message"));
-      if (affects_all_transfers(event.at("reason").get<std::string>())) {
-        return make_error(ErrorCode::kUnavailable, failures_.back());
-      }
+      record_failure(event.at("reason"), event.at("message"));
     }
     record_progress(transfer, name, event);
-    return {};
+  }
+
+  /// Keeps one message for all transfers that fail because of the peer.
+  void record_failure(const std::string& reason, const std::string& message) {
+    ++failure_count_;
+    if (!affects_all_transfers(reason) || std::exchange(peer_failure_, reason) != reason) {
+      failures_.push_back(message);
+    }
   }
 
   void record_progress(TrackedTransfer& transfer, const std::string& name, const Json& event) {
@@ -173,27 +238,43 @@ class SendOperation {
 
   /// Until this point, running the command again skips the files that were delivered.
   Result<void> confirm_transfers() {
-    // The files are delivered, so a signal or a stopped Endpoint is no failure any more.
-    std::ignore = session_.execute_request({{"command", "confirm_sent_files"}});
-    return {};
+    if (get_output_status().has_write_error()) {
+      return {};  // The exit status is 1, so the repeated command must not send new copies.
+    }
+    const Result<Json> reply =
+        session_.execute_request({{"command", "confirm_sent_files"}}, OnSignal::kQueueEvent);
+    // kIo concerns a transfer that could not be stored, which a delivered one no longer needs.
+    if (reply || reply.error().code == ErrorCode::kIo) {
+      return {};
+    }
+    return make_error(ErrorCode::kClosed,
+                      fmt::format("all files were delivered, but that may not be recorded: {}",
+                                  reply.error().message));
   }
 
-  Result<void> report_failures() {
-    if (progress_.file_count == 1) {
-      return make_error(ErrorCode::kIo, failures_.front());
-    }
+  void print_failures() const {
     for (const std::string& failure : failures_) {
       print_error("roamlink", failure);
     }
+  }
+
+  [[nodiscard]] Result<void> report_failures() const {
+    if (failures_.size() == 1 && failure_count_ == progress_.file_count) {
+      return make_error(ErrorCode::kIo, failures_.front());
+    }
+    print_failures();
     return make_error(ErrorCode::kIo,
                       fmt::format("{} of {} files were not sent; the same command sends only those",
-                                  failures_.size(), progress_.file_count));
+                                  failure_count_, progress_.file_count));
   }
 
   DeviceSession& session_;
   const SendCommandOptions& options_;
   std::map<std::string, TrackedTransfer> transfers_;
   std::vector<std::string> failures_;
+  std::size_t failure_count_ = 0;
+  std::string peer_failure_;  ///< The last reason for which `affects_all_transfers` is true.
+  std::string stop_cause_;
   SendProgress progress_;
   ProgressBar bar_;
   TimePoint last_progress_time_ = steady_clock::now();
@@ -207,9 +288,7 @@ Result<void> run_send(SendCommandOptions options) {
   }
   options.device.daemon.role = DaemonRole::kShared;
   return DeviceSession::open(options.device).and_then([&](const auto& session) {
-    SendOperation operation(*session, options);
-    return operation.submit_files(*sources).and_then(
-        [&] { return operation.wait_for_completion(); });
+    return SendOperation(*session, options).send_files(*sources);
   });
 }
 

@@ -24,7 +24,7 @@ Result<void> print_device_events(DeviceSession& session, bool is_json) {
     const std::string name = get_event_name(*event);
     if (name == "interrupted") {
       confirmer.confirm_printed_receipts();
-      // The reply shows that the confirmations have run.
+      // The reply shows that the confirmations have run; closing the Endpoint stores them.
       return session.execute_request({{"command", "ping"}}).map([](const Json& /*reply*/) {});
     }
     if (name == "file_received" || name == "directory_received") {

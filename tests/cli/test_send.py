@@ -7,6 +7,7 @@ import pty
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -300,3 +301,92 @@ def test_json_escapes_delete_and_c1_controls(alice, bob, tmp_path):
     bob.start_receiver()
     send = alice.run_command("send", "bob", write_random_file(tmp_path / "a\x7f\x9b", 10))
     assert '"a\\u007f\\u009b"' in send.read_stdout()
+
+
+@pytest.fixture
+def tiles(tmp_path):
+    """Too many files to submit, store or fail in one step."""
+    for index in range(3000):
+        write_random_file(tmp_path / "tiles" / f"{index}.png", 10)
+    return tmp_path / "tiles"
+
+
+def test_queue_is_stored_when_send_says_so(alice, bob, tiles):
+    bob.start_receiver().terminate()
+    up = alice.start_up()
+    send = alice.run_command("send", "bob", tiles, "--timeout=0.001", expected_status=1)
+    up.kill()
+    assert "continues the transfer" in send.read_stderr()
+    assert len(alice.get_status()["transfers"]) == 3000
+
+
+def test_timeout_names_the_files_that_failed(alice, bob, tmp_path):
+    up = bob.start_receiver("--max-file-size=1kB")
+    paths = [write_random_file(tmp_path / f"{size}.bin", size) for size in (10, 2000)]
+    alice.run_command("send", "bob", *paths, expected_status=1)
+    up.terminate()
+    write_random_file(paths[0], 20)
+    send = alice.run_command("send", "bob", *paths, "--timeout=1", is_json=False, expected_status=1)
+    assert "10.bin" in send.read_stderr()
+    assert "1 of 2 files have failed" in send.read_stderr()
+
+
+@pytest.mark.parametrize("is_overlapping", [False, True])
+def test_repeated_send_makes_a_new_copy_beside_a_paused_one(alice, bob, tiles, is_overlapping):
+    up = bob.start_receiver()
+    alice.start_up()
+    path = write_random_file(tiles.with_name("report.txt"), 10)
+    up.pause()
+    other = alice.start_command("send", "bob", *[path] * is_overlapping, tiles)
+    wait_until(lambda: count_records(alice), "the other command's first file")
+    other.pause()
+    up.resume()
+    for _ in range(2):
+        alice.run_command("send", "bob", path)
+    assert len(list(bob.receive_directory.glob("report*.txt"))) == 2
+
+
+@pytest.mark.parametrize("peer", ["nobody", "bob"])
+def test_failure_of_the_peer_leaves_nothing_queued(alice, bob, tiles, peer):
+    bob.start_up()
+    alice.run_command("send", peer, tiles, expected_status=1)
+    assert alice.get_status()["transfers"] == []
+
+
+def test_paused_send_does_not_time_out_after_the_delivery(alice, bob, tmp_path):
+    bob.start_receiver().terminate()
+    status = bob.start_command("status", "--watch")
+    alice.start_up()
+    path = write_random_file(tmp_path / "map.bin", 10)
+    send = alice.start_command("send", "bob", path, "--timeout=5")
+    wait_until(lambda: count_records(alice), "the submission")
+    time.sleep(0.2)
+    send.pause()
+    status.terminate()
+    bob.start_receiver().wait_for_event("file_received", timeout_s=60)
+    time.sleep(5)
+    send.resume()
+    send.wait_for_success()
+
+
+def test_cancel_peer_ends_a_running_directory(alice, bob, tiles):
+    bob.start_receiver()
+    alice.start_up()
+    send = alice.start_command("send", "bob", tiles)
+    send.wait_for_event("transfer_completed", timeout_s=60)
+    cancelled_ids = {event["id"] for event in alice.run_command("cancel", "--peer=bob").events}
+    send.wait_for_exit()
+    failures = send.get_events("transfer_failed")
+    assert cancelled_ids == {event["id"] for event in failures if event["reason"] == "cancelled"}
+    assert {transfer["state"] for transfer in alice.get_status()["transfers"]} <= {"completed"}
+
+
+def test_cancel_without_up_tells_the_receiver_and_continues_after_an_error(alice, bob, large_file):
+    up = bob.start_receiver()
+    send = start_stalled_transfer(alice, up, large_file)
+    send.terminate()
+    up.resume()
+    cancel = alice.run_command("cancel", "0" * 16, send.events[0]["id"], expected_status=1)
+    assert [event["id"] for event in cancel.events] == [send.events[0]["id"]]
+    failure = up.wait_for_event("transfer_failed")
+    assert (failure["reason"], failure["name"]) == ("cancelled_by_peer", large_file.name)
