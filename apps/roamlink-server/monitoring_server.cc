@@ -1,16 +1,12 @@
 #include "monitoring_server.h"
 
-#include <httplib.h>
-
+#include "bounded_http_server.h"
 #include "platform/io/file_descriptor.h"
 #include "platform/io/native_address.h"
 
 namespace roamlink {
 namespace {
 
-// A scraper and a health checker, with room for clients that stall until the timeout.
-constexpr std::size_t kThreadCount = 4;
-constexpr std::chrono::seconds kIoTimeout(1);
 constexpr int kServiceUnavailable = 503;
 
 void answer_health_check(const ServerSnapshot& snapshot, httplib::Response& response) {
@@ -23,13 +19,7 @@ void answer_health_check(const ServerSnapshot& snapshot, httplib::Response& resp
 
 Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(
     const SocketAddress& address, const std::function<ServerSnapshot()>& take_snapshot) {
-  auto server = std::make_unique<httplib::Server>();
-  server->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server->set_read_timeout(kIoTimeout)
-      .set_write_timeout(kIoTimeout)
-      .set_keep_alive_timeout(kIoTimeout.count())
-      .set_keep_alive_max_count(1)
-      .set_payload_max_length(0);
+  auto server = std::make_unique<BoundedHttpServer>();
   // The library's default, SO_REUSEPORT, would let two servers share the port unnoticed.
   server->set_socket_options(
       [](int descriptor) { set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1); });

@@ -10,6 +10,7 @@
 #include "common/output.h"
 #include "common/termination_signal.h"
 #include "monitoring_server.h"
+#include "platform/fleet/file_io.h"
 #include "platform/fleet/state_directory.h"
 #include "platform/registry_service/registry_service.h"
 #include "platform/relay_service/relay_service.h"
@@ -31,6 +32,18 @@ tl::unexpected<Error> make_start_error(const Error& cause, const ServerInfo& ser
           : "";
   return make_error(ErrorCode::kUnavailable, fmt::format("cannot start server {}: {}{}",
                                                          server.name, cause.message, remedy));
+}
+
+/// Returns the map in `path`, unless that of `identity` succeeds it or it cannot be read.
+std::shared_ptr<const PoolMap> load_newest_pool_map(const std::filesystem::path& path,
+                                                    const ServerIdentity& identity) {
+  const auto stored = read_file(path, kMaxPoolMapSize).and_then([&](const Bytes& encoded) {
+    return PoolMap::decode(encoded, identity.authority_key);
+  });
+  if (!stored && stored.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("event=pool_map_unreadable error={}", format_json(stored.error().message));
+  }
+  return !stored || identity.pool_map->is_successor_of(**stored) ? identity.pool_map : *stored;
 }
 
 void log_reachability_change(const ServerSnapshot& previous, const ServerSnapshot& current) {
@@ -73,13 +86,17 @@ void log_status_change(const RegistryStatus& previous, const RegistryStatus& cur
   }
 }
 
+void log_small_pool(const PoolMap& pool_map) {
+  if (pool_map.get_home_servers(DeviceId{}).size() < kHomeServerCount) {
+    spdlog::warn(R"(event=small_pool detail="a pool of fewer than 3 servers tolerates no crash")");
+  }
+}
+
 void announce_start(const ServerInfo& server, const PoolMap& pool_map, bool is_json) {
   const std::string address = server.get_address(ServerPort::kRegistry).to_string();
   spdlog::info("event=server_started name={} address={} epoch={} server_count={}", server.name,
                address, pool_map.get_epoch(), pool_map.get_servers().size());
-  if (pool_map.get_servers().size() < kHomeServerCount) {
-    spdlog::warn(R"(event=small_pool detail="a pool of fewer than 3 servers tolerates no crash")");
-  }
+  log_small_pool(pool_map);
   print_record(is_json, {{"event", "ready"}, {"name", server.name}, {"address", address}},
                fmt::format("Server {} is ready at {}", server.name, address));
 }
@@ -89,12 +106,16 @@ void log_status_until_termination(const std::function<ServerSnapshot()>& take_sn
                                   const TerminationSignal& termination) {
   // Every start is a recovery, also one that completes before the first poll.
   ServerSnapshot previous{};
+  previous.pool_map = identity.pool_map;
   previous.registry.epoch = identity.pool_map->get_epoch();
   previous.registry.unmerged_servers = {identity.server_id};
   while (!termination.wait_for(kStatusPollInterval)) {
     ServerSnapshot current = take_snapshot();
     log_status_change(previous.registry, current.registry);
     log_reachability_change(previous, current);
+    if (current.pool_map->get_servers().size() < previous.pool_map->get_servers().size()) {
+      log_small_pool(*current.pool_map);
+    }
     previous = std::move(current);
   }
 }
@@ -126,16 +147,23 @@ Result<void> run_server(const ServerOptions& options) {
   for (const SocketAddress& address : *bind_addresses) {
     relay_config.bind_addresses.push_back(address.with_port(server->get_port(ServerPort::kRelay)));
   }
-  const auto relay = RelayService::start(*identity, relay_config);
+  const auto pool_map_path =
+      std::filesystem::path(options.state_directory) / kNewestPoolMapFileName;
+  ServerIdentity relay_identity = *identity;
+  relay_identity.pool_map = load_newest_pool_map(pool_map_path, *identity);
+  const auto relay = RelayService::start(relay_identity, relay_config);
   if (!relay) return make_start_error(relay.error(), *server);
-  const auto registry = RegistryService::start(
-      {.identity = identity,
-       .data_directory = data_directory,
-       .bind_addresses = *bind_addresses,
-       .options = {.is_shedding_enabled = !options.skips_shedding},
-       .handle_pool_map = [&](const std::shared_ptr<const PoolMap>& pool_map) {
-         (*relay)->set_pool_map(pool_map);
-       }});
+  const auto registry =
+      RegistryService::start({.identity = identity,
+                              .data_directory = data_directory,
+                              .bind_addresses = *bind_addresses,
+                              .options = {.is_shedding_enabled = !options.skips_shedding},
+                              .handle_pool_map =
+                                  [&](const std::shared_ptr<const PoolMap>& pool_map) {
+                                    (*relay)->set_pool_map(pool_map);
+                                  },
+                              .pool_map_path = pool_map_path,
+                              .initial_pool_map = relay_identity.pool_map});
   if (!registry) return make_start_error(registry.error(), *server);
   const auto gateway =
       StreamGateway::start({.bind_addresses = *bind_addresses,
@@ -165,9 +193,9 @@ Result<void> run_server(const ServerOptions& options) {
     if (!options.metrics_address.empty()) return tl::unexpected(monitoring.error());
     spdlog::warn("event=metrics_unavailable error={}", format_json(monitoring.error().message));
   }
-  announce_start(*server, *identity->pool_map, options.is_json);
+  announce_start(*server, *relay_identity.pool_map, options.is_json);
 
-  log_status_until_termination(take_snapshot, *identity, termination);
+  log_status_until_termination(take_snapshot, relay_identity, termination);
   spdlog::info("event=server_stopping name={}", server->name);
   return {};
 }

@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/time_util.h"
 #include "common/output.h"
 
 namespace roamlink {
 namespace {
 
-/// A server downloads a map in one round trip per 1,100 bytes, and passes it on to the others.
+/// Counts from the last progress of a download, which takes one round trip per 1,100 bytes.
 constexpr Duration kDeliveryTimeout = 5s;
 
 }  // namespace
@@ -34,6 +36,15 @@ Result<void> PoolSnapshot::check_directory_is_current() const {
             map->get_servers()[index].name, status->epoch, map->get_epoch()));
   }
   return {};
+}
+
+bool PoolSnapshot::has_any_status() const {
+  return std::ranges::any_of(statuses, [](const auto& status) { return status.has_value(); });
+}
+
+bool PoolSnapshot::is_map_stored(std::size_t index) const {
+  const std::optional<RegistryStatus>& status = statuses[index];
+  return status && status->map_fingerprint == map->get_fingerprint() && status->is_map_durable;
 }
 
 Result<PoolSnapshot> distribute_map(const FleetAuthority& authority, Duration timeout) {
@@ -73,12 +84,11 @@ Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Du
 Result<MapDelivery> deliver_map(const std::string& fleet_directory) {
   const Result<PoolSnapshot> pool = distribute_map(fleet_directory, kDeliveryTimeout);
   return pool.and_then(&PoolSnapshot::check_directory_is_current).map([&] {
-    MapDelivery delivery{pool->map->get_epoch()};
+    MapDelivery delivery{.epoch = pool->map->get_epoch(), .has_any_status = pool->has_any_status()};
     for (std::size_t index = 0; index < pool->statuses.size(); ++index) {
       const ServerInfo& server = pool->map->get_servers()[index];
-      const std::optional<RegistryStatus>& status = pool->statuses[index];
       if (server.state == ServerState::kLost) continue;
-      const bool has_map = status && status->map_fingerprint == pool->map->get_fingerprint();
+      const bool has_map = pool->is_map_stored(index);
       (has_map ? delivery.confirmed_names : delivery.unconfirmed_names).push_back(server.name);
     }
     return delivery;
@@ -88,6 +98,12 @@ Result<MapDelivery> deliver_map(const std::string& fleet_directory) {
 Result<void> deliver_revocation(const std::string& fleet_directory, bool is_json) {
   const Result<MapDelivery> delivery = deliver_map(fleet_directory);
   if (!delivery) return tl::unexpected(delivery.error());
+  if (delivery->confirmed_names.empty() && delivery->has_any_status) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the revocation is signed, but no server has stored it, so a restart would "
+                      "undo it; repair what 'roamlink pool status' shows, and run 'roamlink pool "
+                      "publish'");
+  }
   if (delivery->confirmed_names.empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "the revocation is signed but not in effect, because no server answered; run "

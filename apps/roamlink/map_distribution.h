@@ -19,6 +19,9 @@ struct PoolSnapshot {
 
   /// Fails if a server has a map that `map` does not equal or succeed.
   [[nodiscard]] Result<void> check_directory_is_current() const;
+  [[nodiscard]] bool has_any_status() const;
+  /// Returns whether the server with `index` has `map` on its disk.
+  [[nodiscard]] bool is_map_stored(std::size_t index) const;
 };
 
 [[nodiscard]] Result<PoolSnapshot> distribute_map(const FleetAuthority& authority,
@@ -34,11 +37,12 @@ struct PoolSnapshot {
                                                         Duration timeout,
                                                         std::span<const std::string> names = {});
 
-/// The servers, other than lost ones, by whether they have the current map.
+/// The servers, other than lost ones, by whether they have stored the current map.
 struct MapDelivery {
   std::uint64_t epoch = 0;
   std::vector<std::string> confirmed_names;
   std::vector<std::string> unconfirmed_names;
+  bool has_any_status = false;
 };
 
 /// Distributes the map of `fleet_directory` until every server has it, or for a few seconds. Fails

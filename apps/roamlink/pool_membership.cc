@@ -19,7 +19,9 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kQueryTimeout = 500ms;
-constexpr Duration kDownloadTimeout = 2s;
+/// For a server that did not answer within `kQueryTimeout`, as over a satellite link.
+constexpr Duration kSlowQueryTimeout = 3s;
+constexpr Duration kDownloadTimeout = 3s;
 constexpr auto kPollInterval = 100ms;
 
 struct MembershipOptions {
@@ -28,6 +30,30 @@ struct MembershipOptions {
   bool skips_wait = false;
   unsigned timeout_s = 600;
 };
+
+/// Distributes the map, and repeats that with a higher `timeout` if no server answered.
+Result<PoolSnapshot> query_pool(const PoolOptions& options, Duration& timeout) {
+  Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, timeout);
+  if (!pool || pool->has_any_status() || timeout >= kSlowQueryTimeout) return pool;
+  timeout = kSlowQueryTimeout;
+  return distribute_map(options.fleet_directory, timeout);
+}
+
+/// Returns the names of the servers that keep the final map from being in effect. One that is
+/// silent or cannot write gets it from the others, provided that one of them has stored it.
+std::vector<std::string> list_servers_without_final_map(const PoolSnapshot& pool) {
+  std::vector<std::string> unconfirmed_names;
+  std::vector<std::string> downloading_names;
+  for (std::size_t index = 0; index < pool.statuses.size(); ++index) {
+    if (pool.is_map_stored(index)) continue;
+    const std::optional<RegistryStatus>& status = pool.statuses[index];
+    unconfirmed_names.push_back(pool.map->get_servers()[index].name);
+    if (status && (status->epoch != pool.map->get_epoch() || status->storage_error.empty())) {
+      downloading_names.push_back(unconfirmed_names.back());
+    }
+  }
+  return unconfirmed_names.size() == pool.statuses.size() ? unconfirmed_names : downloading_names;
+}
 
 /// Returns the names of the servers that keep the change from its next step: the pending servers
 /// must have recovered before they join, and all must have merged before the final map.
@@ -70,12 +96,16 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
   const TerminationSignal termination;
   const TimePoint deadline = read_clock() + membership.timeout_s * 1s;
   std::vector<std::string> reported_names;
+  Duration query_timeout = kQueryTimeout;
   while (true) {
-    const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
+    const Result<PoolSnapshot> pool = query_pool(options, query_timeout);
     if (auto result = pool.and_then(&PoolSnapshot::check_directory_is_current); !result)
       return result;
     const PoolMapContents& contents = pool->map->get_contents();
-    if (!is_membership_changing(contents) && !has_pending_servers(contents)) {
+    const bool is_final = !is_membership_changing(contents) && !has_pending_servers(contents);
+    const std::vector<std::string> blocking_names =
+        is_final ? list_servers_without_final_map(*pool) : list_blocking_servers(*pool);
+    if (is_final && blocking_names.empty()) {
       print_record(
           options.is_json,
           {{"event", "membership_changed"},
@@ -87,10 +117,13 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
       return {};
     }
     if (membership.skips_wait) return {};
-    const std::vector<std::string> blocking_names = list_blocking_servers(*pool);
     if (blocking_names.empty()) {
       if (Result<void> result = publish_next_map(options, contents.epoch); !result) return result;
       continue;
+    }
+    if (!pool->statuses[pool->map->find_server(blocking_names.front()) -
+                        pool->map->get_servers().data()]) {
+      query_timeout = kSlowQueryTimeout;
     }
     const std::string names = fmt::format("{}", fmt::join(blocking_names, ", "));
     if (std::exchange(reported_names, blocking_names) != blocking_names) {
@@ -111,7 +144,10 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
 Result<void> begin_change(
     const PoolOptions& options,
     const std::function<Result<void>(const FleetAuthority&, PoolMapContents&)>& edit_servers) {
-  Result<FleetDirectory> fleet = open_current_fleet(options.fleet_directory, kQueryTimeout);
+  Duration query_timeout = kQueryTimeout;
+  Result<FleetDirectory> fleet = query_pool(options, query_timeout).and_then([&](const auto&) {
+    return open_current_fleet(options.fleet_directory, query_timeout);
+  });
   if (!fleet) return tl::unexpected(fleet.error());
   const PoolMapContents previous = fleet->get_authority().get_pool_map()->get_contents();
   PoolMapContents contents = previous;
@@ -122,7 +158,11 @@ Result<void> begin_change(
 
 /// Lets the pending servers join if they are ready, so that they can replace all of the others.
 Result<void> admit_ready_servers(const PoolOptions& options) {
-  return distribute_map(options.fleet_directory, kQueryTimeout).and_then([&](const auto& pool) {
+  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  if (!has_pending_servers(authority->get_pool_map()->get_contents())) return {};
+  Duration query_timeout = kQueryTimeout;
+  return query_pool(options, query_timeout).and_then([&](const auto& pool) {
     const bool is_ready = has_pending_servers(pool.map->get_contents()) &&
                           pool.check_directory_is_current() && list_blocking_servers(pool).empty();
     return is_ready ? publish_next_map(options, pool.map->get_epoch()) : Result<void>();
@@ -154,13 +194,26 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
 
 Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions& membership) {
   const ServerState state = membership.is_lost ? ServerState::kLost : ServerState::kLeaving;
-  return admit_ready_servers(options)
-      .and_then([&] {
-        return begin_change(options, [&](const FleetAuthority&, PoolMapContents& contents) {
-          return mark_servers_removed(membership.servers, state, contents);
-        });
-      })
-      .and_then([&] { return finish_change(options, membership); });
+  std::vector<std::string> retained_names;
+  const auto remove_servers = [&](const FleetAuthority& authority, PoolMapContents& contents) {
+    return mark_servers_removed(membership.servers, state, contents).map([&] {
+      for (const ServerInfo& server : contents.servers) {
+        if (server.state == ServerState::kActive &&
+            authority.get_pool_map()->find_server(server.id)->state == ServerState::kLeaving) {
+          retained_names.push_back(server.name);
+        }
+      }
+    });
+  };
+  const Result<void> begun =
+      admit_ready_servers(options).and_then([&] { return begin_change(options, remove_servers); });
+  if (!begun) return begun;
+  if (!retained_names.empty()) {
+    print_record(options.is_json, {{"event", "removal_cancelled"}, {"servers", retained_names}},
+                 fmt::format("Cancelled the removal of {}, because no other server would remain.",
+                             fmt::join(retained_names, ", ")));
+  }
+  return finish_change(options, membership);
 }
 
 Result<void> run_pool_publish(const PoolOptions& options) {
@@ -197,17 +250,27 @@ Result<void> sign_merged_map(const PoolOptions& options) {
   std::optional<PoolMapContents> newest;
   std::set<std::uint32_t> serials(own_map.get_contents().revoked_serials.begin(),
                                   own_map.get_contents().revoked_serials.end());
+  bool is_own_map_in_use = false;
+  bool continues_all_servers = true;
   for (const Bytes& encoded : *encoded_maps) {
     const auto map = PoolMap::decode(encoded, authority.get_authority_key());
     if (!map) return tl::unexpected(map.error());
-    if ((*map)->get_fingerprint() == own_map.get_fingerprint() || own_map.is_successor_of(**map)) {
-      continue;
-    }
+    const bool is_own_map = (*map)->get_fingerprint() == own_map.get_fingerprint();
+    is_own_map_in_use |= is_own_map;
+    if (is_own_map || own_map.is_successor_of(**map)) continue;
+    continues_all_servers &= own_map.continues_servers_of(**map);
     const PoolMapContents& contents = (*map)->get_contents();
     serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
     if (!newest || contents.epoch > newest->epoch) newest = contents;
   }
   if (!newest) return {};
+  // The other maps then differ only in revocations, and the servers that have the own map would
+  // refuse their server lists.
+  if (is_own_map_in_use && continues_all_servers) {
+    const std::uint64_t epoch = newest->epoch;
+    newest = own_map.get_contents();
+    newest->epoch = epoch;
+  }
   newest->revoked_serials.assign(serials.begin(), serials.end());
   return fleet->publish_pool_map(*std::move(newest));
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/time_util.h"
 #include "common/output.h"
@@ -28,7 +29,7 @@ std::string_view get_health_name(const ServerReport& report) {
   if (!report.status->storage_error.empty()) return "storage_failed";
   if (report.status->is_recovering()) return "recovering";
   // Both ends of a broken link report it. The end that still reaches a majority is usable.
-  if (report.status->is_partitioned && !report.unreachable_names.empty()) return "partitioned";
+  if (report.status->is_partitioned) return "partitioned";
   return report.blocked_ports.empty() ? "up" : "port_blocked";
 }
 
@@ -55,6 +56,22 @@ Result<std::vector<ServerReport>> collect_reports(const PoolSnapshot& pool) {
     }
   }
   return reports;
+}
+
+/// During a membership change a record needs a quorum of its old homes and one of its new homes.
+bool can_tolerate_crash(const PoolMap& pool_map, const std::vector<ServerReport>& reports) {
+  const auto can_vote = [&](const ServerReport& report) {
+    return report.server.state != ServerState::kLost && get_health_name(report) == "up" &&
+           report.unreachable_names.empty();
+  };
+  std::set<std::uint64_t> epochs;  // Votes count only within one epoch.
+  for (const ServerReport& report : reports) {
+    if (report.server.state == ServerState::kPending) continue;
+    if (!report.status || !can_vote(report)) return false;
+    epochs.insert(report.status->epoch);
+  }
+  return epochs.size() == 1 && pool_map.get_home_servers(DeviceId{}).size() == kHomeServerCount &&
+         pool_map.get_next_home_servers(DeviceId{}).size() == kHomeServerCount;
 }
 
 std::string_view get_membership_name(ServerState state) {
@@ -156,14 +173,7 @@ Result<void> run_pool_status(const PoolOptions& options) {
     descriptions.push_back(describe_server(pool_map, report));
   const auto up_count =
       static_cast<std::size_t>(std::ranges::count(*reports, "up", get_health_name));
-  std::size_t member_count = 0;
-  bool tolerates_crash = true;
-  for (const ServerReport& report : *reports) {
-    if (report.server.state == ServerState::kPending) continue;
-    ++member_count;
-    tolerates_crash &= get_health_name(report) == "up" && report.unreachable_names.empty();
-  }
-  tolerates_crash &= member_count >= kHomeServerCount;
+  const bool tolerates_crash = can_tolerate_crash(pool_map, *reports);
   if (!options.is_json) print_table(descriptions);
   print_record(options.is_json,
                {{"epoch", pool_map.get_epoch()},
@@ -174,7 +184,7 @@ Result<void> run_pool_status(const PoolOptions& options) {
                fmt::format("Epoch {}: {} of {} servers up. The pool tolerates {}.",
                            pool_map.get_epoch(), up_count, servers.size(),
                            tolerates_crash ? "the crash of any one server" : "no crash"));
-  if (std::ranges::none_of(pool->statuses, [](const auto& status) { return status.has_value(); })) {
+  if (!pool->has_any_status()) {
     return make_error(ErrorCode::kUnavailable,
                       "no server answered within 1 s; start them with 'roamlink pool up' or "
                       "'roamlink-server', and check that UDP reaches their ports");

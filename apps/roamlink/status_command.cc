@@ -94,6 +94,7 @@ Result<void> print_statuses(DeviceSession& session, const StatusOptions& options
 
 Result<void> run_status(StatusOptions options) {
   options.device.daemon.role = options.is_watching ? DaemonRole::kShared : DaemonRole::kPrivate;
+  options.device.daemon.endpoint.keeps_existing_record = true;
   return DeviceSession::open(options.device).and_then([&](const auto& session) {
     return print_statuses(*session, options);
   });

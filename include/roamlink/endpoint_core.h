@@ -38,6 +38,7 @@ struct EndpointSettings {
   GatewaySettings gateway;
   /// Null except in the project's simulations. The constructor of EndpointCore copies the value.
   const InjectedDefects* defects = nullptr;
+  bool keeps_existing_record = false;  ///< See EndpointOptions.
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.

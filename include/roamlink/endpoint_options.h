@@ -51,6 +51,9 @@ struct EndpointOptions {
   /// Lets the same user run `roamlink status`, `lookup` and `doctor` on this Endpoint, through a
   /// Unix socket in the state directory.
   bool serves_inspection = true;
+  /// Registers this Endpoint's addresses only if the pool has no record of the device. For a tool
+  /// that may run on a copy of the state directory while the device is online.
+  bool keeps_existing_record = false;
 };
 
 /// Returns $ROAMLINK_STATE_DIR, else $XDG_STATE_HOME/roamlink, else $HOME/.local/state/roamlink.

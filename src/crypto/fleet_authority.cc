@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/random.h"
+#include "crypto/pool_map_codec.h"
 
 namespace roamlink {
 namespace {
@@ -26,7 +27,11 @@ Result<FleetAuthority> FleetAuthority::create(std::span<const ServerSpec> server
   for (const ServerSpec& spec : servers) {
     authority.append_server(contents, spec, ServerState::kActive);
   }
-  return authority.publish_pool_map(std::move(contents)).map([&] { return authority; });
+  Result<void> result = authority.publish_pool_map(contents);
+  for (const ServerInfo& server : contents.servers) {
+    if (result) result = validate_address_families(server, contents.servers);
+  }
+  return result.map([&] { return authority; });
 }
 
 Result<FleetAuthority> FleetAuthority::restore(const SymmetricKey& root_secret,

@@ -1,7 +1,9 @@
 #include "crypto/pool_map.h"
 
 #include <algorithm>
+#include <iterator>
 
+#include "crypto/placement_history.h"
 #include "crypto/pool_map_codec.h"
 #include "crypto/random_sources.h"
 
@@ -10,6 +12,13 @@ namespace {
 
 Digest compute_signed_digest(ByteView encoded_contents) {
   return compute_hash({as_byte_view("roamlink pool map"), encoded_contents});
+}
+
+/// Returns the position of `state` in the order in which a server passes through the states.
+std::ptrdiff_t get_state_index(ServerState state) {
+  using enum ServerState;
+  static constexpr std::array kOrder{kPending, kJoining, kActive, kLeaving, kLost};
+  return std::ranges::find(kOrder, state) - kOrder.begin();
 }
 
 }  // namespace
@@ -69,16 +78,25 @@ std::uint64_t PoolMap::get_fingerprint() const {
 }
 
 bool PoolMap::is_successor_of(const PoolMap& earlier) const {
+  return get_epoch() > earlier.get_epoch() && continues_servers_of(earlier) &&
+         std::ranges::includes(contents_.revoked_serials, earlier.contents_.revoked_serials);
+}
+
+bool PoolMap::continues_servers_of(const PoolMap& earlier) const {
+  const Ancestry ancestry = find_ancestry(contents_, earlier.contents_);
   const auto is_consistent = [&](const ServerInfo& server) {
     if (server.id >= earlier.contents_.next_server_id) return true;
     const ServerInfo* known = earlier.find_server(server.id);
-    return known != nullptr && known->name == server.name &&
-           (known->state != ServerState::kLost || server.state == ServerState::kLost);
+    if (known == nullptr || known->name != server.name) return false;
+    // Only the history can tell a cancelled removal from a map that predates the removal.
+    const bool is_cancelled_removal = known->state == ServerState::kLeaving &&
+                                      server.state == ServerState::kActive &&
+                                      ancestry != Ancestry::kNotRecorded;
+    return is_cancelled_removal || get_state_index(server.state) >= get_state_index(known->state);
   };
-  return get_epoch() > earlier.get_epoch() &&
+  return ancestry != Ancestry::kDiverged &&
          contents_.next_server_id >= earlier.contents_.next_server_id &&
-         std::ranges::all_of(contents_.servers, is_consistent) &&
-         std::ranges::includes(contents_.revoked_serials, earlier.contents_.revoked_serials);
+         std::ranges::all_of(contents_.servers, is_consistent);
 }
 
 const ServerInfo* PoolMap::find_server(ServerId id) const {
@@ -96,8 +114,16 @@ std::optional<ServerId> PoolMap::find_relay(const SocketAddress& address) const 
   return relay == relays_.end() ? std::nullopt : std::optional(relay->second);
 }
 
+std::shared_ptr<const PoolMap> PoolMap::add_revocations(
+    std::span<const std::uint32_t> serials) const {
+  auto map = std::make_shared<PoolMap>(*this);
+  map->merged_serials_.clear();
+  std::ranges::set_union(get_revoked_serials(), serials, std::back_inserter(map->merged_serials_));
+  return map;
+}
+
 bool PoolMap::is_revoked(std::uint32_t serial) const {
-  return std::ranges::binary_search(contents_.revoked_serials, serial);
+  return std::ranges::binary_search(get_revoked_serials(), serial);
 }
 
 HomeServers PoolMap::get_home_servers(DeviceId device) const {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,7 +65,8 @@ struct PoolMapContents {
   ServerId next_server_id{};
   std::vector<ServerInfo> servers;             ///< In ascending order of id.
   std::vector<std::uint32_t> revoked_serials;  ///< In ascending order.
-  /// The fields that a later release appended. They are kept when the map is signed again.
+  /// The placement history, and the fields that a later release appended. They are kept when the
+  /// map is signed again.
   Bytes extension_fields;
 
   friend bool operator==(const PoolMapContents&, const PoolMapContents&) = default;
@@ -89,15 +91,26 @@ class PoolMap {
   [[nodiscard]] const std::vector<ServerInfo>& get_servers() const { return contents_.servers; }
   /// Distinguishes the maps that two copies of a fleet directory signed for one epoch. Never 0.
   [[nodiscard]] std::uint64_t get_fingerprint() const;
-  /// Returns whether this map has a higher epoch than `earlier` and undoes none of its permanent
-  /// changes: a revocation, the assignment of a server id, or the loss or removal of a server.
+  /// Returns whether this map has a higher epoch than `earlier` and undoes none of its revocations
+  /// and changes of servers.
   [[nodiscard]] bool is_successor_of(const PoolMap& earlier) const;
+  /// Returns whether the servers of this map equal those of `earlier`, or result from them by
+  /// membership changes.
+  [[nodiscard]] bool continues_servers_of(const PoolMap& earlier) const;
   /// Returns null if the map has no such server.
   [[nodiscard]] const ServerInfo* find_server(ServerId id) const;
   [[nodiscard]] const ServerInfo* find_server(std::string_view name) const;
   /// Returns the server whose relay port is at `address`. Takes constant time.
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
 
+  /// Returns a copy for which `is_revoked` also holds for `serials`, which are in ascending order.
+  /// Its contents and its encoding are those of this map.
+  [[nodiscard]] std::shared_ptr<const PoolMap> add_revocations(
+      std::span<const std::uint32_t> serials) const;
+  /// Returns the serials for which `is_revoked` holds, in ascending order.
+  [[nodiscard]] const std::vector<std::uint32_t>& get_revoked_serials() const {
+    return merged_serials_.empty() ? contents_.revoked_serials : merged_serials_;
+  }
   [[nodiscard]] bool is_revoked(std::uint32_t serial) const;
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const {
     return is_revoked(certificate.serial);
@@ -124,6 +137,7 @@ class PoolMap {
 
   PoolMapContents contents_;
   Bytes encoded_;
+  std::vector<std::uint32_t> merged_serials_;  ///< Empty unless `add_revocations` made this map.
   std::vector<Placement> placements_;
   absl::flat_hash_map<SocketAddress, ServerId> relays_;
 };

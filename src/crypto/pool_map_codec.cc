@@ -143,6 +143,23 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
   return validate_servers(servers);
 }
 
+Result<void> validate_address_families(const ServerInfo& server,
+                                       std::span<const ServerInfo> others) {
+  for (const ServerInfo& other : others) {
+    const auto is_shared = [&](const SocketAddress& address) {
+      return other.find_address(address.get_family(), ServerPort::kReplication).has_value();
+    };
+    if (other.state == ServerState::kLost || std::ranges::any_of(server.addresses, is_shared)) {
+      continue;
+    }
+    return make_invalid_error(
+        "servers '{}' and '{}' have no address family in common, so they cannot replicate; give "
+        "all servers IPv4 addresses, or all IPv6 addresses; a host name can have both",
+        other.name, server.name);
+  }
+  return {};
+}
+
 Bytes encode_pool_map_contents(const PoolMapContents& contents) {
   Bytes encoded(kMaxHeaderSize + contents.servers.size() * kMaxEncodedServerSize +
                 contents.revoked_serials.size() * kMaxEncodedSerialSize +

@@ -8,6 +8,9 @@ namespace roamlink {
 
 /// Checks the limits, the ordering, and that no two servers share a name or a port.
 [[nodiscard]] Result<void> validate_pool_map_contents(const PoolMapContents& contents);
+/// Checks that `server` can replicate with each of `others`. A stored map need not satisfy this.
+[[nodiscard]] Result<void> validate_address_families(const ServerInfo& server,
+                                                     std::span<const ServerInfo> others);
 /// Precondition: `contents` is valid.
 [[nodiscard]] Bytes encode_pool_map_contents(const PoolMapContents& contents);
 /// Decodes and validates.

@@ -185,6 +185,8 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
   implementation_->finish_input(now);
 }
 
+void DirectoryClient::keep_existing_record() { implementation_->registry_.keep_existing_record(); }
+
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now) {
   implementation_->registry_.start_lookup(peer, now);
   implementation_->finish_input(now);

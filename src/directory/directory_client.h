@@ -109,6 +109,8 @@ class DirectoryClient {
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
   /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.
   void publish_record(ByteView content, bool has_path, TimePoint now);
+  /// Makes `publish_record` write only if the pool has no valid record of this device.
+  void keep_existing_record();
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
   void start_lookup(DeviceId peer, TimePoint now);

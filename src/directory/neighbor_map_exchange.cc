@@ -14,6 +14,7 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr unsigned kMaxAttemptCount = 10;
 constexpr Duration kTurnDuration = 1s;
 constexpr std::size_t kMaxSourceCount = 8;
+constexpr std::size_t kMaxCompletedDownloadCount = 64;
 
 }  // namespace
 
@@ -23,7 +24,8 @@ NeighborMapExchange::NeighborMapExchange(DirectoryContext& context)
 void NeighborMapExchange::handle_neighbor_epoch(const Route& route, std::uint64_t epoch,
                                                 TimePoint now) {
   if (epoch <= context_.get_pool_map().get_epoch() ||
-      std::ranges::find(sources_, route, &Source::route) != sources_.end()) {
+      std::ranges::find(sources_, route, &Source::route) != sources_.end() ||
+      std::ranges::count(completed_downloads_, std::pair(route, epoch)) > 0) {
     return;
   }
   if (sources_.size() == kMaxSourceCount) remove_slowest_source();
@@ -51,7 +53,7 @@ void NeighborMapExchange::send_request(TimePoint now) {
   Source& source = sources_.front();
   ++source.unanswered_count;
   retry_time_ = now + kRetryInterval;
-  context_.send_local_message(source.route, PoolMapRequest{source.download.get_offset()});
+  context_.send_local_message(source.route, PoolMapRequest{source.download.start_request(now)});
 }
 
 void NeighborMapExchange::handle_request(const Route& route, const PoolMapRequest& request,
@@ -62,7 +64,7 @@ void NeighborMapExchange::handle_request(const Route& route, const PoolMapReques
   }
   const PoolMap& pool_map = context_.get_pool_map();
   context_.send_local_message(
-      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.offset)});
+      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range)});
 }
 
 std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
@@ -78,6 +80,10 @@ std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
   if (encoded) {
     // The next `advance` ends the turn, after the caller has had its chance to adopt the map.
     source->epoch = 0;
+    if (completed_downloads_.size() == kMaxCompletedDownloadCount) {
+      completed_downloads_.erase(completed_downloads_.begin());
+    }
+    completed_downloads_.emplace_back(route, response.epoch);
     if (has_turn) turn_end_ = now;
   } else if (has_turn) {
     send_request(now);

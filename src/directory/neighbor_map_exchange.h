@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -45,6 +46,8 @@ class NeighborMapExchange {
 
   DirectoryContext& context_;
   std::vector<Source> sources_;  ///< In the order of their turns, from the current one.
+  /// Sources and epochs, oldest first. A neighbor keeps announcing a map that was not adopted.
+  std::vector<std::pair<Route, std::uint64_t>> completed_downloads_;
   TimePoint turn_end_ = kDistantPast;
   TimePoint retry_time_ = kNever;
   TokenBucket response_budget_;

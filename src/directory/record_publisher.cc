@@ -9,7 +9,7 @@ void RecordPublisher::publish_record(ByteView content, bool has_path) {
   content_.assign(content.begin(), content.end());
   is_urgent_ = !has_path;
   if (version_ == 0 && phase_ == Phase::kIdle) {
-    enter_phase(Phase::kReadingVersion);
+    enter_phase(keeps_existing_record_ ? Phase::kCheckingRecord : Phase::kReadingVersion);
   } else if (phase_ == Phase::kIdle || phase_ == Phase::kPublishing) {
     start_update();
   }
@@ -31,8 +31,18 @@ void RecordPublisher::start_update() {
 }
 
 void RecordPublisher::handle_reply(const RegistryReply& reply) {
+  if (phase_ == Phase::kCheckingRecord) {
+    if (reply.status == RegistryReplyStatus::kRecord) enter_phase(Phase::kIdle);
+    if (reply.status == RegistryReplyStatus::kNotFound ||
+        reply.status == RegistryReplyStatus::kPeerRevoked) {
+      enter_phase(Phase::kReadingVersion);
+    }
+    return;
+  }
   if (reply.status == RegistryReplyStatus::kSuperseded) {
-    // A copy of this device's state directory is running, or has run, elsewhere.
+    // An earlier start, or a copy of this device's state directory, has claimed a generation. No
+    // quorum may have the refused claim, so the next one does not count from it.
+    if (phase_ == Phase::kClaimingGeneration) --version_;
     enter_phase(Phase::kReadingVersion);
   } else if (reply.status == RegistryReplyStatus::kCertificateRequired && !sends_certificate_) {
     sends_certificate_ = true;
@@ -55,12 +65,13 @@ void RecordPublisher::advance(TimePoint now) {
   if (phase_ == Phase::kIdle || now < retry_.timeout) return;
   const Bytes certificate =
       sends_certificate_ ? encode_certificate(channel_.identity.certificate) : Bytes();
-  const RegistryRequest request{
-      .kind = phase_ == Phase::kReadingVersion ? RegistryRequestKind::kReadVersion
-                                               : RegistryRequestKind::kUpdate,
-      .version = version_,
-      .certificate = certificate,
-      .content = phase_ == Phase::kPublishing ? ByteView(content_) : claim_};
+  RegistryRequest request{.kind = RegistryRequestKind::kUpdate,
+                          .version = version_,
+                          .certificate = certificate,
+                          .content = phase_ == Phase::kPublishing ? ByteView(content_) : claim_,
+                          .peer = channel_.identity.device_id};
+  if (phase_ == Phase::kCheckingRecord) request.kind = RegistryRequestKind::kLookup;
+  if (phase_ == Phase::kReadingVersion) request.kind = RegistryRequestKind::kReadVersion;
   channel_.send_request(retry_, channel_.get_home_servers(channel_.identity.device_id), request,
                         is_urgent_, now);
 }

@@ -12,12 +12,14 @@ namespace roamlink {
 /// The device stores no version. It reads the pool's, claims the next generation, and publishes
 /// content only after that is acknowledged. A replica votes for only one of two different claims,
 /// so no version names two contents, even if an update of an earlier start is still in the network
-/// or a copy of the device starts at the same time.
+/// or a copy of the device starts at the same time. It claims a generation only if a quorum has
+/// stored the previous one, so an abandoned claim never outranks the content of a later start.
 class RecordPublisher {
  public:
   explicit RecordPublisher(RegistryChannel& channel) : channel_(channel) {}
 
   void publish_record(ByteView content, bool has_path);
+  void keep_existing_record() { keeps_existing_record_ = true; }
   /// Returns null if no request is pending.
   [[nodiscard]] RetryState* find_retry_state() {
     return phase_ == Phase::kIdle ? nullptr : &retry_;
@@ -27,7 +29,13 @@ class RecordPublisher {
   void advance(TimePoint now);
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kReadingVersion, kClaimingGeneration, kPublishing };
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kCheckingRecord,
+    kReadingVersion,
+    kClaimingGeneration,
+    kPublishing
+  };
 
   void enter_phase(Phase phase);
   /// Moves to the next sequence number, or to a new generation if there is none.
@@ -39,6 +47,7 @@ class RecordPublisher {
   Bytes content_;
   std::array<std::uint8_t, sizeof(std::uint64_t)> claim_{};  ///< Unique to this start.
   bool is_urgent_ = false;
+  bool keeps_existing_record_ = false;
   bool sends_certificate_ = false;
   RetryState retry_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "crypto/pool_map_download.h"
+#include "directory/device_pool_map.h"
 #include "directory/lookup_queue.h"
 #include "directory/pool_handshake.h"
 #include "directory/record_publisher.h"
@@ -16,16 +17,9 @@ constexpr std::string_view kRevokedMessage =
 /// After this many unanswered datagrams of an update, its home servers may all have been replaced,
 /// so the device asks the other servers for a newer map.
 constexpr unsigned kMapProbeDatagramCount = 9;
-
-std::shared_ptr<const PoolMap> load_newest_pool_map(const DeviceIdentity& identity,
-                                                    StateCache& cache) {
-  if (const std::optional<Bytes> encoded = cache.load_value(kPoolMapCacheKey)) {
-    auto cached = PoolMap::decode(*encoded, identity.authority_key);
-    if (cached && (*cached)->get_epoch() > identity.pool_map->get_epoch())
-      return *std::move(cached);
-  }
-  return identity.pool_map;
-}
+/// Between the probes of one update. Well above its retry interval, to add little load.
+constexpr Duration kMapProbeInterval = 10s;
+constexpr std::size_t kMaxKnownMapCount = 8;
 
 bool is_progress(RegistryReplyStatus status) {
   using enum RegistryReplyStatus;
@@ -47,7 +41,7 @@ class RegistryClient::Implementation {
         is_naive_(defects.uses_naive_registry_client),
         channel_{.identity = *identity_,
                  .sink = sink,
-                 .pool_map = load_newest_pool_map(*identity_, cache),
+                 .pool_map = load_device_pool_map(*identity_, cache),
                  .scheduler = RetryScheduler(random, is_naive_),
                  .nonces = NonceSequence(random),
                  .keys = load_pool_keys(cache, identity_->certificate)},
@@ -69,24 +63,28 @@ class RegistryClient::Implementation {
   }
 
   void handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
-    if (epoch <= std::max(announced_epoch_, channel_.pool_map->get_epoch())) return;
-    announced_epoch_ = epoch;
-    if (!map_request_) map_request_ = std::make_unique<MapRequest>();
-    next_timeout_ = std::min(next_timeout_, now);
+    if (epoch <= announced_epoch_) return;
+    // The pool's new map may differ from the device's although its epoch is not higher.
+    const bool is_change = std::exchange(announced_epoch_, epoch) != 0;
+    if (is_change || epoch > channel_.pool_map->get_epoch()) start_map_request(now);
   }
 
-  bool adopt_pool_map(ByteView encoded, TimePoint now) {
+  bool adopt_pool_map(ByteView encoded, bool is_from_server, TimePoint now) {
     auto map = PoolMap::decode(encoded, identity_->authority_key);
     if (!map && map.error().code == ErrorCode::kUnsupportedVersion) {
       map_error_ = "this device cannot learn new revocations: " + map.error().message;
     }
-    if (!map || (*map)->get_epoch() <= channel_.pool_map->get_epoch()) return false;
+    if (!map) return false;
+    record_known_map(channel_.pool_map->get_fingerprint());
+    record_known_map((*map)->get_fingerprint());
+    auto merged =
+        merge_device_pool_map(channel_.pool_map, *map, is_from_server, *identity_, cache_);
+    if (merged == channel_.pool_map) return false;
     map_error_.clear();
     // Attempts point into the old map.
     visit_requests([](RetryState& retry) { retry.attempts.clear(); });
-    channel_.pool_map = *std::move(map);
+    channel_.pool_map = std::move(merged);
     if (channel_.pool_map->get_epoch() >= announced_epoch_) map_request_.reset();
-    cache_.store_value(kPoolMapCacheKey, encoded);
     channel_.events.emplace_back(directory_event::PoolMapChanged{});
     if (channel_.pool_map->is_revoked(identity_->certificate)) record_revocation(now);
     restart_requests(now);
@@ -98,6 +96,8 @@ class RegistryClient::Implementation {
     publisher_.publish_record(content, has_path);
     run_requests(now);
   }
+
+  void keep_existing_record() { publisher_.keep_existing_record(); }
 
   void start_lookup(DeviceId peer, TimePoint now) {
     lookups_.start_lookup(peer, now);
@@ -153,6 +153,26 @@ class RegistryClient::Implementation {
     for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) visit(lookup.retry);
   }
 
+  void start_map_request(TimePoint now) {
+    if (!map_request_) map_request_ = std::make_unique<MapRequest>();
+    next_timeout_ = std::min(next_timeout_, now);
+  }
+
+  void record_known_map(std::uint64_t fingerprint) {
+    std::erase(known_fingerprints_, fingerprint);
+    if (known_fingerprints_.size() == kMaxKnownMapCount) {
+      known_fingerprints_.erase(known_fingerprints_.begin());
+    }
+    known_fingerprints_.push_back(fingerprint);
+  }
+
+  /// Returns whether the sender of `reply` has a map that its epoch does not reveal as new.
+  [[nodiscard]] bool has_unknown_map(const RegistryReply& reply) const {
+    return reply.epoch <= channel_.pool_map->get_epoch() && reply.map_fingerprint != 0 &&
+           reply.map_fingerprint != channel_.pool_map->get_fingerprint() &&
+           std::ranges::count(known_fingerprints_, reply.map_fingerprint) == 0;
+  }
+
   void record_revocation(TimePoint now) {
     if (std::exchange(is_revoked_, true)) return;
     channel_.events.emplace_back(directory_event::DeviceRevoked{});
@@ -183,16 +203,23 @@ class RegistryClient::Implementation {
       const unsigned previous_count = retry->datagram_count;
       publisher_.advance(now);
       next_timeout_ = std::min(next_timeout_, retry->timeout);
-      if (!map_request_ && previous_count < kMapProbeDatagramCount &&
-          retry->datagram_count >= kMapProbeDatagramCount) {
+      // If every server is a home, the replies to the update itself reveal a new epoch.
+      const bool is_repetition_due =
+          now >= next_probe_time_ && channel_.pool_map->get_servers().size() > kHomeServerCount;
+      if (!map_request_ && retry->datagram_count >= kMapProbeDatagramCount &&
+          (previous_count < kMapProbeDatagramCount || is_repetition_due)) {
         map_request_ = std::make_unique<MapRequest>();
+        // The first answer ends a probe, so each repetition begins at another server.
+        probe_count_ = previous_count < kMapProbeDatagramCount ? 0 : probe_count_ + 1;
+        map_request_->retry.server_offset = probe_count_;
+        next_probe_time_ = now + kMapProbeInterval;
       }
     }
     if (map_request_) {
       if (now >= map_request_->retry.timeout) {
         channel_.send_request(map_request_->retry, channel_.get_all_servers(),
                               {.kind = RegistryRequestKind::kReadPoolMap,
-                               .offset = map_request_->download.get_offset()},
+                               .range = map_request_->download.start_request(now)},
                               /*is_urgent=*/false, now);
       }
       next_timeout_ = std::min(next_timeout_, map_request_->retry.timeout);
@@ -248,12 +275,22 @@ class RegistryClient::Implementation {
       ++drop_counters_.replayed_count;
     } else {
       if (reply->status == RegistryReplyStatus::kRevoked) record_revocation(now);
-      handle_pool_epoch(reply->epoch, now);
+      if (reply->epoch > channel_.pool_map->get_epoch()) {
+        handle_pool_epoch(reply->epoch, now);
+      } else {
+        announced_epoch_ = std::max(announced_epoch_, reply->epoch);
+        if (has_unknown_map(*reply)) start_map_request(now);
+      }
     }
   }
 
   /// Returns false if the reply answers no pending request.
   bool dispatch_reply(std::uint64_t request_id, const RegistryReply& reply, TimePoint now) {
+    // The first server of a pool that has grown acts as the whole pool after it loses its maps.
+    if (reply.is_unreplicated && reply.epoch < channel_.pool_map->get_epoch() &&
+        channel_.pool_map->get_home_servers(identity_->device_id).size() > 1) {
+      return true;
+    }
     const auto match_attempt = [&](const RetryState* retry) {
       const RequestAttempt* attempt = retry != nullptr ? retry->find_attempt(request_id) : nullptr;
       if (attempt != nullptr && is_progress(reply.status)) {
@@ -284,7 +321,7 @@ class RegistryClient::Implementation {
 
   void handle_map_chunk(const RegistryReply& reply, TimePoint now) {
     const std::uint64_t epoch = channel_.pool_map->get_epoch();
-    if (reply.epoch <= epoch) {
+    if (reply.epoch <= epoch && !has_unknown_map(reply)) {
       if (announced_epoch_ <= epoch) map_request_.reset();
       return;
     }
@@ -292,7 +329,10 @@ class RegistryClient::Implementation {
     RetryState& retry = map_request_->retry;
     if (const std::optional<Bytes> encoded = map_request_->download.take_encoded_map()) {
       // Another download would give the same map of an unknown format.
-      if (!adopt_pool_map(*encoded, now) && !map_error_.empty()) map_request_.reset();
+      if (!adopt_pool_map(*encoded, /*is_from_server=*/true, now) && !map_error_.empty()) {
+        record_known_map(reply.map_fingerprint);
+        map_request_.reset();
+      }
     } else {
       retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
     }
@@ -309,7 +349,11 @@ class RegistryClient::Implementation {
   LookupQueue lookups_;
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
-  std::uint64_t announced_epoch_ = 0;
+  std::uint64_t announced_epoch_ = 0;         ///< The highest that a server has reported.
+  /// Of the last maps whose revocations the device has taken, oldest first.
+  std::vector<std::uint64_t> known_fingerprints_;
+  unsigned probe_count_ = 0;
+  TimePoint next_probe_time_ = kNever;
   std::string map_error_;  ///< Why a newer, authentic map could not be read.
   std::size_t event_index_ = 0;
   TimePoint next_timeout_ = kNever;
@@ -351,12 +395,14 @@ void RegistryClient::handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
 }
 
 bool RegistryClient::adopt_pool_map(ByteView encoded, TimePoint now) {
-  return implementation_->adopt_pool_map(encoded, now);
+  return implementation_->adopt_pool_map(encoded, /*is_from_server=*/false, now);
 }
 
 void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
   implementation_->publish_record(content, has_path, now);
 }
+
+void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
 
 void RegistryClient::start_lookup(DeviceId peer, TimePoint now) {
   implementation_->start_lookup(peer, now);

@@ -50,12 +50,13 @@ class RegistryClient {
   [[nodiscard]] const PoolMap& get_pool_map() const;
   /// Downloads the pool map if `epoch`, which an authenticated server reported, is newer.
   void handle_pool_epoch(std::uint64_t epoch, TimePoint now);
-  /// Adopts a map from any source, such as a peer, if it is authentic and newer. Returns whether
-  /// it did.
+  /// Takes the revocations of an authentic map from any source, such as a peer, and adopts the map
+  /// if it succeeds the current one. Returns whether either changed.
   bool adopt_pool_map(ByteView encoded, TimePoint now);
 
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
+  void keep_existing_record();
   void start_lookup(DeviceId peer, TimePoint now);
   [[nodiscard]] bool is_revoked() const;
   [[nodiscard]] std::string_view get_pool_error() const;

@@ -38,7 +38,9 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
-                 environment.random, now) {}
+                 environment.random, now) {
+  if (settings.keeps_existing_record) directory_.keep_existing_record();
+}
 
 template <typename Function>
 void Device::update_connection(DeviceId peer, const Function& update) {

@@ -26,9 +26,11 @@ class DeviceReplySender {
             contact.request_id};
   }
 
-  /// Fills in the epoch.
+  /// Fills in the fields that describe the pool map.
   void send_reply(const Requester& requester, RegistryReply reply) {
     reply.epoch = pool_.get_epoch();
+    if (reply.epoch > 1) reply.map_fingerprint = pool_.get_map()->get_fingerprint();
+    reply.is_unreplicated = pool_.is_only_replica();
     SealedDatagramWriter datagram;
     encode_reply_header(requester.request_id, datagram.get_writer());
     datagram.begin_plaintext(nonces_.generate_nonce());

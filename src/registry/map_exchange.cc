@@ -1,10 +1,14 @@
 #include "registry/map_exchange.h"
 
+#include <algorithm>
+
 namespace roamlink {
 namespace {
 
 constexpr Duration kChunkTimeout = 50ms;
 constexpr Duration kRefusalBackoff = 1s;
+constexpr Duration kPollInterval = 1s;
+constexpr std::size_t kMaxDownloadCount = 4;
 /// A server with an old map may send thousands of datagrams before it has the new one.
 constexpr double kNoticesPerSecond = 200;
 constexpr double kNoticeBurstCount = 64;
@@ -22,32 +26,77 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   if (const auto* request = std::get_if<replication::MapRequest>(&messages.front())) {
     transport_.send_reply(
         route, header.sender,
-        replication::MapReply{get_pool_map_chunk(*pool_.get_map(), request->offset)});
+        replication::MapReply{get_pool_map_chunk(*pool_.get_map(), request->range)});
     return nullptr;
   }
   if (header.epoch < pool_.get_epoch() && notice_budget_.try_consume(1, now)) {
-    transport_.send_reply(route, header.sender, replication::EpochNotice{});
+    transport_.send_reply(route, header.sender, make_epoch_notice());
   }
-  if (header.epoch <= pool_.get_epoch()) return nullptr;
   const auto* reply = std::get_if<replication::MapReply>(&messages.front());
-  const bool has_advanced = reply != nullptr && download_.add_chunk(header.epoch, reply->chunk);
-  if (const std::optional<Bytes> encoded = download_.take_encoded_map()) {
+  if (header.epoch < pool_.get_epoch() ||
+      (header.epoch == pool_.get_epoch() &&
+       !(reply != nullptr ? downloads_.contains(header.epoch) : has_unknown_map(messages)))) {
+    return nullptr;
+  }
+  downloads_.erase(downloads_.begin(), downloads_.lower_bound(pool_.get_epoch()));
+  auto& [download, next_request_time] = find_or_add_download(header.epoch);
+  const bool has_advanced = reply != nullptr && download.add_chunk(header.epoch, reply->chunk);
+  if (const std::optional<Bytes> encoded = download.take_encoded_map()) {
+    downloads_.erase(header.epoch);
     auto map = PoolMap::decode(*encoded, pool_.get_identity().authority_key);
     if (!map && map.error().code == ErrorCode::kUnsupportedVersion) {
       refuse_map({header.epoch, 0, map.error().message}, now);
     }
     return map.value_or(nullptr);
   }
-  if (has_advanced || now >= next_request_time_) {
-    next_request_time_ = now + kChunkTimeout;
-    transport_.send_reply(route, header.sender, replication::MapRequest{download_.get_offset()});
+  if (has_advanced || now >= next_request_time) {
+    next_request_time = now + kChunkTimeout;
+    transport_.send_reply(route, header.sender,
+                          replication::MapRequest{download.start_request(now)});
   }
   return nullptr;
 }
 
+void MapExchange::announce_map(TimePoint now) {
+  downloads_.erase(pool_.get_epoch());
+  poll_time_ = now;
+  advance(now);
+}
+
+void MapExchange::advance(TimePoint now) {
+  if (now < get_next_timeout()) return;
+  poll_time_ = now + kPollInterval;
+  for (const ServerInfo& server : pool_.get_map()->get_servers()) {
+    if (server.state != ServerState::kLost && server.id != pool_.get_own_id()) {
+      transport_.queue_message(server.id, make_epoch_notice());
+    }
+  }
+}
+
+replication::EpochNotice MapExchange::make_epoch_notice() const {
+  return {pool_.get_map()->get_fingerprint()};
+}
+
+bool MapExchange::has_unknown_map(const std::vector<ReplicationMessage>& messages) const {
+  return std::ranges::any_of(messages, [&](const ReplicationMessage& message) {
+    const auto* notice = std::get_if<replication::EpochNotice>(&message);
+    return notice != nullptr && notice->map_fingerprint != pool_.get_map()->get_fingerprint() &&
+           !merged_fingerprints_.contains(notice->map_fingerprint);
+  });
+}
+
 void MapExchange::refuse_map(RefusedMap map, TimePoint now) {
+  if (map.epoch > pool_.get_epoch()) {
+    find_or_add_download(map.epoch).next_request_time = now + kRefusalBackoff;
+  }
   refused_map_ = std::move(map);
-  next_request_time_ = now + kRefusalBackoff;
+}
+
+MapExchange::Download& MapExchange::find_or_add_download(std::uint64_t epoch) {
+  if (downloads_.size() == kMaxDownloadCount && !downloads_.contains(epoch)) {
+    downloads_.erase(downloads_.begin());
+  }
+  return downloads_[epoch];
 }
 
 }  // namespace roamlink

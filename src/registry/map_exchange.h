@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 
 #include "base/token_bucket.h"
 #include "crypto/pool_map_download.h"
@@ -10,27 +12,50 @@
 namespace roamlink {
 
 /// Brings two senders whose epochs differ to the newer pool map: the one with the older map
-/// downloads it from the other. Needs no timer, because periodic merges reveal every difference.
+/// downloads it from the other. Two servers with different maps of one epoch each download the
+/// other's.
 class MapExchange {
  public:
   MapExchange(const PoolView& pool, PeerTransport& transport);
 
   /// Handles the messages of one datagram as far as they concern the map. Returns a verified map
-  /// if they complete one that is newer, and null otherwise. Any sender may request the map.
+  /// if they complete one, and null otherwise. Any sender may request the map.
   [[nodiscard]] std::shared_ptr<const PoolMap> handle_datagram(
       const Route& route, const ReplicationHeader& header,
       const std::vector<ReplicationMessage>& messages, TimePoint now);
 
-  /// Records why a map is not adopted, and pauses downloads, because it will be offered again.
+  /// Tells the other servers of a map that was just adopted.
+  void announce_map(TimePoint now);
+  /// Repeats the announcement, because a removed server runs no merges, and merges do not reveal
+  /// another map of the same epoch. Epoch 1 has neither.
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return pool_.get_epoch() == 1 ? kNever : poll_time_;
+  }
+
+  /// Ends the downloads of a map of the own epoch whose revocations the server has taken.
+  void record_merged_map(std::uint64_t fingerprint) { merged_fingerprints_.insert(fingerprint); }
+  /// Records why a map is not adopted, and pauses its download, because it will be offered again.
   void refuse_map(RefusedMap map, TimePoint now);
   [[nodiscard]] const RefusedMap& get_refused_map() const { return refused_map_; }
 
  private:
+  struct Download {
+    PoolMapDownload chunks;
+    TimePoint next_request_time = kDistantPast;
+  };
+
+  [[nodiscard]] replication::EpochNotice make_epoch_notice() const;
+  [[nodiscard]] bool has_unknown_map(const std::vector<ReplicationMessage>& messages) const;
+  Download& find_or_add_download(std::uint64_t epoch);
+
   const PoolView& pool_;
   PeerTransport& transport_;
-  PoolMapDownload download_;
+  /// By epoch, so that a sender that stops, or whose map is refused, blocks no other.
+  std::map<std::uint64_t, Download> downloads_;
+  std::set<std::uint64_t> merged_fingerprints_;
   RefusedMap refused_map_;
-  TimePoint next_request_time_ = kDistantPast;
+  TimePoint poll_time_ = kDistantPast;
   TokenBucket notice_budget_;
 };
 

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "crypto/placement_history.h"
+#include "crypto/pool_map_codec.h"
+
 namespace roamlink {
 namespace {
 
@@ -15,7 +18,27 @@ bool is_arriving(const ServerInfo& server) {
   return server.state == ServerState::kPending || server.state == ServerState::kJoining;
 }
 
+bool is_remaining(const ServerInfo& server) {
+  return server.state == ServerState::kActive || server.state == ServerState::kJoining;
+}
+
+std::vector<ServerId> list_server_ids(const PoolMapContents& contents,
+                                      bool (*is_listed)(const ServerInfo&)) {
+  std::vector<ServerId> ids;
+  for (const ServerInfo& server : contents.servers) {
+    if (is_listed(server)) ids.push_back(server.id);
+  }
+  return ids;
+}
+
 }  // namespace
+
+bool may_skip_handoff(const PoolMapContents& earlier, const PoolMapContents& later) {
+  const auto is_old_home = [](const ServerInfo& server) { return !is_arriving(server); };
+  const std::vector<ServerId> later_ids = list_server_ids(later, is_old_home);
+  return later.epoch > earlier.epoch + 1 && later_ids != list_server_ids(earlier, is_old_home) &&
+         later_ids != list_server_ids(earlier, is_remaining);
+}
 
 bool is_membership_changing(const PoolMapContents& contents) {
   return std::ranges::any_of(contents.servers, [](const ServerInfo& server) {
@@ -25,16 +48,31 @@ bool is_membership_changing(const PoolMapContents& contents) {
 
 Result<void> add_pending_servers(const FleetAuthority& authority, std::span<const ServerSpec> specs,
                                  PoolMapContents& contents) {
+  PoolMapContents edited = contents;
   for (const ServerSpec& spec : specs) {
-    const auto server = std::ranges::find(contents.servers, spec.name, &ServerInfo::name);
-    if (server == contents.servers.end()) {
-      authority.append_server(contents, spec, ServerState::kPending);
-    } else if (!is_arriving(*server) || server->addresses != spec.addresses) {
+    const auto server = std::ranges::find(edited.servers, spec.name, &ServerInfo::name);
+    if (server == edited.servers.end()) {
+      authority.append_server(edited, spec, ServerState::kPending);
+      if (auto result = validate_address_families(edited.servers.back(), edited.servers); !result) {
+        return result;
+      }
+    } else if (!is_arriving(*server)) {
       return make_error(
           ErrorCode::kAlreadyExists,
           fmt::format("the pool already has a server named '{}'; choose another name", spec.name));
+    } else if (!std::ranges::is_permutation(server->addresses, spec.addresses) ||
+               server->host != spec.host || server->zone != spec.zone ||
+               server->tls_port != spec.tls_port) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          fmt::format("the pool already has a server named '{0}', with another address, zone or "
+                      "tls_port; cancel its addition with 'roamlink pool remove {0}', and choose "
+                      "another name",
+                      spec.name));
     }
   }
+  contents.next_server_id = edited.next_server_id;
+  replace_servers(contents, std::move(edited.servers));
   return {};
 }
 
@@ -43,39 +81,53 @@ bool has_pending_servers(const PoolMapContents& contents) {
 }
 
 void mark_pending_servers_joining(PoolMapContents& contents) {
-  for (ServerInfo& server : contents.servers) {
+  std::vector<ServerInfo> servers = contents.servers;
+  for (ServerInfo& server : servers) {
     if (server.state == ServerState::kPending) server.state = ServerState::kJoining;
   }
+  replace_servers(contents, std::move(servers));
 }
 
 Result<void> mark_servers_removed(std::span<const std::string> names, ServerState state,
                                   PoolMapContents& contents) {
+  std::vector<ServerInfo> servers = contents.servers;
+  bool may_cancel_removals = state == ServerState::kLost;
   for (const std::string& name : names) {
-    const auto server = std::ranges::find(contents.servers, name, &ServerInfo::name);
-    if (server == contents.servers.end()) {
+    const auto server = std::ranges::find(servers, name, &ServerInfo::name);
+    if (server == servers.end()) {
       return make_error(
           ErrorCode::kNotFound,
           fmt::format("the pool has no server named '{}'; see 'roamlink pool status'", name));
     }
+    may_cancel_removals |= server->state == ServerState::kJoining;
     if (is_arriving(*server)) {
-      contents.servers.erase(server);
+      servers.erase(server);
     } else if (server->state != ServerState::kLost) {
       server->state = state;
     }
   }
-  if (std::ranges::all_of(contents.servers, [](const ServerInfo& server) {
-        return is_departing(server) || server.state == ServerState::kPending;
-      })) {
+  if (may_cancel_removals && std::ranges::none_of(servers, is_remaining)) {
+    // Every quorum of the change included a majority of the old homes, so they have all records.
+    for (ServerInfo& server : servers) {
+      if (server.state == ServerState::kLeaving && std::ranges::count(names, server.name) == 0) {
+        server.state = ServerState::kActive;
+      }
+    }
+  }
+  if (std::ranges::none_of(servers, is_remaining)) {
     return make_error(
         ErrorCode::kLimitExceeded,
         "no server would remain; add one with 'roamlink pool add' and start it first");
   }
+  replace_servers(contents, std::move(servers));
   return {};
 }
 
 PoolMapContents complete_membership_change(PoolMapContents contents) {
-  std::erase_if(contents.servers, is_departing);
-  for (ServerInfo& server : contents.servers) server.state = ServerState::kActive;
+  std::vector<ServerInfo> servers = contents.servers;
+  std::erase_if(servers, is_departing);
+  for (ServerInfo& server : servers) server.state = ServerState::kActive;
+  replace_servers(contents, std::move(servers));
   return contents;
 }
 

@@ -13,7 +13,11 @@ namespace roamlink {
 /// Pending servers do not count, because they have no part in the placement.
 [[nodiscard]] bool is_membership_changing(const PoolMapContents& contents);
 
-/// Adds the servers as pending. One that is already pending or joining with the same address is
+/// Returns whether a handoff that `earlier` does not describe may have completed before `later`.
+/// Every server takes part in a handoff, so one that has `earlier` then got it from an old disk.
+[[nodiscard]] bool may_skip_handoff(const PoolMapContents& earlier, const PoolMapContents& later);
+
+/// Adds the servers as pending. One that is already pending or joining with the same settings is
 /// skipped, so that an interrupted command can be repeated.
 [[nodiscard]] Result<void> add_pending_servers(const FleetAuthority& authority,
                                                std::span<const ServerSpec> specs,
@@ -22,7 +26,8 @@ namespace roamlink {
 /// Makes the pending servers joining. Quorums include them from then on, so they should be running.
 void mark_pending_servers_joining(PoolMapContents& contents);
 /// Gives the servers `state`, which is kLeaving or kLost. A pending or joining server holds no
-/// record alone, so it is dropped at once. A lost server stays lost.
+/// record alone, so it is dropped at once. A lost server stays lost. If the servers that were to
+/// remain are all lost or dropped, the other leaving servers become active again.
 [[nodiscard]] Result<void> mark_servers_removed(std::span<const std::string> names,
                                                 ServerState state, PoolMapContents& contents);
 /// Returns the map after the change. Preconditions: no server is pending, and every server of

@@ -39,11 +39,14 @@ void MergeStream::handle_page(const replication::ListPage& page, TimePoint now) 
     if (!context_.table.merge_listed_version(entry, now)) missing_records_.push_back(entry);
   }
   round_.was_peer_recovered &= page.is_sender_recovered;
+  peer_last_sequence_ = std::max({peer_last_sequence_, page.last_sequence, page.end_cursor});
   unconsumed_pages_[page.begin_cursor] = {page.end_cursor, page.end};
   const PageEnd end = consume_pages();
-  if (end == PageEnd::kLog) {
+  // The pages may answer different requests. A record that changed between two of them has moved
+  // past the end of the earlier one's list.
+  if (end == PageEnd::kLog && cursor_ >= peer_last_sequence_) {
     start_fetch_pass(now);
-  } else if (end == PageEnd::kBurst) {
+  } else if (end != PageEnd::kMore) {
     request_pages(now);
   } else if (page.end != PageEnd::kMore && !unconsumed_pages_.empty()) {
     timeout_ = now + kReorderTimeout;
@@ -93,6 +96,7 @@ bool MergeStream::detect_restart(std::uint64_t start_id) {
   const std::uint64_t previous_id = std::exchange(peer_start_id_, start_id);
   if (previous_id == 0 || previous_id == start_id) return false;
   cursor_ = 0;
+  peer_last_sequence_ = 0;
   missing_records_.clear();
   return true;
 }

@@ -63,6 +63,7 @@ class MergeStream {
   CompletedRound round_;
   std::uint64_t peer_start_id_ = 0;
   std::uint64_t cursor_ = 0;
+  std::uint64_t peer_last_sequence_ = 0;  ///< The highest that a page of this peer start reported.
   std::map<std::uint64_t, PageExtent> unconsumed_pages_;  ///< By their begin cursor.
   std::vector<replication::ListEntry> missing_records_;
   std::size_t fetch_index_ = 0;

@@ -1,5 +1,6 @@
 #include "registry/pool_handshake_responder.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/random.h"
@@ -15,6 +16,12 @@ constexpr double kHandshakeBurstCount = 128;
 constexpr double kCookielessShare = 0.5;
 /// A cookie is valid in the period of its creation and in the next one.
 constexpr Duration kCookiePeriod = 30s;
+/// Only failures count, because thousands of devices can share the address of a carrier's NAT.
+constexpr double kFailuresPerSecond = 2;
+constexpr double kFailureBurstCount = 8;
+constexpr std::size_t kFailureBudgetCount = 4096;
+/// One IPv6 host can use a whole /64.
+constexpr std::size_t kMaxPrefixSize = 8;
 
 }  // namespace
 
@@ -24,7 +31,8 @@ PoolHandshakeResponder::PoolHandshakeResponder(ReplicaContext& context, DeviceRe
       cookie_key_(generate_random<SymmetricKey>(context.random)),
       total_budget_(kHandshakesPerSecond, kHandshakeBurstCount),
       cookieless_budget_(kCookielessShare * kHandshakesPerSecond,
-                         kCookielessShare * kHandshakeBurstCount) {}
+                         kCookielessShare * kHandshakeBurstCount),
+      failure_budgets_(kFailureBudgetCount, {kFailuresPerSecond, kFailureBurstCount}) {}
 
 bool PoolHandshakeResponder::handle_request_within_budget(const Route& route,
                                                           const UnsealedRegistryDatagram& request,
@@ -38,12 +46,24 @@ bool PoolHandshakeResponder::handle_request_within_budget(const Route& route,
                                    .cookie = cookie});
     return true;
   }
-  if (!total_budget_.try_consume(1, now)) return false;
-  handle_request(route, request);
+  TokenBucket& failure_budget = get_failure_budget(route.remote);
+  const bool is_failing = has_cookie && failure_budget.get_available_time(1, now) > now;
+  if ((is_failing && !cookieless_budget_.try_consume(1, now)) ||
+      !total_budget_.try_consume(1, now)) {
+    return false;
+  }
+  if (!handle_request(route, request) && has_cookie) failure_budget.consume(1, now);
   return true;
 }
 
-void PoolHandshakeResponder::handle_request(const Route& route,
+TokenBucket& PoolHandshakeResponder::get_failure_budget(const SocketAddress& address) {
+  const ByteView ip = address.get_ip();
+  return failure_budgets_[compute_short_mac(cookie_key_,
+                                            ip.first(std::min(ip.size(), kMaxPrefixSize))) %
+                          failure_budgets_.size()];
+}
+
+bool PoolHandshakeResponder::handle_request(const Route& route,
                                             const UnsealedRegistryDatagram& request) {
   const ServerIdentity& identity = context_.pool.get_identity();
   const std::optional<NoiseResponder> responder = NoiseResponder::read_initiation(
@@ -54,11 +74,13 @@ void PoolHandshakeResponder::handle_request(const Route& route,
       payload->certificate.role != CertificateRole::kDevice ||
       !verify_certificate(payload->certificate, identity.authority_key)) {
     ++context_.counters.dropped_datagrams.unauthenticated_count;
-    return;
+    return false;
   }
   const auto& [certificate, versions] = *payload;
   const bool is_revoked = context_.pool.get_map()->is_revoked(certificate);
-  if (!is_revoked) context_.versions.record_device(certificate.serial, versions);
+  if (!is_revoked && context_.pool.is_counted(compute_device_id(certificate.name), versions)) {
+    context_.versions.record_device(certificate.serial, versions);
+  }
   PoolKeyResponse response;
   if (!versions.overlaps(kSupportedVersions)) {
     context_.versions.record_mismatch("device", certificate.name, versions);
@@ -73,6 +95,7 @@ void PoolHandshakeResponder::handle_request(const Route& route,
               .noise_message =
                   responder->write_response(encode_pool_key_response(response), context_.random)
                       .response});
+  return true;
 }
 
 std::uint64_t PoolHandshakeResponder::compute_cookie(const SocketAddress& address,

@@ -52,6 +52,8 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
       peers_.push_back(server.id);
     }
   }
+  is_only_replica_ =
+      is_member_ && std::ranges::none_of(peers_, [&](ServerId id) { return is_merge_source(id); });
 }
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }

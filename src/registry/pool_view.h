@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "crypto/identity.h"
+#include "wire/version_range.h"
 
 namespace roamlink {
 
@@ -39,12 +40,19 @@ class PoolView {
   [[nodiscard]] bool is_membership_changing() const { return is_membership_changing_; }
   /// Returns false if this server was removed or declared lost.
   [[nodiscard]] bool is_member() const { return is_member_; }
+  /// Returns whether this server is the only one that holds records.
+  [[nodiscard]] bool is_only_replica() const { return is_only_replica_; }
   /// Returns the other servers that are not lost, in ascending order; none for a non-member.
   [[nodiscard]] const std::vector<ServerId>& get_peers() const { return peers_; }
   /// Returns whether `server` is a peer that may hold records. A pending server is not.
   [[nodiscard]] bool is_merge_source(ServerId server) const;
   [[nodiscard]] bool is_peer(ServerId server) const;
   [[nodiscard]] Placement compute_placement(DeviceId device) const;
+  /// Returns whether the census counts `device`. Only its replicas learn that it was upgraded.
+  [[nodiscard]] bool is_counted(DeviceId device, VersionRange versions) const {
+    return versions.overlaps(kSupportedVersions) ||
+           compute_placement(device).has_replica(get_own_id());
+  }
   /// Only an old home coordinates: a voter that loses its disk may fall back to the old map, and
   /// must still find the coordinator among the servers that it merges from.
   [[nodiscard]] bool may_coordinate(const Placement& placement) const;
@@ -55,6 +63,7 @@ class PoolView {
   std::vector<ServerId> peers_;
   bool is_membership_changing_ = false;
   bool is_member_ = false;
+  bool is_only_replica_ = false;
 };
 
 }  // namespace roamlink

@@ -23,9 +23,11 @@ RecentDevices::Verdict RecentDevices::record_request(const DeviceContact& contac
   DeviceState& device = find_or_add_device(contact.serial, now);
   if (!device.nonces.accept_nonce(nonce)) return Verdict::kReplayed;
   device.contact = contact;
-  if (std::exchange(device.max_version, request.versions.max_version) !=
-          request.versions.max_version &&
-      !pool_.get_map()->is_revoked(contact.serial)) {
+  const std::uint8_t version = request.versions.max_version;
+  // A replicated update may have changed the census entry of a device with an earlier version.
+  if ((std::exchange(device.max_version, version) != version || version < kWireVersion) &&
+      !pool_.get_map()->is_revoked(contact.serial) &&
+      pool_.is_counted(contact.device, request.versions)) {
     census_.record_device(contact.serial, request.versions);
   }
   TokenBucket& budget =

@@ -6,7 +6,9 @@
 #include "base/overloaded.h"
 #include "base/paced_rounds.h"
 #include "base/random.h"
+#include "crypto/placement_history.h"
 #include "registry/map_exchange.h"
+#include "registry/membership.h"
 #include "registry/operator_requests.h"
 #include "registry/request_handler.h"
 #include "wire/stun_responder.h"
@@ -65,7 +67,9 @@ class RegistryServer::Implementation {
     }
     input_time_ = std::min(input_time_, now);
     if (auto map = map_exchange_.handle_datagram(route, *header, messages_, now)) {
-      adopt_pool_map(std::move(map), now);
+      adopt_pool_map(map, now);
+      // A command may have confirmed a revocation in the map that a peer has adopted.
+      if (pool_.is_peer(header->sender)) merge_revocations(*map);
     }
     for (const ReplicationMessage& message : messages_) {
       if (const auto* forward = std::get_if<replication::Forward>(&message)) {
@@ -99,12 +103,14 @@ class RegistryServer::Implementation {
     deliver_votes(now);
     log_.start_commit(now);
     send_epoch_notices(now);
+    map_exchange_.advance(now);
     transport_.flush_messages();
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min({input_time_, log_.get_next_timeout(), synchronizer_.get_next_timeout(),
-                     coordinator_.get_next_timeout(), epoch_notices_.get_next_timeout()});
+                     coordinator_.get_next_timeout(), epoch_notices_.get_next_timeout(),
+                     map_exchange_.get_next_timeout()});
   }
 
   [[nodiscard]] std::size_t get_queue_limit(TimePoint now) const {
@@ -112,7 +118,10 @@ class RegistryServer::Implementation {
   }
 
   void adopt_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
-    if (map->get_epoch() <= pool_.get_epoch()) return;
+    if (map->get_epoch() < pool_.get_epoch() ||
+        map->get_fingerprint() == pool_.get_map()->get_fingerprint()) {
+      return;
+    }
     if (!map->is_successor_of(*pool_.get_map())) {
       return map_exchange_.refuse_map({map->get_epoch(), map->get_fingerprint(),
                                        "it undoes a revocation or a change of servers, so an "
@@ -121,19 +130,23 @@ class RegistryServer::Implementation {
     }
     input_time_ = std::min(input_time_, now);
     transport_.flush_messages();
-    const bool has_same_servers = map->get_servers() == pool_.get_map()->get_servers();
-    const bool has_skipped_epoch = map->get_epoch() > pool_.get_epoch() + 1;
+    const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
+    // Such a server has recovered from nobody, and its map may have come from an old disk.
+    const bool was_only_replica = pool_.is_only_replica();
     pool_.set_map(std::move(map));
-    if (!has_same_servers) {
+    merge_revocations(*previous_map);
+    const PoolMapContents& previous = previous_map->get_contents();
+    const PoolMapContents& current = pool_.get_map()->get_contents();
+    // In skipped epochs, a handoff may have been cancelled and started again.
+    if (!has_same_placement(previous, current) ||
+        (pool_.is_membership_changing() && current.epoch > previous.epoch + 1)) {
       table_.update_placements();
-      synchronizer_.restart_merges(has_skipped_epoch, now);
+      synchronizer_.restart_merges(was_only_replica || may_skip_handoff(previous, current), now);
     }
     versions_.remove_revoked_devices(*pool_.get_map());
     epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
     epoch_notices_.start_rounds(devices_.list_serials(), now);
-    for (const ServerId peer : pool_.get_peers()) {
-      transport_.queue_message(peer, replication::EpochNotice{});
-    }
+    map_exchange_.announce_map(now);
     voter_.discard_votes();
     coordinator_.restart_operations(now);
   }
@@ -151,6 +164,7 @@ class RegistryServer::Implementation {
         .unmerged_servers = synchronizer_.get_unmerged_servers(),
         .unreachable_servers = synchronizer_.get_unreachable_servers(),
         .is_handoff_complete = synchronizer_.is_handoff_complete() && !epoch_notices_.is_active(),
+        .is_map_durable = log_.is_map_durable(),
         .storage_error = log_.get_error(),
         .counters = counters_,
         .device_counts = versions_.get_device_counts(),
@@ -163,7 +177,25 @@ class RegistryServer::Implementation {
   }
 
  private:
+  /// Revocations that the own map lacks are not stored; a restart takes them from the peer again.
+  void merge_revocations(const PoolMap& other) {
+    map_exchange_.record_merged_map(other.get_fingerprint());
+    const std::vector<std::uint32_t>& serials = other.get_revoked_serials();
+    if (std::ranges::includes(pool_.get_map()->get_revoked_serials(), serials)) return;
+    pool_.set_map(pool_.get_map()->add_revocations(serials));
+  }
+
+  void count_replicated_update(const ReplicationMessage& message) {
+    const auto* forward = std::get_if<replication::Forward>(&message);
+    const auto* copy = std::get_if<replication::RecordCopy>(&message);
+    if (forward == nullptr && copy == nullptr) return;
+    const RecordView& record = forward != nullptr ? forward->record : copy->record;
+    // A record without an age was loaded from a disk, and may be from an earlier release.
+    if (record.age) versions_.record_replicated_update(record.serial);
+  }
+
   void dispatch_message(ServerId peer, const ReplicationMessage& message, TimePoint now) {
+    count_replicated_update(message);
     std::visit(
         Overloaded{
             [&](const replication::Forward& forward) { voter_.handle_forward(peer, forward, now); },

@@ -64,6 +64,7 @@ Bytes encode_registry_status(const RegistryStatus& status) {
     writer.write_varint(entry.second);
   });
   for (const std::uint64_t* field : list_integer_fields(status)) writer.write_varint(*field);
+  writer.write(status.is_map_durable);
   encoded.resize(writer.get_size());
   return encoded;
 }
@@ -81,6 +82,7 @@ std::optional<RegistryStatus> decode_registry_status(ByteView encoded) {
     status.device_counts[version] = reader.read_varint();
   }
   for (std::uint64_t* field : list_integer_fields(status)) *field = reader.read_varint();
+  status.is_map_durable = reader.read<bool>();
   if (!reader.is_valid()) return std::nullopt;
   return status;
 }

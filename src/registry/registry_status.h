@@ -25,7 +25,7 @@ struct RegistryCounters {
   DropCounters dropped_datagrams;
 };
 
-/// The last pool map that was authentic and had a higher epoch, and that the server did not adopt.
+/// The last pool map that was authentic and had no lower epoch, and that the server did not adopt.
 struct RefusedMap {
   std::uint64_t epoch = 0;        ///< 0 if there was none.
   std::uint64_t fingerprint = 0;  ///< 0 if its format is unknown.
@@ -49,6 +49,7 @@ struct RegistryStatus {
   /// The server has merged from all others, durably, under the current membership, and has
   /// announced that membership to the devices that it heard from recently.
   bool is_handoff_complete = false;
+  bool is_map_durable = false;
   /// Why the last commit failed; empty if it succeeded.
   std::string storage_error;
   RegistryCounters counters;

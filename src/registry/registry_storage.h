@@ -17,6 +17,7 @@ struct StorageCommit {
   Bytes batch;
   /// Batches with a lower index are deleted.
   std::uint64_t first_retained_index = 0;
+  Bytes pool_map;  ///< The encoded map in `batch`, if it has one.
 };
 
 /// A server's disk: a sequence of opaque batches. Only `load_batches` may block.

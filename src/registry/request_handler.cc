@@ -105,9 +105,11 @@ void RequestHandler::dispatch_request(const Requester& requester,
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnsupportedVersion});
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
-                                    .chunk = get_pool_map_chunk(map, request.offset)});
+                                    .chunk = get_pool_map_chunk(map, request.range)});
   } else if (!may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
+  } else if (request.kind != RegistryRequestKind::kLookup && is_replaced(header)) {
+    replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnavailable});
   } else if (request.kind == RegistryRequestKind::kUpdate) {
     handle_update(requester, header, request, now);
   } else {
@@ -146,6 +148,12 @@ std::string RequestHandler::find_device_name(DeviceId device) const {
   const std::optional<Certificate> certificate =
       entry != nullptr ? decode_certificate(entry->record->get_view().certificate) : std::nullopt;
   return certificate ? certificate->name : fmt::format("{:016x}", to_underlying(device));
+}
+
+bool RequestHandler::is_replaced(const RegistryRequestHeader& header) const {
+  const RecordEntry* entry = context_.table.find_entry(header.device);
+  return entry != nullptr && entry->record->get_serial() > header.serial &&
+         !context_.pool.get_map()->is_revoked(entry->record->get_serial());
 }
 
 bool RequestHandler::may_coordinate(DeviceId device) const {

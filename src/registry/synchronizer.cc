@@ -17,8 +17,8 @@ Synchronizer::Synchronizer(ReplicaContext& context, TimePoint now)
   create_streams(now);
 }
 
-void Synchronizer::restart_merges(bool has_skipped_epoch, TimePoint now) {
-  if (has_skipped_epoch) is_recovered_ = false;
+void Synchronizer::restart_merges(bool must_recover, TimePoint now) {
+  if (must_recover) is_recovered_ = false;
   streams_.clear();
   create_streams(now);
 }
@@ -37,7 +37,8 @@ void Synchronizer::handle_message(ServerId peer, const replication::ListRequest&
       .request_id = request.request_id,
       .start_id = context_.start_id,
       .begin_cursor = request.start_id == context_.start_id ? request.cursor : 0,
-      .is_sender_recovered = is_recovered_};
+      .is_sender_recovered = is_recovered_,
+      .last_sequence = context_.table.get_last_sequence()};
   std::size_t page_count = 0;
   for (const RecordEntry& entry : context_.table.get_changes(page.begin_cursor)) {
     if (!entry.record || !entry.placement.has_replica(peer)) continue;
@@ -51,7 +52,7 @@ void Synchronizer::handle_message(ServerId peer, const replication::ListRequest&
     page.begin_cursor = page.end_cursor;
     page.entries.clear();
   }
-  page.end_cursor = context_.table.get_last_sequence();
+  page.end_cursor = page.last_sequence;
   page.end = PageEnd::kLog;
   context_.transport.queue_message(peer, std::move(page));
 }

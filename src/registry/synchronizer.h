@@ -16,9 +16,9 @@ class Synchronizer {
   Synchronizer(ReplicaContext& context, TimePoint now);
 
   /// Merges from every peer again, because the records that are shared with each have changed. A
-  /// server that had recovered keeps voting meanwhile, unless it `has_skipped_epoch`: then its map
+  /// server that had recovered keeps voting meanwhile, unless it `must_recover` because its map
   /// may have come from an old disk. Any other starts its recovery again.
-  void restart_merges(bool has_skipped_epoch, TimePoint now);
+  void restart_merges(bool must_recover, TimePoint now);
 
   void handle_message(ServerId peer, const replication::ListRequest& request, TimePoint now);
   void handle_message(ServerId peer, const replication::ListPage& page, TimePoint now);

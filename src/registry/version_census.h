@@ -23,6 +23,16 @@ class VersionCensus {
     ++device_counts_[versions.max_version];
   }
 
+  /// Records that another server has accepted an update of the device, which therefore supports
+  /// `kWireVersion`.
+  void record_replicated_update(std::uint32_t serial) {
+    if (device_counts_.empty() || device_counts_.begin()->first >= kWireVersion) return;
+    if (const auto entry = max_versions_.find(serial);
+        entry != max_versions_.end() && entry->second < kWireVersion) {
+      record_device(serial, kSupportedVersions);
+    }
+  }
+
   void remove_revoked_devices(const PoolMap& pool_map) {
     for (const std::uint32_t serial : pool_map.get_contents().revoked_serials) {
       if (const auto node = max_versions_.extract(serial)) decrement_count(node.mapped());

@@ -1,5 +1,8 @@
 #include "registry/write_log.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -14,6 +17,8 @@ constexpr std::size_t kMaxRewriteSizePerCommit = 256 << 10;
 /// Avoids frequent rewrites of a small table.
 constexpr std::size_t kMinObsoleteSize = 4 << 20;
 constexpr Duration kFailedCommitRetryInterval = 200ms;
+/// Above the 2 s for which a coordinator waits for votes.
+constexpr std::chrono::seconds kCommitTimeout{5};
 
 Bytes encode_batch_header(ByteView encoded_map) {
   constexpr std::size_t kMaxFieldSize = 11;
@@ -65,7 +70,14 @@ void WriteLog::load_batch(ByteView batch, TimePoint now) {
 void WriteLog::poll_commit(TimePoint now) {
   if (!pending_progress_) return;
   const std::optional<Result<void>> result = storage_.poll_commit(now);
-  if (!result) return;
+  if (!result) {
+    if (now >= commit_deadline_) {
+      commit_deadline_ = kNever;
+      error_ = fmt::format("a write to the database has not completed within {} s",
+                           kCommitTimeout.count());
+    }
+    return;
+  }
   if (*result) {
     progress_ = *pending_progress_;
     error_.clear();
@@ -83,11 +95,12 @@ void WriteLog::poll_commit(TimePoint now) {
 void WriteLog::start_commit(TimePoint now) {
   if (pending_progress_ || now < next_commit_time_ || !has_work()) return;
   next_commit_time_ = now + commit_interval_;
+  commit_deadline_ = now + kCommitTimeout;
   storage_.start_commit(build_commit(pending_progress_.emplace(progress_)), now);
 }
 
 TimePoint WriteLog::get_next_timeout() const {
-  if (pending_progress_) return storage_.get_completion_time();
+  if (pending_progress_) return std::min(storage_.get_completion_time(), commit_deadline_);
   return has_work() ? next_commit_time_ : kNever;
 }
 
@@ -105,7 +118,9 @@ StorageCommit WriteLog::build_commit(Progress& progress) const {
                         .obsolete_size = progress.stored_size};
   }
   const bool writes_map = starts_rewrite || !is_map_durable();
-  commit.batch = encode_batch_header(writes_map ? pool_.get_map()->get_encoded() : ByteView());
+  const ByteView encoded_map = writes_map ? pool_.get_map()->get_encoded() : ByteView();
+  commit.batch = encode_batch_header(encoded_map);
+  commit.pool_map.assign(encoded_map.begin(), encoded_map.end());
   progress.epoch = pool_.get_epoch();
 
   const std::uint64_t last_sequence = table_.get_last_sequence();

@@ -31,7 +31,7 @@ class WriteLog {
   }
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] bool is_map_durable() const { return progress_.epoch == pool_.get_epoch(); }
-  /// Returns why the last commit failed, or an empty string if it succeeded.
+  /// Returns why the last commit failed or has stalled, or an empty string if it succeeded.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] std::uint64_t get_commit_count() const { return commit_count_; }
 
@@ -70,6 +70,7 @@ class WriteLog {
   Progress progress_;
   std::optional<Progress> pending_progress_;  ///< Takes effect if the commit in progress succeeds.
   TimePoint next_commit_time_;
+  TimePoint commit_deadline_ = kNever;  ///< When the commit in progress counts as stalled.
   std::string error_;
   std::uint64_t commit_count_ = 0;
 };

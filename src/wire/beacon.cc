@@ -54,7 +54,9 @@ void encode_local_message(const LocalMessage& message, ByteWriter& writer) {
   writer.write(kBeacon + message.index(), 1);
   writer.write(kWireVersion);
   std::visit(Overloaded{[&](const Beacon& beacon) { encode_beacon(beacon, writer); },
-                        [&](const PoolMapRequest& request) { writer.write_varint(request.offset); },
+                        [&](const PoolMapRequest& request) {
+                          encode_pool_map_range(request.range, writer);
+                        },
                         [&](const PoolMapResponse& response) {
                           writer.write_varint(response.epoch);
                           encode_pool_map_chunk(response.chunk, writer);
@@ -72,7 +74,7 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   if (type == kBeacon) {
     message = decode_beacon(reader);
   } else if (type == kPoolMapRequest) {
-    message = PoolMapRequest{reader.read_varint()};
+    message = PoolMapRequest{decode_pool_map_range(reader)};
   } else if (type == kPoolMapResponse) {
     message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader)};
   }

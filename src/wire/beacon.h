@@ -46,7 +46,7 @@ struct Beacon {
 };
 
 struct PoolMapRequest {
-  std::uint64_t offset = 0;
+  PoolMapRange range;
 };
 
 struct PoolMapResponse {

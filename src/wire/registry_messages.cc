@@ -12,6 +12,9 @@ constexpr std::uint64_t kMaxDurationMs = std::uint64_t{1} << 40;
 /// A request that does not begin with this byte has no version range, and so is of version 1.
 constexpr std::uint8_t kVersionRangeMarker = 0xff;
 
+constexpr std::uint64_t kUnreplicatedFieldType = 1;
+constexpr std::uint64_t kFingerprintFieldType = 2;
+
 bool has_record(RegistryReplyStatus status) {
   return status == RegistryReplyStatus::kRecord || status == RegistryReplyStatus::kStaleRecord;
 }
@@ -24,6 +27,15 @@ void encode_duration(Duration duration, ByteWriter& writer) {
 
 Duration decode_duration(ByteReader& reader) {
   return std::chrono::milliseconds(std::min(reader.read_varint(), kMaxDurationMs));
+}
+
+void encode_pool_map_range(const PoolMapRange& range, ByteWriter& writer) {
+  writer.write_varint(range.offset);
+  writer.write_varint(range.max_size);
+}
+
+PoolMapRange decode_pool_map_range(ByteReader& reader) {
+  return {.offset = reader.read_varint(), .max_size = reader.read_varint()};
 }
 
 void encode_pool_map_chunk(const PoolMapChunk& chunk, ByteWriter& writer) {
@@ -116,7 +128,7 @@ void encode_registry_request(const RegistryRequest& request, ByteWriter& writer)
     case RegistryRequestKind::kReadVersion:
       break;
     case RegistryRequestKind::kReadPoolMap:
-      writer.write_varint(request.offset);
+      encode_pool_map_range(request.range, writer);
       break;
   }
 }
@@ -140,7 +152,7 @@ std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
     case RegistryRequestKind::kReadVersion:
       break;
     case RegistryRequestKind::kReadPoolMap:
-      request.offset = reader.read_varint();
+      request.range = decode_pool_map_range(reader);
       break;
     default:
       reader.invalidate();
@@ -163,6 +175,12 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
   if (reply.status == RegistryReplyStatus::kUnsupportedVersion) {
     write_version_range(reply.versions, writer);
   }
+  if (reply.is_unreplicated) write_extension_field(writer, kUnreplicatedFieldType, {});
+  if (reply.map_fingerprint != 0) {
+    std::array<std::uint8_t, sizeof(reply.map_fingerprint)> value{};
+    ByteWriter(value).write(reply.map_fingerprint);
+    write_extension_field(writer, kFingerprintFieldType, value);
+  }
 }
 
 std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
@@ -181,7 +199,11 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
   if (reply.status == RegistryReplyStatus::kUnsupportedVersion) {
     reply.versions = read_version_range(reader);
   }
-  skip_extension_fields(reader);
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
+    if (type == kFingerprintFieldType)
+      reply.map_fingerprint = ByteReader(value).read<std::uint64_t>();
+    reply.is_unreplicated |= type == kUnreplicatedFieldType;
+  });
   return reader.is_complete() ? std::optional(reply) : std::nullopt;
 }
 

@@ -58,13 +58,19 @@ inline constexpr std::size_t kRegistryRequestHeaderSize = 15;
 
 enum class RegistryRequestKind : std::uint8_t { kUpdate, kLookup, kReadVersion, kReadPoolMap };
 
+/// The chunk of a pool map that a request asks for.
+struct PoolMapRange {
+  std::uint64_t offset = 0;
+  std::uint64_t max_size = kMaxPoolMapChunkSize;
+};
+
 struct RegistryRequest {
   RegistryRequestKind kind{};
   std::uint64_t version = 0;  ///< kUpdate.
   ByteView certificate;       ///< kUpdate. If empty, the server keeps the one that it has.
   ByteView content;           ///< kUpdate.
   DeviceId peer{};            ///< kLookup.
-  std::uint64_t offset = 0;   ///< kReadPoolMap.
+  PoolMapRange range;         ///< kReadPoolMap.
   /// The device's. If they do not overlap `kSupportedVersions`, no other field is decoded.
   VersionRange versions;
 };
@@ -104,11 +110,17 @@ struct RegistryReply {
   ByteView content;       ///< kRecord and kStaleRecord.
   PoolMapChunk chunk;     ///< kPoolMapChunk.
   VersionRange versions;  ///< kUnsupportedVersion: the server's.
+  /// Of the map of `epoch`; 0 in epoch 1, which has only one map.
+  std::uint64_t map_fingerprint = 0;
+  bool is_unreplicated = false;  ///< In the map of `epoch`, no other server holds records.
 };
 
 /// Durations are whole milliseconds on the wire, rounded up so that an age is never understated.
 void encode_duration(Duration duration, ByteWriter& writer);
 [[nodiscard]] Duration decode_duration(ByteReader& reader);
+
+void encode_pool_map_range(const PoolMapRange& range, ByteWriter& writer);
+[[nodiscard]] PoolMapRange decode_pool_map_range(ByteReader& reader);
 
 void encode_pool_map_chunk(const PoolMapChunk& chunk, ByteWriter& writer);
 [[nodiscard]] PoolMapChunk decode_pool_map_chunk(ByteReader& reader);

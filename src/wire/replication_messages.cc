@@ -61,6 +61,7 @@ void visit_fields(ConstOrMutable<ListPage> auto& message, auto& codec) {
   codec.code_fixed(message.end);
   codec.code_fixed(message.is_sender_recovered);
   codec.code_list(message.entries, kMaxListEntryCount);
+  if (message.end != PageEnd::kLog) codec.code_value(message.last_sequence);
 }
 void visit_fields(ConstOrMutable<DeviceId> auto& device, auto& codec) { codec.code_fixed(device); }
 void visit_fields(ConstOrMutable<FetchRequest> auto& message, auto& codec) {
@@ -74,9 +75,12 @@ void visit_fields(ConstOrMutable<FetchEnd> auto& message, auto& codec) {
   codec.code_fixed(message.request_id);
   codec.code_fixed(message.start_id);
 }
-void visit_fields(ConstOrMutable<EpochNotice> auto& /*message*/, auto& /*codec*/) {}
+void visit_fields(ConstOrMutable<EpochNotice> auto& message, auto& codec) {
+  codec.code_fixed(message.map_fingerprint);
+}
 void visit_fields(ConstOrMutable<MapRequest> auto& message, auto& codec) {
-  codec.code_value(message.offset);
+  codec.code_value(message.range.offset);
+  codec.code_value(message.range.max_size);
 }
 void visit_fields(ConstOrMutable<MapReply> auto& message, auto& codec) {
   codec.code_value(message.chunk);

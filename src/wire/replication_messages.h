@@ -87,6 +87,8 @@ struct ListPage {
   PageEnd end{};
   bool is_sender_recovered = false;
   std::vector<ListEntry> entries;
+  /// The sender's last sequence number. Not encoded in a kLog page, where it is `end_cursor`.
+  std::uint64_t last_sequence = 0;
 };
 /// Answered by a RecordCopy for each device, and then a FetchEnd.
 struct FetchRequest {
@@ -100,10 +102,12 @@ struct FetchEnd {
   std::uint64_t request_id = 0;
   std::uint64_t start_id = 0;
 };
-/// Has no fields: the header carries the epoch.
-struct EpochNotice {};
+/// The header carries the epoch.
+struct EpochNotice {
+  std::uint64_t map_fingerprint = 0;
+};
 struct MapRequest {
-  std::uint64_t offset = 0;
+  PoolMapRange range;
 };
 struct MapReply {
   PoolMapChunk chunk;

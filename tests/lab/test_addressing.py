@@ -107,6 +107,8 @@ def test_phones_follow_moved_servers_and_remember_them_without_dns(lab):
         call.hang_up()
         if has_dns:
             name_server.stop()
+    for server in fleet.servers:
+        assert "unsupported_version" not in server.process.stderr_path.read_text()
 
 
 def test_captive_portal_that_resolves_every_name_to_itself_is_ignored(lab):

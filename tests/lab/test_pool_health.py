@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from lab import LinkProfile
 from lab.fleet import SERVER_PORT
 from lab.process import wait_until
 from lab.sandbox import find_program
@@ -66,3 +67,22 @@ def test_pool_tolerates_a_crash_before_an_added_server_runs(lab, fleet, run_pool
     assert run_pool("status")["tolerates_crash"]
     fleet.servers[1].process.kill()
     assert not any(phones[0].run_command("lookup", phone.name)["stale"] for phone in phones)
+
+
+def test_removal_over_a_satellite_link_delivers_a_final_map_of_many_chunks(lab, fleet):
+    operator = lab.add_host("operator", wired=lab.internet)
+
+    def run(*arguments):
+        command = (find_program("roamlink"), *arguments, "--fleet-dir", fleet.directory, "--json")
+        process = operator.start_process(*command)
+        process.wait_for_success(120)
+        return process.events[-1]
+
+    names = [f"lost{index}" for index in range(600)]
+    run("fleet", "enroll", *names)
+    run("fleet", "revoke", *names)
+    operator.wired.set_profile(LinkProfile(delay_ms=300))
+    epoch = run("pool", "remove", "--timeout=60", fleet.servers[0].name)["epoch"]
+    for server in fleet.servers[1:]:
+        log_path = server.process.stderr_path
+        wait_until(lambda path=log_path: f"epoch={epoch}" in path.read_text(), "the final map")

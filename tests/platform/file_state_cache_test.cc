@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "directory/device_pool_map.h"
 #include "platform/io/loop_thread.h"
 #include "support/temporary_directory.h"
 
@@ -86,7 +87,21 @@ TEST_F(FileStateCacheTest, RepeatsFailedWriteOfPoolMap) {
     }
   }
   EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{1});
-  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr("revocations")));
+  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr("not in effect"),
+                                               testing::HasSubstr("a restart forgets")));
+}
+
+TEST_F(FileStateCacheTest, KeepsRevocationsOutsideCacheDirectoryAndOffersMapOfRelease) {
+  FileStateCache cache = open_cache();
+  cache.store_value(kPoolMapCacheKey, Bytes{1});
+  cache.store_value(kRevocationsCacheKey, Bytes{2});
+  finish_writes();
+  EXPECT_FALSE(std::filesystem::exists(path_));
+  std::filesystem::create_directory(path_);
+  std::ofstream(path_ / "pool-map") << "a";  // By release 0.1.0, after a rollback.
+  EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{1});
+  EXPECT_EQ(open_cache().load_value(kRevocationsCacheKey), Bytes{2});
+  EXPECT_EQ(open_cache().load_value(kLegacyPoolMapCacheKey), Bytes{'a'});
 }
 
 }  // namespace

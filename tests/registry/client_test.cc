@@ -408,5 +408,33 @@ TEST_F(ClientTest, IdleDevicesLearnOfRevocationAtOnce) {
   EXPECT_TRUE(reader.client->get_pool_map().is_revoked(writer.identity->certificate));
 }
 
+TEST_F(ClientTest, ClientThatKeepsExistingRecordWritesOnlyIfThereIsNone) {
+  writer.client->keep_existing_record();
+  const std::uint64_t version = pool.run_update(writer);
+  EXPECT_NE(version, 0);
+  pool.start_device(writer);
+  writer.client->keep_existing_record();
+  EXPECT_EQ(pool.run_update(writer), 0);
+  EXPECT_EQ(writer.client->get_next_timeout(), kNever);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(ClientTest, ReplacedDeviceDoesNotOverwriteItsReplacementBeforeItsRevocationArrives) {
+  ASSERT_NE(pool.run_update(writer), 0);
+  TestDevice& replacement = pool.add_device(/*needs_handshake=*/true);
+  replacement.client.reset();
+  replacement.identity = std::make_shared<const DeviceIdentity>(
+      pool.fleet.issue_device(writer.identity->certificate.name, pool.random));
+  pool.start_device(replacement);
+  const std::uint64_t version = pool.run_update(replacement);
+  ASSERT_NE(version, 0);
+  EXPECT_EQ(pool.run_update(writer, 5s), 0);
+
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{writer.identity->certificate.serial}), IsOk());
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(100ms);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
 }  // namespace
 }  // namespace roamlink::test

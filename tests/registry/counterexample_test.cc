@@ -176,5 +176,65 @@ TEST_F(CounterexampleTest, AbandonedGenerationsDoNotOutrankLaterUpdate) {
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
 }
 
+TEST_F(CounterexampleTest, ClaimsThatReachOnlyOneServerDoNotOutrankLaterUpdate) {
+  constexpr std::size_t kMaxReadRequestSize = 100;  // A claim has the certificate.
+  pool.run_update(writer);
+  pool.run_for(100ms);
+  const auto is_cut = [&](const Packet& packet) {
+    return packet.is_replication() && packet.has_endpoint(first);
+  };
+  pool.should_hold = [&](const Packet& packet) {
+    return is_cut(packet) || (packet.source == writer.node && packet.destination != first &&
+                              packet.payload.size() > kMaxReadRequestSize);
+  };
+  for (int start = 0; start < 3; ++start) {
+    pool.start_device(writer);
+    ASSERT_EQ(pool.run_update(writer, 3s), 0);
+  }
+  writer.client.reset();
+  pool.run_for(100ms);
+
+  isolate_server(first);
+  pool.start_device(writer);
+  const std::uint64_t version = pool.run_update(writer);
+  pool.should_hold = nullptr;
+  pool.run_for(3s);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(CounterexampleTest, MergeDoesNotEndAtLastPageOfEarlierListRequest) {
+  pool.run_for(2s);
+  isolate_server(third);
+  ASSERT_NE(pool.run_update(writer), 0);
+  for (std::size_t index = 0; index < 2 * kMaxListEntryCount + 5; ++index) {
+    ASSERT_NE(pool.run_update(pool.add_device()), 0);
+  }
+  // `second` receives only the last page of its first request, and then only the first page of
+  // its second. The writer's record moves from the first page to the end between the two.
+  pool.held_packets.clear();
+  pool.should_hold = [&](const Packet& packet) { return packet.source == writer.node; };
+  pool.start_update(writer);
+  writer.client->remove_link(LinkId{0});
+  const Packet update = pool.held_packets.at(0);
+  ASSERT_EQ(update.destination, first);
+  int page_count = 0;
+  pool.should_hold = [&](const Packet& packet) {
+    if (packet.source != first || !packet.is_replication()) return false;
+    if (packet.destination == third || pool.has_message<Forward>(packet)) return true;
+    if (!pool.has_message<ListPage>(packet)) return false;
+    ++page_count;
+    return page_count != 2 && page_count != 3;
+  };
+  pool.restart_with_empty_disk(second);
+  ASSERT_TRUE(pool.run_until([&] { return page_count == 2; }, 1s));
+  pool.deliver_packet(update);
+  pool.run_for(400ms);
+  ASSERT_GE(page_count, 4);
+
+  EXPECT_TRUE(pool.get_status(second).is_recovering());
+  pool.stop_server(first);
+  std::ignore = look_up_writer();
+}
+
 }  // namespace
 }  // namespace roamlink::test

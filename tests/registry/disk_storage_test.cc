@@ -8,6 +8,7 @@
 #include "platform/registry_service/wait_for_input.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
+#include "wire/byte_io.h"
 
 namespace roamlink::test {
 namespace {
@@ -32,6 +33,12 @@ class DiskStorageTest : public testing::Test {
 
   Result<void> try_commit(std::uint64_t index, std::uint64_t first_retained_index = 0) {
     storage_->start_commit({index, Bytes(kBatchSize, index), first_retained_index}, {});
+    return wait_for_commit();
+  }
+
+  DiskStorage& get_storage() { return *storage_; }
+
+  Result<void> wait_for_commit() {
     wait_for_input(std::array{storage_->get_descriptor()}, read_clock() + 60s);
     return storage_->poll_commit({}).value();
   }
@@ -86,6 +93,37 @@ TEST_F(DiskStorageTest, StartsAndCommitsAfterDamageAnywhereInHeaderOrTree) {
       commit_batch(index);
     }
     EXPECT_THAT(reopen_storage(), testing::Contains(index));
+  }
+}
+
+TEST_F(DiskStorageTest, StartsAndCommitsAfterAnyBitOfUserVersionIsFlipped) {
+  reopen_storage();
+  for (unsigned bit = 0; bit < 32; ++bit) {
+    SCOPED_TRACE(bit);
+    std::array<std::uint8_t, 4> version{};
+    ByteWriter(version).write(1U ^ (1U << bit));
+    overwrite_database(60, as_string_view(version));
+    reopen_storage();
+    commit_batch(1);
+  }
+}
+
+TEST_F(DiskStorageTest, StartsAndCommitsAfterDamageOfRowSize) {
+  constexpr std::streamoff kPageSize = 16384;
+  // With most checksums, SQLite 3.40 returns SQLITE_NOMEM for such a row.
+  for (std::uint8_t content = 0; content < 4; ++content) {
+    reopen_storage();
+    for (const std::uint64_t index : {1, 2, 3}) {
+      get_storage().start_commit({index, Bytes(3000, content)}, {});
+      ASSERT_THAT(wait_for_commit(), IsOk());
+    }
+    overwrite_database(0, "");
+    std::ifstream file(get_database_path());
+    file.seekg(kPageSize + 12);  // The offset of the third row in the table's only page.
+    const std::streamoff high_byte = file.get();
+    overwrite_database(kPageSize + high_byte * 256 + file.get(), "\xff\xff\xff\xff");
+    EXPECT_TRUE(DiskStorage::open(get_database_path().parent_path()).value()->is_readable());
+    std::filesystem::remove(get_database_path());
   }
 }
 

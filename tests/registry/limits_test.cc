@@ -59,5 +59,32 @@ TEST_F(LimitsTest, RecordContentHasAtMost640Bytes) {
   EXPECT_EQ(send_update(640), 1);
 }
 
+TEST(HandshakeFloodTest, AddressThatEchoesItsCookieLeavesBudgetForOtherDevices) {
+  constexpr Node kFloodNode = 200;  // Its IP address differs from that of the devices.
+  TestPool pool(1);
+  pool.should_hold = [](const Packet& packet) { return packet.destination == kFloodNode; };
+  const Bytes noise_message(200, 1);
+  std::uint64_t cookie = 0;
+  std::vector<TestDevice*> devices;
+  for (int step = 0; step < 700; ++step) {
+    for (int index = 0; index < 10; ++index) {
+      Bytes request = encode_unsealed_datagram({.type = RegistryDatagramType::kHandshakeRequest,
+                                                .cookie = cookie,
+                                                .noise_message = noise_message});
+      pool.get_server(0).process->handle_client_datagram(
+          {.remote = parse_address("192.0.2.201:7400")}, request, {}, pool.now);
+    }
+    for (const Packet& packet : std::exchange(pool.held_packets, {})) {
+      cookie = std::max(cookie, decode_unsealed_datagram(packet.payload).value().cookie);
+    }
+    while (step == 500 && devices.size() < 30) {
+      devices.push_back(&pool.add_device(/*needs_handshake=*/true));
+    }
+    pool.run_for(1ms);
+  }
+  ASSERT_NE(cookie, 0);
+  for (const TestDevice* device : devices) EXPECT_NE(device->client->get_pool_keys(), nullptr);
+}
+
 }  // namespace
 }  // namespace roamlink::test

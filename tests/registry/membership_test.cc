@@ -226,5 +226,202 @@ TEST_F(MembershipTest, OnlyTheIsolatedServerReportsAPartition) {
   EXPECT_THAT(pool.get_status(first).unreachable_servers, testing::IsEmpty());
 }
 
+TEST_F(MembershipTest, MapOfBackupFromAnyStepOfAChangeDoesNotSucceedLaterSteps) {
+  std::vector<FleetAuthority> backups{pool.fleet};
+  const auto sign_map = [&](const PoolMapContents& contents) {
+    ASSERT_THAT(pool.fleet.publish_pool_map(contents), IsOk());
+    backups.push_back(pool.fleet);
+  };
+  const std::vector<std::string> names{"server3"};
+  PoolMapContents contents = get_contents();
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
+  sign_map(contents);
+  contents = get_contents();
+  mark_pending_servers_joining(contents);
+  sign_map(contents);
+  sign_map(complete_membership_change(get_contents()));
+  contents = get_contents();
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  sign_map(contents);
+
+  for (std::size_t step = 0; step < backups.size(); ++step) {
+    FleetAuthority restored = backups[step];
+    FleetAuthority cancelling = backups[step];
+    if (step == 1 || step == 2) {
+      contents = cancelling.get_pool_map()->get_contents();
+      ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+      ASSERT_THAT(cancelling.publish_pool_map(contents), IsOk());
+    }
+    for (std::uint32_t serial = 100; serial < 110; ++serial) {
+      ASSERT_THAT(restored.revoke_serials(std::array{serial}), IsOk());
+      ASSERT_THAT(cancelling.revoke_serials(std::array{serial}), IsOk());
+    }
+    for (std::size_t other = 0; other < backups.size(); ++other) {
+      SCOPED_TRACE(testing::Message() << "backup of step " << step << ", pool at step " << other);
+      const PoolMap& pool_map = *backups[other].get_pool_map();
+      EXPECT_EQ(restored.get_pool_map()->is_successor_of(pool_map), other <= step);
+      EXPECT_EQ(cancelling.get_pool_map()->is_successor_of(pool_map), other <= step);
+    }
+  }
+}
+
+TEST_F(MembershipTest, MapThatIsSeveralEpochsAheadKeepsRunningServersAvailable) {
+  const std::uint64_t version = pool.run_update(writer);
+  pool.stop_server(third);
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{100U}), IsOk());
+  PoolMapContents contents = get_contents();
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
+  pool.publish_map(contents, first);
+  pool.run_for(100ms);
+  EXPECT_EQ(pool.run_update(writer), version + 1);
+
+  pool.start_server(3);
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{101U}), IsOk());
+  contents = get_contents();
+  const std::array names{contents.servers[first].name};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  pool.publish_map(contents, first);
+  pool.run_for(100ms);
+  EXPECT_FALSE(pool.get_status(first).is_recovering());
+  EXPECT_FALSE(pool.get_status(second).is_recovering());
+}
+
+TEST_F(MembershipTest, RemovingTheJoiningServersCancelsReplacementOfAllServers) {
+  const std::uint64_t version = pool.run_update(writer);
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  for (const Node server : {3, 4, 5}) pool.stop_server(server);
+  PoolMapContents contents = get_contents();
+  const std::vector<std::string> names{"server3", "server4", "server5"};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  EXPECT_FALSE(is_membership_changing(contents));
+  pool.publish_map(contents, first);
+  pool.run_for(1s);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+  EXPECT_EQ(reader.client->get_pool_map().get_servers().size(), 3);
+}
+
+TEST_F(MembershipTest, LossOfTheLastActiveServerCancelsRemovalOfTheOthers) {
+  const std::uint64_t version = pool.run_update(writer);
+  PoolMapContents contents = get_contents();
+  const std::vector<std::string> names{"server0", "server1"};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  pool.publish_map(contents, 0);
+  pool.stop_server(2);
+  contents = get_contents();
+  ASSERT_THAT(
+      mark_servers_removed(std::vector<std::string>{"server2"}, ServerState::kLost, contents),
+      IsOk());
+  pool.publish_map(contents, 0);
+  ASSERT_TRUE(wait_for_handoff({0, 1}));
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(MembershipTest, RemovedServerLearnsLaterMaps) {
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  pool.run_for(3s);
+  ASSERT_THAT(pool.fleet.revoke_serials(std::array{100U}), IsOk());
+  pool.get_server(3).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(2s);
+  EXPECT_EQ(pool.get_status(first).epoch, get_contents().epoch);
+}
+
+TEST_F(MembershipTest, RepeatedAdditionWithOtherZoneOrTlsPortIsRefused) {
+  PoolMapContents contents = get_contents();
+  const ServerSpec spec = make_server_specs(4).back();
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{spec}, contents), IsOk());
+  EXPECT_THAT(add_pending_servers(pool.fleet, std::array{spec}, contents), IsOk());
+  std::array changed_specs{spec, spec};
+  changed_specs[0].zone = "other";
+  changed_specs[1].tls_port = 443;
+  for (const ServerSpec& changed : changed_specs) {
+    EXPECT_THAT(add_pending_servers(pool.fleet, std::array{changed}, contents),
+                IsError(ErrorCode::kAlreadyExists, "pool remove server3"));
+  }
+}
+
+TEST_F(MembershipTest, ServersWithoutCommonAddressFamilyAreRefused) {
+  std::vector<ServerSpec> specs = make_server_specs(4);
+  specs.back().addresses = {parse_address("[2001:db8::4]:7400")};
+  EXPECT_THAT(FleetAuthority::create(specs, pool.random),
+              IsError(ErrorCode::kInvalidArgument, "address family"));
+  PoolMapContents contents = get_contents();
+  EXPECT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(1), contents),
+              IsError(ErrorCode::kInvalidArgument, "address family"));
+  specs.back().addresses.push_back(parse_address("192.0.2.4:7400"));
+  EXPECT_THAT(FleetAuthority::create(specs, pool.random), IsOk());
+}
+
+TEST(GrownPoolTest, DeviceIgnoresFirstServerThatFellBackToItsMapOfOneServer) {
+  TestPool pool(1);
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(3);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(2), contents), IsOk());
+  mark_pending_servers_joining(contents);
+  pool.publish_map(contents, 0);
+  for (const Node server : {1, 2}) pool.start_server(server);
+  pool.run_for(1s);
+  pool.publish_map(complete_membership_change(pool.fleet.get_pool_map()->get_contents()), 0);
+  pool.run_for(1s);
+  std::vector<TestDevice*> devices(12);
+  std::ranges::generate(devices, [&] { return &pool.add_device(); });
+  for (TestDevice* device : devices) ASSERT_NE(pool.run_update(*device), 0);
+
+  pool.should_hold = [](const Packet& packet) {
+    return packet.is_replication() && packet.has_endpoint(0);
+  };
+  pool.restart_with_empty_disk(0);
+  for (TestDevice* device : devices) {
+    const std::uint64_t version = device->acknowledged_version;
+    pool.start_device(*device);
+    EXPECT_THAT(pool.run_lookup(*device, device->get_id()), IsCurrentVersion(version));
+    pool.start_device(*device);
+    EXPECT_GT(pool.run_update(*device), version);
+  }
+  EXPECT_THAT(pool.check_histories(), testing::IsEmpty());
+}
+
+TEST(GrownPoolTest, OnlyServerOfEarlierMapRecoversUnderTheNextOne) {
+  TestPool pool(1);
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(3);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(2), contents), IsOk());
+  mark_pending_servers_joining(contents);
+  pool.publish_map(contents, 0);
+  EXPECT_TRUE(pool.get_status(0).is_recovering());
+  for (const Node server : {1, 2}) pool.start_server(server);
+  pool.run_for(500ms);
+  EXPECT_FALSE(pool.get_status(0).is_recovering());
+}
+
+TEST(MapProbeTest, DeviceThatCannotReachItsHomesKeepsAskingOtherServers) {
+  TestPool pool(6);
+  TestDevice& device = pool.add_device();
+  const std::vector<Node> homes = pool.get_homes(device);
+  pool.should_hold = [&](const Packet& packet) {
+    return packet.has_endpoint(device.node) &&
+           std::ranges::any_of(homes, [&](Node home) { return packet.has_endpoint(home); });
+  };
+  ASSERT_EQ(pool.run_update(device, 60s), 0);
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  std::vector<std::string> names;
+  for (const Node home : homes) names.push_back(contents.servers[home].name);
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  pool.should_hold = [&, is_cut = pool.should_hold](const Packet& packet) {
+    return is_cut(packet) || packet.destination == device.node;  // Its NAT mappings have expired.
+  };
+  pool.publish_map(contents, 0);
+  pool.run_for(2s);
+  pool.publish_map(complete_membership_change(pool.fleet.get_pool_map()->get_contents()), 0);
+  pool.run_for(2s);
+  for (const Node home : homes) pool.stop_server(home);
+  pool.should_hold = nullptr;
+  EXPECT_TRUE(pool.run_until([&] { return pool.is_acknowledged(device); }, 30s));
+}
+
 }  // namespace
 }  // namespace roamlink::test

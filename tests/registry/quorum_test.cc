@@ -167,5 +167,17 @@ TEST(LargePoolTest, RestartedServerServesRecordsThatItDoesNotShareWithDeadServer
   EXPECT_NE(pool.run_update(device), 0);
 }
 
+TEST_F(QuorumTest, ServerReportsCommitThatDoesNotComplete) {
+  pool.get_server(first).disk.set_commit_latency(20s);
+  ASSERT_NE(pool.run_update(writer), 0);
+  pool.get_server(first).disk.set_commit_latency(2ms);
+  pool.run_for(2s);
+  EXPECT_EQ(pool.get_status(first).storage_error, "");
+  pool.run_for(4s);
+  EXPECT_THAT(pool.get_status(first).storage_error, testing::HasSubstr("has not completed"));
+  pool.run_for(15s);
+  EXPECT_EQ(pool.get_status(first).storage_error, "");
+}
+
 }  // namespace
 }  // namespace roamlink::test

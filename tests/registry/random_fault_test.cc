@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "crypto/placement_history.h"
 #include "pool_fixture.h"
 #include "registry/membership.h"
 
@@ -10,10 +11,16 @@ namespace {
 /// disk is lost, or a server declared lost, only while every other server has recovered.
 class FaultSchedule {
  public:
-  explicit FaultSchedule(std::uint64_t seed) : pool_(3 + seed % 3, seed) {
+  /// With `has_operator_faults`, the pool grows from one server, restored fleet directories offer
+  /// maps, devices lose their claims, and read-only copies of devices start.
+  FaultSchedule(std::uint64_t seed, bool has_operator_faults)
+      : pool_(has_operator_faults ? 1 : 3 + seed % 3, seed),
+        has_operator_faults_(has_operator_faults) {
+    if (has_operator_faults) grow_pool(3 + seed % 3);
     for (int index = 0; index < 12; ++index) devices_.push_back(&pool_.add_device());
     pool_.should_hold = [this](const Packet& packet) {
-      return pool_.random() % 100 < 3 || cut_directions_.contains({packet.source, -1}) ||
+      return pool_.random() % 100 < 3 || is_dropped_claim(packet) ||
+             cut_directions_.contains({packet.source, -1}) ||
              cut_directions_.contains({packet.source, packet.destination});
     };
     pool_.get_delay = [this](const Packet&) { return 1ms * (1 + pool_.random() % 10); };
@@ -27,6 +34,7 @@ class FaultSchedule {
     if (pick(40) == 0) pool_.start_device(device);
     if (pick(4) == 0) inject_fault(pick_member());
     if (pick(20) == 0) change_membership();
+    if (has_operator_faults_ && pick(10) == 0) inject_operator_fault(device);
     if (pick(3) == 0 && !pool_.held_packets.empty()) {
       pool_.deliver_packet(pool_.held_packets[pick(pool_.held_packets.size())]);
     }
@@ -52,6 +60,60 @@ class FaultSchedule {
 
  private:
   std::size_t pick(std::size_t count) { return pool_.random() % count; }
+
+  void grow_pool(std::size_t server_count) {
+    PoolMapContents contents = pool_.fleet.get_pool_map()->get_contents();
+    const std::vector<ServerSpec> specs = make_server_specs(server_count);
+    ASSERT_THAT(add_pending_servers(pool_.fleet, std::span(specs).subspan(1), contents), IsOk());
+    pool_.publish_map(contents, 0);
+    for (Node node = 1; node < static_cast<Node>(server_count); ++node) pool_.start_server(node);
+    while (pool_.fleet.get_pool_map()->get_epoch() < 4) {
+      ASSERT_TRUE(pool_.run_until([&] { return are_all_merged(); }, 5s));
+      fleet_backups_.push_back(pool_.fleet);
+      change_membership();
+    }
+    ASSERT_TRUE(pool_.run_until([&] { return are_all_merged(); }, 5s));
+  }
+
+  [[nodiscard]] bool is_dropped_claim(const Packet& packet) const {
+    constexpr std::size_t kMinClaimSize = 100;
+    const auto entry = claim_destinations_.find(packet.source);
+    return entry != claim_destinations_.end() && entry->second != packet.destination &&
+           packet.payload.size() > kMinClaimSize;
+  }
+
+  void inject_operator_fault(TestDevice& device) {
+    const Node node = pick_member();
+    switch (pick(4)) {
+      case 0:
+        claim_destinations_ = {{device.node, node}};
+        pool_.start_device(device);
+        return pool_.start_update(device);
+      case 1:
+        pool_.start_device(device);
+        device.client->keep_existing_record();
+        pool_.start_update(device);
+        pool_.run_for(100ms);
+        return pool_.start_device(device);
+      case 2:
+        fleet_backups_.push_back(pool_.fleet);
+        return;
+      default:
+        if (are_all_merged()) offer_outdated_map(node);
+    }
+  }
+
+  /// Signs the contents of a backup under a higher epoch. The server must refuse that map.
+  void offer_outdated_map(Node node) {
+    FleetAuthority restored = fleet_backups_[pick(fleet_backups_.size())];
+    PoolMapContents contents = restored.get_pool_map()->get_contents();
+    const PoolMapContents& current = pool_.fleet.get_pool_map()->get_contents();
+    if (has_same_placement(contents, current)) return;
+    contents.epoch = current.epoch;
+    ASSERT_THAT(restored.publish_pool_map(contents), IsOk());
+    pool_.get_server(node).process->adopt_pool_map(restored.get_pool_map(), pool_.now);
+    EXPECT_EQ(pool_.get_status(node).epoch, current.epoch);
+  }
 
   std::vector<Node> list_members() {
     std::vector<Node> members;
@@ -139,6 +201,9 @@ class FaultSchedule {
   }
 
   TestPool pool_;
+  bool has_operator_faults_;
+  std::vector<FleetAuthority> fleet_backups_;
+  std::map<Node, Node> claim_destinations_;  ///< The only server that a device's claims reach.
   std::vector<TestDevice*> devices_;
   std::set<std::pair<Node, Node>> cut_directions_;  ///< A destination of -1 stands for all.
   std::map<Node, MemoryRegistryStorage> backups_;
@@ -153,8 +218,14 @@ std::uint64_t get_seed_count() {
 class RandomFaultTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RandomFaultTest, KeepsPromiseAndRecovers) {
-  FaultSchedule schedule(GetParam());
+  FaultSchedule schedule(GetParam(), /*has_operator_faults=*/false);
   for (int step = 0; step < 1500; ++step) schedule.run_step();
+  schedule.verify_recovery();
+}
+
+TEST_P(RandomFaultTest, KeepsPromiseInGrownPoolWithOperatorFaults) {
+  FaultSchedule schedule(GetParam(), /*has_operator_faults=*/true);
+  for (int step = 0; step < 1000; ++step) schedule.run_step();
   schedule.verify_recovery();
 }
 

@@ -146,12 +146,28 @@ TEST_F(VersionTest, DeviceReportsMapOfUnknownFormat) {
 }
 
 TEST(ReplicationVersionTest, SkipsUnknownMessagesAndFields) {
-  const Bytes plaintext{200, 0, 2, 0xaa, 0xbb,            // An unknown type.
-                        10,  0, 4, 5,    9,    1, 0xcc};  // A map request with an unknown field.
+  const Bytes plaintext{200, 0, 2, 0xaa, 0xbb,               // An unknown type.
+                        10,  0, 5, 5,    100,  9, 1, 0xcc};  // A map request with an unknown field.
   std::vector<ReplicationMessage> messages;
   ASSERT_TRUE(decode_replication_messages(plaintext, messages));
   ASSERT_EQ(messages.size(), 1);
-  EXPECT_EQ(std::get<replication::MapRequest>(messages[0]).offset, 5);
+  EXPECT_EQ(std::get<replication::MapRequest>(messages[0]).range.offset, 5);
+}
+
+TEST_F(VersionTest, UpgradedDeviceIsNotCountedUnderItsEarlierVersion) {
+  const auto send_earlier_request = [&] {
+    EXPECT_EQ(exchange_request(Bytes{2}), RegistryReplyStatus::kUnsupportedVersion);
+    EXPECT_THAT(pool.get_status(first).device_counts, ElementsAre(Pair(1, 1)));
+  };
+  send_earlier_request();
+  pool.should_hold = [&](const Packet& packet) {
+    return packet.source == writer.node && packet.destination == first;
+  };
+  ASSERT_NE(pool.run_update(writer), 0);
+  pool.run_for(2s);
+  EXPECT_THAT(pool.get_status(first).device_counts, ElementsAre(Pair(kWireVersion, 1)));
+  pool.held_packets.clear();
+  send_earlier_request();  // A rollback.
 }
 
 }  // namespace

@@ -46,8 +46,8 @@ TEST_P(NeighborMapExchangeTest, StallingSourcesDoNotBlockDownloadFromAnother) {
       const auto request = std::get<PoolMapRequest>(decode_local_message(datagram.payload).value());
       const PoolMapResponse response =
           datagram.route == complete_source
-              ? PoolMapResponse{2, get_pool_map_chunk(*fleet.get_pool_map(), request.offset)}
-              : PoolMapResponse{99, {kMaxPoolMapSize, request.offset, one_byte}};
+              ? PoolMapResponse{2, get_pool_map_chunk(*fleet.get_pool_map(), request.range)}
+              : PoolMapResponse{99, {kMaxPoolMapSize, request.range.offset, one_byte}};
       if (auto encoded = exchange.handle_response(datagram.route, response, now)) {
         downloaded = std::move(encoded);
       }

@@ -71,7 +71,10 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
       core_(media_loop_, log_),
       network_(core_, media_loop_, network_loop_, cache_, *identity_, options.network, log_) {
   core_.start(identity_, {network_, get_system_random(), cache_, *transfer_storage_},
-              {options.transfer, options.tuning, options.gateway});
+              {.transfer = options.transfer,
+               .tuning = options.tuning,
+               .gateway = options.gateway,
+               .keeps_existing_record = options.keeps_existing_record});
 }
 
 Result<void> EndpointDriver::start(const EndpointOptions& options) {

@@ -4,17 +4,21 @@
 
 #include "base/time_util.h"
 #include "crypto/pool_map.h"
+#include "directory/device_pool_map.h"
 #include "platform/fleet/file_io.h"
+#include "platform/fleet/state_directory.h"
 #include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
 
 constexpr std::string_view kCacheDirectoryName = "cache";
-constexpr std::string_view kNewestPoolMapFileName = "newest-pool-map";
+constexpr std::array kDurableKeys{kRevocationsCacheKey, kPoolMapCacheKey};
 constexpr Duration kRetryInterval = 500ms;
 // The pool map is the largest value.
 constexpr std::size_t kMaxValueSize = kMaxPoolMapSize;
+
+bool is_durable_key(std::string_view key) { return std::ranges::count(kDurableKeys, key) > 0; }
 
 bool is_valid_key(std::string_view key) {
   return !key.empty() &&
@@ -26,7 +30,6 @@ bool is_valid_key(std::string_view key) {
 FileStateCache::FileStateCache(const std::filesystem::path& state_directory, EventLoop& disk_loop,
                                LogFunction log)
     : directory_(state_directory / kCacheDirectoryName),
-      pool_map_path_(state_directory / kNewestPoolMapFileName),
       disk_loop_(disk_loop),
       retry_timer_(disk_loop, [this] { flush_pool_map(); }),
       log_(std::move(log)) {
@@ -38,20 +41,36 @@ FileStateCache::FileStateCache(const std::filesystem::path& state_directory, Eve
       values_.emplace(std::move(key), std::move(*value));
     }
   }
-  const std::string key(kPoolMapCacheKey);
-  if (Result<Bytes> pool_map = read_file(pool_map_path_, kMaxValueSize)) {
-    values_[key] = *std::move(pool_map);
-  } else if (values_.contains(key) && pool_map.error().code == ErrorCode::kNotFound) {
-    write_value(key);  // Release 0.1.0 kept it in the cache directory.
+  for (const std::string_view durable_key : kDurableKeys) {
+    const std::string key(durable_key);
+    if (Result<Bytes> value = read_file(get_durable_path(key), kMaxValueSize)) {
+      // Release 0.1.0 keeps its map in the cache directory, and may have run after a rollback.
+      if (auto legacy = values_.extract(key); legacy && key == kPoolMapCacheKey) {
+        values_[std::string(kLegacyPoolMapCacheKey)] = std::move(legacy.mapped());
+      }
+      values_[key] = *std::move(value);
+    } else if (value.error().code != ErrorCode::kNotFound) {
+      log_(LogLevel::kWarning,
+           value.error().message +
+               "; the revocations in it are not in effect unless another file has them");
+    } else if (values_.contains(key)) {
+      write_value(key);
+    }
   }
 }
 
+std::filesystem::path FileStateCache::get_durable_path(std::string_view key) const {
+  return directory_.parent_path() / (key == kPoolMapCacheKey ? kNewestPoolMapFileName : key);
+}
+
 void FileStateCache::flush_pool_map() {
-  const std::string key(kPoolMapCacheKey);
-  std::unique_lock lock(mutex_);
-  const bool is_unwritten = unwritten_keys_.contains(key);
-  lock.unlock();
-  if (is_unwritten || has_pool_map_error_) write_value(key);
+  for (const std::string_view durable_key : kDurableKeys) {
+    const std::string key(durable_key);
+    std::unique_lock lock(mutex_);
+    const bool is_unwritten = unwritten_keys_.contains(key);
+    lock.unlock();
+    if (is_unwritten || failed_keys_.contains(key)) write_value(key);
+  }
 }
 
 std::optional<Bytes> FileStateCache::load_value(std::string_view key) {
@@ -64,7 +83,7 @@ void FileStateCache::store_value(std::string_view key, ByteView value) {
   const std::scoped_lock lock(mutex_);
   const auto entry = values_.find(key);
   if (entry == values_.end()
-          ? !is_valid_key(key) || (values_.size() >= kMaxValueCount && key != kPoolMapCacheKey)
+          ? !is_valid_key(key) || (values_.size() >= kMaxValueCount && !is_durable_key(key))
           : std::ranges::equal(entry->second, value)) {
     return;
   }
@@ -79,7 +98,7 @@ void FileStateCache::write_value(const std::string& key) {
   unwritten_keys_.erase(key);
   const Bytes value = values_.at(key);
   lock.unlock();
-  if (key == kPoolMapCacheKey) return write_pool_map(value);
+  if (is_durable_key(key)) return write_durable_value(key, value);
   const Result<void> result = create_private_directories(directory_).and_then([&] {
     return write_file_atomically(directory_ / key, value);
   });
@@ -88,10 +107,14 @@ void FileStateCache::write_value(const std::string& key) {
   }
 }
 
-void FileStateCache::write_pool_map(ByteView encoded) {
-  const Result<void> result = write_file_atomically(pool_map_path_, encoded);
-  if (!result) retry_timer_.set_deadline(read_clock() + kRetryInterval);
-  if (!std::exchange(has_pool_map_error_, !result) && !result) {
+void FileStateCache::write_durable_value(const std::string& key, ByteView value) {
+  const Result<void> result = write_file_atomically(get_durable_path(key), value);
+  if (result) {
+    failed_keys_.erase(key);
+    return;
+  }
+  retry_timer_.set_deadline(read_clock() + kRetryInterval);
+  if (failed_keys_.insert(key).second && failed_keys_.size() == 1) {
     log_(LogLevel::kWarning,
          result.error().message +
              "; until this write succeeds, a restart forgets the last revocations");

@@ -13,7 +13,8 @@
 namespace roamlink {
 
 /// A StateCache in memory, with one file per key that is written in the background. The pool map
-/// is kept outside the cache directory, and a failed write of it is repeated. Thread-safe.
+/// and the revocations are kept outside the cache directory, and a failed write of them is
+/// repeated. Thread-safe.
 class FileStateCache final : public StateCache {
  public:
   /// Further keys are not cached. It exceeds one certificate per device of a fleet.
@@ -27,21 +28,21 @@ class FileStateCache final : public StateCache {
   [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
   void store_value(std::string_view key, ByteView value) override;
 
-  /// Writes the pool map if it is not on disk yet. Call it on `disk_loop`, or after that has
-  /// stopped.
+  /// Writes the pool map and the revocations if they are not on disk yet. Call it on `disk_loop`,
+  /// or after that has stopped.
   void flush_pool_map();
 
  private:
   void write_value(const std::string& key);
-  void write_pool_map(ByteView encoded);
+  void write_durable_value(const std::string& key, ByteView value);
+  [[nodiscard]] std::filesystem::path get_durable_path(std::string_view key) const;
 
   std::filesystem::path directory_;
-  std::filesystem::path pool_map_path_;
   EventLoop& disk_loop_;
   Timer retry_timer_;
   LogFunction log_;
   bool has_write_error_ = false;  // Used only on `disk_loop_`, as is the next.
-  bool has_pool_map_error_ = false;
+  std::set<std::string> failed_keys_;
   std::mutex mutex_;
   std::map<std::string, Bytes, std::less<>> values_;
   std::set<std::string> unwritten_keys_;

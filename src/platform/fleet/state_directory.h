@@ -14,6 +14,8 @@ namespace roamlink {
 inline constexpr std::string_view kIdentityFileName = "identity";
 /// Exists only on a device that generated its own key.
 inline constexpr std::string_view kPrivateKeyFileName = "private-key";
+/// Holds the last pool map that a device or a server adopted.
+inline constexpr std::string_view kNewestPoolMapFileName = "newest-pool-map";
 /// Holds `PoolMap::get_encoded()`, in the fleet directory and in a server's state directory. In
 /// a device's state directory it is optional.
 inline constexpr std::string_view kPoolMapFileName = "pool-map";

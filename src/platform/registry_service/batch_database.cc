@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <bit>
 #include <utility>
 
 namespace roamlink {
@@ -20,6 +21,13 @@ constexpr const char* kConfigurationSql =
 constexpr const char* kSchemaSql =
     "BEGIN; CREATE TABLE batches (id INTEGER PRIMARY KEY, checksum INTEGER, batch BLOB);"
     "PRAGMA user_version = 1; COMMIT;";
+
+/// No checksum covers `user_version`. Releases use values of one byte, and skip those that differ
+/// from 1 in a single bit.
+bool is_plausible_version(int version) {
+  return version > 0 && version <= UINT8_MAX &&
+         !std::has_single_bit(static_cast<unsigned>(version) ^ 1U);
+}
 
 std::int64_t compute_checksum(std::uint64_t index, ByteView batch) {
   return static_cast<std::int64_t>(XXH3_64bits_withSeed(batch.data(), batch.size(), index));
@@ -57,6 +65,11 @@ Result<void> BatchDatabase::initialize_schema() {
   query->reset();
   if (version == 0) return execute_sql(kSchemaSql);
   if (version == kSchemaVersion) return {};
+  if (!is_plausible_version(version)) {
+    return make_error(
+        ErrorCode::kCorruptData,
+        fmt::format("database '{}' has the invalid format version {}", path_.string(), version));
+  }
   return make_error(ErrorCode::kUnsupportedVersion,
                     fmt::format("database '{}' has format version {}, expected {}; upgrade this "
                                 "server, or delete the file to recover from the other servers",
@@ -124,8 +137,10 @@ Result<BatchDatabase::Statement> BatchDatabase::prepare_statement(const char* sq
 tl::unexpected<Error> BatchDatabase::make_database_error() const {
   const int code = sqlite3_errcode(connection_.get());
   // The statements are constant, so a generic error means that the stored schema is damaged.
-  // So does a refusal to write to a file that is writable.
+  // So does a refusal to write to a file that is writable. A batch has a few megabytes, so SQLite
+  // runs out of memory only for a row whose size field is damaged.
   const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+                          code == SQLITE_NOMEM || code == SQLITE_TOOBIG ||
                           (code == SQLITE_READONLY && access(path_.c_str(), W_OK) == 0);
   const ErrorCode other_code = code == SQLITE_FULL ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
   return make_error(is_corrupt ? ErrorCode::kCorruptData : other_code,

@@ -4,13 +4,15 @@
 
 #include <utility>
 
+#include "crypto/pool_map.h"
 #include "platform/fleet/file_io.h"
 
 namespace roamlink {
 
-Result<std::unique_ptr<DiskStorage>> DiskStorage::open(
-    const std::filesystem::path& data_directory) {
+Result<std::unique_ptr<DiskStorage>> DiskStorage::open(const std::filesystem::path& data_directory,
+                                                       const std::filesystem::path& pool_map_path) {
   auto storage = std::make_unique<DiskStorage>(data_directory / "registry.db");
+  storage->pool_map_path_ = pool_map_path;
   Result<void> result =
       create_private_directories(data_directory).and_then([&] { return storage->read_database(); });
   if (!result && result.error().code == ErrorCode::kCorruptData) {
@@ -92,6 +94,16 @@ Result<void> DiskStorage::write_commit(const StorageCommit& commit) {
   return open_database().and_then([&] { return database_->write_commit(commit); });
 }
 
+void DiskStorage::copy_pool_map(const Bytes& encoded) const {
+  if (encoded.empty() || pool_map_path_.empty()) return;
+  if (const Result<Bytes> stored = read_file(pool_map_path_, kMaxPoolMapSize);
+      stored && *stored == encoded) {
+    return;
+  }
+  // The database has the map, so a state directory that is read-only does not fail the commit.
+  std::ignore = write_file_atomically(pool_map_path_, encoded);
+}
+
 void DiskStorage::run_commits(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "registry-disk");
   std::unique_lock lock(mutex_);
@@ -99,6 +111,7 @@ void DiskStorage::run_commits(const std::stop_token& stop_token) {
     const StorageCommit commit = *std::exchange(commit_, std::nullopt);
     lock.unlock();
     Result<void> result = read_error_ ? tl::unexpected(*read_error_) : write_commit(commit);
+    if (result) copy_pool_map(commit.pool_map);
     // If the replacement fails, so does the next commit.
     if (!result && result.error().code == ErrorCode::kCorruptData) {
       std::ignore = replace_damaged_database();

@@ -20,8 +20,9 @@ class DiskStorage final : public RegistryStorage {
   /// intact batches are copied to a new one. If the disk is full, this succeeds and commits fail
   /// until there is space. After any other I/O error, the result is not readable and all its
   /// commits fail; open it again later. Fails only for a database of an unknown version.
+  /// Each committed map is also written to `pool_map_path`, unless that is empty.
   [[nodiscard]] static Result<std::unique_ptr<DiskStorage>> open(
-      const std::filesystem::path& data_directory);
+      const std::filesystem::path& data_directory, const std::filesystem::path& pool_map_path = {});
   explicit DiskStorage(std::filesystem::path path) : path_(std::move(path)) {}
 
   /// Returns the damage that `open` found, or an empty string.
@@ -40,9 +41,11 @@ class DiskStorage final : public RegistryStorage {
   [[nodiscard]] Result<void> replace_damaged_database();
   [[nodiscard]] Result<void> open_database();
   [[nodiscard]] Result<void> write_commit(const StorageCommit& commit);
+  void copy_pool_map(const Bytes& encoded) const;
   void run_commits(const std::stop_token& stop_token);
 
   std::filesystem::path path_;
+  std::filesystem::path pool_map_path_;
   std::optional<BatchDatabase> database_;  ///< Absent while it cannot be created.
   std::map<std::uint64_t, Bytes> loaded_batches_;
   std::string damage_;

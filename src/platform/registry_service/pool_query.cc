@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/random.h"
 #include "crypto/random_sources.h"
@@ -14,6 +15,8 @@ namespace roamlink {
 namespace {
 
 constexpr Duration kRetryInterval = 50ms;
+/// After the first reply, the timeout is at least this many round trips.
+constexpr int kTimeoutRttCount = 3;
 /// The replies of one round fit in a default socket buffer.
 constexpr std::size_t kMaxReadCountPerServer = 64;
 
@@ -29,7 +32,8 @@ class PoolQuery {
         transport_(pool_, kOperatorId, sockets_, random_, drop_counters_),
         map_exchange_(pool_, transport_),
         timeout_(timeout),
-        deadline_(read_clock() + timeout) {}
+        start_time_(read_clock()),
+        deadline_(start_time_ + timeout) {}
 
   [[nodiscard]] std::uint64_t generate_request_id() {
     return generate_random<std::uint64_t>(random_);
@@ -70,7 +74,15 @@ class PoolQuery {
     const std::optional<ReplicationHeader> header = transport_.open_datagram(payload, messages);
     const ServerInfo* server = header ? pool_.get_map()->find_server(header->sender) : nullptr;
     if (server == nullptr || messages.empty()) return;
-    if (std::holds_alternative<replication::MapRequest>(messages.front())) {
+    if (!std::exchange(has_reply_, true)) {
+      const Duration rtt = read_clock() - start_time_;
+      timeout_ = std::max(timeout_, kTimeoutRttCount * rtt);
+      record_progress();
+    }
+    if (const auto* request = std::get_if<replication::MapRequest>(&messages.front())) {
+      const auto [entry, is_new] = max_offsets_.try_emplace(server->id, request->range.offset);
+      if (is_new || request->range.offset > entry->second) record_progress();
+      entry->second = std::max(entry->second, request->range.offset);
       std::ignore = map_exchange_.handle_datagram(route, *header, messages, read_clock());
     } else {
       handle_message(*server, *header, messages.front());
@@ -85,7 +97,10 @@ class PoolQuery {
   MapExchange map_exchange_;
   ReceiveBatch batch_;
   Duration timeout_;
+  TimePoint start_time_;
   TimePoint deadline_;
+  bool has_reply_ = false;
+  std::map<ServerId, std::uint64_t> max_offsets_;  ///< Of each server's requests for the map.
 };
 
 /// Verifies each distinct certificate once. Servers store certificates without verifying them.
@@ -128,8 +143,12 @@ Result<ServerStatuses> query_pool_status(const ServerIdentity& identity, Duratio
               },
               [&](const ServerInfo& server) {
                 const std::optional<RegistryStatus>& status = get_status(server);
-                return status && (status->epoch >= map.get_epoch() ||
-                                  status->refused_map.fingerprint == map.get_fingerprint());
+                if (!status) return false;
+                if (status->map_fingerprint == map.get_fingerprint()) {
+                  return status->is_map_durable || !status->storage_error.empty();
+                }
+                return status->epoch >= map.get_epoch() ||
+                       status->refused_map.fingerprint == map.get_fingerprint();
               });
     return statuses;
   });
@@ -141,7 +160,8 @@ Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, Du
     std::set<ServerId> finished_servers;
     std::vector<Bytes> maps;
     const auto request_chunk = [&](const ServerInfo& server) {
-      query.send_request(server, replication::MapRequest{downloads[server.id].get_offset()});
+      query.send_request(server,
+                         replication::MapRequest{downloads[server.id].start_request(read_clock())});
     };
     query.run(
         request_chunk,

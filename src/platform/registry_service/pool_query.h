@@ -16,7 +16,8 @@ namespace roamlink {
 /// In the order of `PoolMap::get_servers()`, with no value for a server that did not answer.
 using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
 
-/// Returns when every server has adopted or refused the map or has a later one, or after `timeout`.
+/// Returns when every server has stored the map, has failed to, or has refused it or a later one,
+/// or when no download of the map has advanced for `timeout`.
 [[nodiscard]] Result<ServerStatuses> query_pool_status(const ServerIdentity& identity,
                                                        Duration timeout);
 /// Returns the encoded map, unverified, of each server that answers within `timeout`.

@@ -62,7 +62,7 @@ class ThreadedRegistryService final : public RegistryService {
   /// Replaces the storage and the server if the database has become readable.
   void reopen_storage(TimePoint now) {
     reopen_time_ = now + kReopenInterval;
-    auto storage = DiskStorage::open(config_.data_directory);
+    auto storage = DiskStorage::open(config_.data_directory, config_.pool_map_path);
     if (!storage || !(*storage)->is_readable()) return;
     server_.reset();
     storage_ = *std::move(storage);
@@ -165,8 +165,14 @@ Result<std::unique_ptr<RegistryService>> RegistryService::start(RegistryServiceC
   auto replication_sockets =
       PortSockets::open(config.bind_addresses, server.get_port(ServerPort::kReplication));
   if (!replication_sockets) return tl::unexpected(replication_sockets.error());
-  auto storage = DiskStorage::open(config.data_directory);
+  auto storage = DiskStorage::open(config.data_directory, config.pool_map_path);
   if (!storage) return tl::unexpected(storage.error());
+  if (config.initial_pool_map) {
+    auto identity = std::make_shared<ServerIdentity>(*config.identity);
+    identity->pool_map = config.initial_pool_map;
+    // `server` points into the previous map, and is not used again.
+    config.identity = std::move(identity);
+  }
   return std::make_unique<ThreadedRegistryService>(std::move(config), *std::move(client_sockets),
                                                    *std::move(replication_sockets),
                                                    *std::move(storage));

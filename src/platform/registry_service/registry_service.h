@@ -22,6 +22,10 @@ struct RegistryServiceConfig {
   Duration poll_interval = 6ms;
   /// Called on the registry thread with each map that is newer than the one in `identity`.
   std::function<void(std::shared_ptr<const PoolMap>)> handle_pool_map;
+  /// Gets a copy of each stored map, which survives the loss of `data_directory`. May be empty.
+  std::filesystem::path pool_map_path;
+  /// Replaces the map of `identity` if it is not null. It need not have this server.
+  std::shared_ptr<const PoolMap> initial_pool_map;
 };
 
 /// Runs a RegistryServer on its own thread, sockets and database, until it is destroyed.

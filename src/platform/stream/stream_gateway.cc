@@ -1,5 +1,7 @@
 #include "platform/stream/stream_gateway.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/ids.h"
@@ -42,6 +44,13 @@ SocketAddress get_service_ip(const SocketAddress& bind_address) {
              : to_socket_address(in6addr_loopback, 0);
 }
 
+/// A connection takes two descriptors. The reserve is for the server's files, probes and metrics.
+std::size_t compute_connection_limit() {
+  constexpr std::size_t kMaxReservedCount = 1024;
+  const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
+  return (limit - std::min(limit / 4, kMaxReservedCount)) / 2;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StreamGateway>> StreamGateway::start(StreamGatewayConfig config) {
@@ -56,6 +65,8 @@ Result<std::unique_ptr<StreamGateway>> StreamGateway::start(StreamGatewayConfig 
     if (!result) return tl::unexpected(result.error());
   }
   raise_descriptor_limit();
+  gateway->config_.max_connection_count =
+      std::min(gateway->config_.max_connection_count, compute_connection_limit());
   gateway->remove_idle_clients();
   gateway->thread_.emplace(gateway->loop_, "roamlink-stream");
   return gateway;

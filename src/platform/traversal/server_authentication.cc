@@ -5,6 +5,7 @@
 
 #include "base/time_util.h"
 #include "crypto/noise.h"
+#include "crypto/pool_key.h"
 #include "crypto/random_sources.h"
 #include "platform/io/clock.h"
 #include "platform/stream/stream_connection.h"
@@ -102,7 +103,7 @@ std::optional<SocketAddress> find_authentic_address(const ServerInfo& server,
     // A separate handshake for each address, so that one cannot present the response of another.
     const std::optional<NoiseInitiator> initiator = NoiseInitiator::start_handshake(
         network.identity->get_key_pair(), server.public_key, as_byte_view(kPoolHandshakePrologue),
-        encode_certificate(network.identity->certificate), random);
+        encode_pool_key_request({network.identity->certificate}), random);
     const auto record_success = [&] {
       result = result.value_or(address);
       loop.stop();

@@ -49,6 +49,12 @@
 #define is_quorum(voters, e) \
   ((e) == JOINT -> is_joint_quorum(voters) : has_majority(voters, members(e)))
 
+/* Devices have the last signed map, and ignore a server that acts alone in an earlier epoch. */
+#ifdef WEAK_TRUST_ONLY_REPLICA
+#define is_trusted(e) true
+#else
+#define is_trusted(e) ((e) == signed_epoch || count(members(e)) > 1)
+#endif
 #ifdef WEAK_NO_EPOCH_CHECK
 #define accepts(s, e) true
 #else
@@ -81,6 +87,7 @@ byte recovered = FIRST_SERVERS;
 byte applied, stored;       /* The servers that have the update in memory and on disk. */
 byte reported;              /* The servers whose complete handoff the operator has seen. */
 byte crash_count;
+byte reverted;              /* The servers that adopted an outdated map. */
 byte damaged;               /* The server that lost its disk and has not recovered yet. */
 
 byte write_epoch = NONE, coordinator, write_votes;
@@ -112,8 +119,9 @@ inline restart_server(s) {
 proctype server(byte s) {
 end:
   do
-  :: d_step { epoch[s] < signed_epoch -> epoch[s]++; merged[s] = 0 }
-  :: d_step { epoch[s] == OLD && signed_epoch == FINAL ->
+  :: d_step { epoch[s] < signed_epoch && !has(reverted, s) ->
+       recovered = recovered & ~((count(members(epoch[s])) == 1) << s); epoch[s]++; merged[s] = 0 }
+  :: d_step { epoch[s] == OLD && signed_epoch == FINAL && !has(reverted, s) ->
        epoch[s] = FINAL; merged[s] = 0; recovered = recovered & ~bit_of(s) }
   :: d_step { !is_synchronized(s) ->
        stored_epoch[s] = epoch[s]; stored = stored | (applied & bit_of(s)) }
@@ -128,14 +136,22 @@ end:
        recovered = recovered | bit_of(s); damaged = damaged & ~bit_of(s); merged[s] = 0;
        reported = reported | (owes_report(s) << s) }
 
-  /* Declaring a server lost uses up the one disk that the pool can do without. */
+#ifdef WEAK_ADOPT_OUTDATED_MAP /* It has the OLD placement under an epoch above FINAL. */
+  :: d_step { epoch[s] == FINAL && is_acknowledged && !has(reverted, s) ->
+       reverted = reverted | bit_of(s); epoch[s] = OLD; stored_epoch[s] = OLD;
+       applied = applied & (OLD_HOMES | ~bit_of(s)) }
+#endif
+
+  /* Declaring a server lost uses up the one disk that the pool can do without, and a pool of one
+   * server has none. */
   :: d_step { crash_count < MAX_CRASH_COUNT -> restart_server(s) }
   :: d_step { crash_count < MAX_CRASH_COUNT && (damaged & ~bit_of(s)) == 0 &&
-              (LOST == 0 || signed_epoch == FINAL) ->
+              ((LOST == 0 && count(OLD_HOMES) > 1) || signed_epoch == FINAL) ->
        damaged = bit_of(s); stored = stored & ~bit_of(s); stored_epoch[s] = first_epoch(s);
        restart_server(s) }
 
-  :: d_step { !is_acknowledged && write_epoch == NONE && may_coordinate(s) ->
+  :: d_step { !is_acknowledged && write_epoch == NONE && may_coordinate(s) &&
+              (is_trusted(epoch[s]) || signed_epoch == JOINT) ->
        write_epoch = epoch[s]; coordinator = s; applied = applied | bit_of(s) }
   :: d_step { write_epoch != NONE && accepts(s, write_epoch) && has(members(write_epoch), s) ->
        applied = applied | bit_of(s) }
@@ -147,7 +163,7 @@ end:
        write_epoch = NONE; write_votes = 0; coordinator = 0 }
 
   /* Only the votes of servers that lack the update can lead to a wrong answer. */
-  :: d_step { is_acknowledged && read_epoch == NONE -> read_epoch = epoch[s] }
+  :: d_step { is_acknowledged && read_epoch == NONE && is_trusted(epoch[s]) -> read_epoch = epoch[s] }
   :: d_step { read_epoch != NONE && accepts(s, read_epoch) && is_caught_up(s) && !has(applied, s) ->
        read_votes = read_votes | bit_of(s); assert(!is_quorum(read_votes, read_epoch)) }
   od

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "crypto/identity.h"
+#include "roamlink/environment.h"
+
+// A device follows the servers of one pool map, and honors the revocations of every authentic map
+// that it has seen. The two differ after an outdated copy of the fleet directory has signed maps.
+
+namespace roamlink {
+
+/// The cache key of all serials that the device knows to be revoked. It must be as durable as
+/// `kPoolMapCacheKey`.
+inline constexpr std::string_view kRevocationsCacheKey = "revocations";
+/// The cache key of a map that release 0.1.0 stored beside that of `kPoolMapCacheKey`.
+inline constexpr std::string_view kLegacyPoolMapCacheKey = "legacy-pool-map";
+
+/// Returns the map with the highest epoch in `identity` and `cache`, with all known revocations.
+[[nodiscard]] std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identity,
+                                                                  StateCache& cache);
+
+/// Returns the device's map after it has received `offered`, and stores it. The result is `current`
+/// if nothing changed. A server's map replaces any that does not succeed it.
+[[nodiscard]] std::shared_ptr<const PoolMap> merge_device_pool_map(
+    const std::shared_ptr<const PoolMap>& current, const std::shared_ptr<const PoolMap>& offered,
+    bool is_from_server, const DeviceIdentity& identity, StateCache& cache);
+
+}  // namespace roamlink
