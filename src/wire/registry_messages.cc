@@ -12,6 +12,8 @@ constexpr std::uint64_t kMaxDurationMs = std::uint64_t{1} << 40;
 /// A request that does not begin with this byte has no version range, and so is of version 1.
 constexpr std::uint8_t kVersionRangeMarker = 0xff;
 
+// The extension field of a map request, and those of a reply.
+constexpr std::uint64_t kMaxSizeFieldType = 1;
 constexpr std::uint64_t kUnreplicatedFieldType = 1;
 constexpr std::uint64_t kFingerprintFieldType = 2;
 
@@ -31,11 +33,18 @@ Duration decode_duration(ByteReader& reader) {
 
 void encode_pool_map_range(const PoolMapRange& range, ByteWriter& writer) {
   writer.write_varint(range.offset);
-  writer.write_varint(range.max_size);
+  if (range.max_size >= kMaxPoolMapChunkSize) return;
+  std::array<std::uint8_t, sizeof(std::uint16_t)> value{};
+  ByteWriter(value).write(range.max_size, value.size());
+  write_extension_field(writer, kMaxSizeFieldType, value);
 }
 
 PoolMapRange decode_pool_map_range(ByteReader& reader) {
-  return {.offset = reader.read_varint(), .max_size = reader.read_varint()};
+  PoolMapRange range{.offset = reader.read_varint()};
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
+    if (type == kMaxSizeFieldType) range.max_size = ByteReader(value).read<std::uint16_t>();
+  });
+  return range;
 }
 
 void encode_pool_map_chunk(const PoolMapChunk& chunk, ByteWriter& writer) {
