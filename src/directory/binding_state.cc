@@ -17,6 +17,7 @@ std::optional<BindingState::Request> BindingState::handle_response(const BindRes
   const Request request = *found;
   record_rtt(now - request.send_time);
   is_proven_ = response.status != BindStatus::kChallenge;
+  base_rtt_.add_sample(now - request.send_time, is_proven_ ? std::optional(response.timestamp) : std::nullopt, now);
   if (is_proven_) needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
   const bool is_complete = response.status == BindStatus::kProven;
   // Otherwise the later requests get the same answer.
@@ -44,7 +45,6 @@ void BindingState::record_rtt(Duration rtt) {
   rtt_variation_ =
       smoothed_rtt_ ? (3 * rtt_variation_ + std::chrono::abs(*smoothed_rtt_ - rtt)) / 4 : rtt / 4;
   smoothed_rtt_ = smoothed_rtt_ ? (7 * *smoothed_rtt_ + rtt) / 8 : rtt;
-  min_rtt_ = std::min(min_rtt_, rtt);
 }
 
 void BindingState::set_timers(TimePoint timeout_time, TimePoint hedge_time) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "directory/base_rtt_estimator.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -56,7 +57,7 @@ class BindingState {
 
   [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
-  [[nodiscard]] Duration get_min_rtt() const { return min_rtt_; }
+  [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.get_rtt(); }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
@@ -74,7 +75,7 @@ class BindingState {
   Request last_request_{kDistantPast};
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
-  Duration min_rtt_ = Duration::max();
+  BaseRttEstimator base_rtt_;
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

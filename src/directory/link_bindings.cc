@@ -416,8 +416,8 @@ void LinkBindings::update_delays() {
   const Slot& nearest = *std::ranges::min_element(slots_, {}, [](const Slot& slot) {
     return std::pair(!slot.state.is_answering(), slot.state.get_min_rtt());
   });
-  // The first samples of a new link may all have met a queue.
-  if (nearest.state.get_min_rtt() < reachability_.min_server_rtt) {
+  // The first samples of a new link may all have met a queue, and its route may become slower.
+  if (reachability_.server_rtt && nearest.state.get_min_rtt() != reachability_.min_server_rtt) {
     context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
   reachability_.server_rtt = nearest.state.get_smoothed_rtt();

@@ -65,6 +65,8 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   return frames_.validate_frame(payload, options).map([&] {
     const CallRate::Context context{call.id, call.entry.options, context_.events,
                                     rank_source != nullptr ? *rank_source : context_.paths.random};
+    if (const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr)
+      call.rate.set_links(active->local->generation, active->remote->link);
     const float share = get_share(now);
     const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
     if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),
@@ -87,6 +89,7 @@ void Connection::flush_call(CallState& call, TimePoint now) {
 float Connection::get_share(TimePoint now) const {
   if (!channel_) return kMinimumBitrateShare;
   const PathSelector& selector = channel_->get_paths().get_selector();
+  if (selector.find_uncongested_standby(now) != nullptr) return kMinimumBitrateShare;
   if (const Path* active = selector.get_active()) return active->get_share(now);
   // A queue that is long enough to suspend every lease must still refuse talkspurts.
   const Path* last_active = selector.find_last_active();

@@ -73,7 +73,6 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
                            .max_payload_size = packet_size - overhead_size,
                            .move_time = path->local->budget.get_restart_time(),
                            .limits_voice = has_voice && limits_voice(*path, now),
-                           .has_voice = has_voice,
                            .serves_calls = serves_calls});
   }
   return file_paths_;

@@ -22,6 +22,9 @@ constexpr int kStallDecayDivisor = 200;
 constexpr Duration kMaxStallDelay = 400ms;
 // Every sender yields to a queue, so a delay that stays level for this long is a slower route.
 constexpr Duration kMaxLevelDuration = 1200ms;
+// A level RTT varies by no more than this, over at least this many samples.
+constexpr Duration kLevelRttTolerance = 20ms;
+constexpr std::uint32_t kMinLevelRttCount = 8;
 // A smaller rise of the transit time without a rise of the RTT is taken for jitter.
 constexpr Duration kMinClockStep = 14ms;
 // The gradient is measured over at least this time, so that jitter adds only a few percent.
@@ -85,6 +88,14 @@ void DelayEstimator::add_rtt_sample(Duration rtt, TimePoint now) {
   latest_rtt_ = rtt;
   lowest_rtt_ = std::min(lowest_rtt_, rtt);
   is_stale(now) ? rtt_.add_sparse_sample(rtt) : rtt_.add_sample(rtt);
+  if (level_rtt_count_ == 0 || std::chrono::abs(rtt - level_rtt_) > kLevelRttTolerance) {
+    level_rtt_time_ = now;
+    level_rtt_ = rtt;
+    level_rtt_count_ = 0;
+  }
+  if (++level_rtt_count_ >= kMinLevelRttCount && now - level_rtt_time_ > kMaxLevelDuration)
+    route_rtt_ = level_rtt_;
+  route_rtt_ = std::min(route_rtt_, rtt);
 }
 
 void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
@@ -173,7 +184,9 @@ void DelayEstimator::add_loss_sample(bool is_lost) {
   recent_loss_ratio_ += (sample - recent_loss_ratio_) / kRecentLossSampleCount;
   tolerated_loss_ratio_ = std::min(tolerated_loss_ratio_, 2 * loss_ratio_);
   // A full drop-tail queue is level too.
-  if (is_lost) level_send_time_ = send_time_;
+  if (!is_lost) return;
+  level_send_time_ = send_time_;
+  level_rtt_count_ = 0;
 }
 
 void DelayEstimator::decay_loss() {

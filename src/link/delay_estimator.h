@@ -80,6 +80,9 @@ class DelayEstimator {
   [[nodiscard]] Duration get_latest_rtt() const { return latest_rtt_; }
   /// Returns the RTT without queues.
   [[nodiscard]] Duration get_base_rtt() const;
+  /// Returns `get_base_rtt`, or a longer RTT that has stayed level without loss, as after a change
+  /// to a slower route in either direction.
+  [[nodiscard]] Duration get_route_rtt() const { return std::max(get_base_rtt(), route_rtt_); }
   /// Returns the time after which an immediate reply is overdue.
   [[nodiscard]] Duration get_reply_timeout() const;
 
@@ -130,6 +133,11 @@ class DelayEstimator {
   /// Since when the queue delay has stayed near `level_queue_delay_`.
   TimePoint level_send_time_ = kDistantPast;
   Duration level_queue_delay_{};
+  /// Since when, and for how many samples, the RTT has stayed near `level_rtt_`.
+  TimePoint level_rtt_time_ = kDistantPast;
+  Duration level_rtt_{};
+  std::uint32_t level_rtt_count_ = 0;
+  Duration route_rtt_{};
 
   float queue_gradient_ = 0;
   std::uint32_t packet_count_ = 0;

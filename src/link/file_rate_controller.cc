@@ -29,12 +29,16 @@ constexpr double kHeadroomOvershootRatio = 0.3;
 /// every sender, so that shares converge.
 constexpr double kProbingGrowth = 0.015;
 constexpr double kProbingSlope = 1500;
+/// A slower sender probes with the relative growth of this rate.
+constexpr double kMinProbingRate = 8 * kMinRate;
 /// Without a queue for this many feedback delays, the capacity has probably grown.
 constexpr double kQuietRoundCount = 8;
 /// The relative growth per feedback delay then rises by this much in each further one.
 constexpr double kAcceleration = 0.002;
-/// Only a radio's jitter and stalls cause a higher threshold, and its capacity changes quickly.
+/// Only a radio's jitter causes a higher threshold, and its capacity changes quickly.
 constexpr double kSmoothThreshold = 0.006;
+/// With more, the senders on one link overshoot its capacity together.
+constexpr double kMaxSpeedup = 4;
 
 /// A queue lowers the rate by this much per second of feedback delay.
 constexpr double kDecreaseSlope = 0.6;
@@ -72,9 +76,9 @@ constexpr double kYieldRoundCount = 6;
 /// What stays free for them meanwhile: 1 Mbit/s, the rate of about fifteen calls.
 constexpr double kMoveReserve = 125'000;
 
-/// A sender competes after this long below `kMaxStarvedRate` with an RTT too long for voice.
+/// A sender competes after this long below `kMaxStarvedRate`, in a queue and with an RTT too long for voice.
 constexpr double kStarvationTimeout = 2;
-constexpr double kMaxStarvedRate = 8 * kMinRate;
+constexpr double kMaxStarvedRate = 2 * kMinRate;
 /// Competing senders could keep each other's queue standing, so each one tests for that again.
 constexpr double kMaxCompetitionTime = 30;
 /// A competing sender behaves like TCP Reno, but adds nothing to a queue that shrinks.
@@ -105,7 +109,6 @@ void FileRateController::handle_sample(const FileSample& sample, const DelayEsti
   residual_delay_ = std::min(residual_delay_, to_seconds(estimate.get_queue_delay()));
   queue_delay_ = to_seconds(estimate.get_queue_delay()) - residual_delay_;
   connection_rate_ = sample.connection_rate;
-  has_voice_ = sample.has_voice;
   serves_calls_ = sample.serves_calls;
   threshold_.add_sample(sample.send_time, sample.transit_time, get_packet_interval(sample));
   max_delivery_rate_ = std::max(max_delivery_rate_, sample.delivery_rate);
@@ -142,7 +145,7 @@ double FileRateController::get_growth(TimePoint send_time) const {
   const TimePoint quiet_time = std::max(
       setting_.decrease_time + to_duration(kQuietRoundCount * delay), setting_.headroom_end_time);
   const double round_count = std::max(to_seconds(send_time - quiet_time) / delay, 0.0);
-  const double growth = kProbingGrowth + kProbingSlope / std::max(setting_.rate, kMaxStarvedRate) +
+  const double growth = kProbingGrowth + kProbingSlope / std::max(setting_.rate, kMinProbingRate) +
                         scale * kAcceleration * round_count / delay;
   const bool is_restrained = send_time < setting_.headroom_end_time && serves_calls_;
   return std::min(get_speedup() * growth * (is_restrained ? kHeadroomOvershootRatio : 1),
@@ -241,7 +244,8 @@ bool FileRateController::detect_level_delay(const FileSample& sample) {
 void FileRateController::update_competition(const FileSample& sample, double elapsed_time,
                                             TimePoint now) {
   const bool is_competing = setting_.state == State::kCompeting;
-  const bool is_starved = setting_.state == State::kProbing && sample.send_rate < kMaxStarvedRate;
+  // A thin link has a low rate and a long RTT too, but its queue drains behind a trickle.
+  const bool is_starved = setting_.state == State::kProbing && sample.send_rate < kMaxStarvedRate && queue_delay_ > get_threshold();
   starvation_time_ = std::min(starvation_time_, now);
   const double duration = to_seconds(now - starvation_time_);
   if (rtt_ < kMaxVoiceRtt || now < trickle_end_time_ ||
@@ -319,12 +323,11 @@ double FileRateController::get_window() const {
 }
 
 double FileRateController::get_threshold() const {
-  return threshold_.get_jitter_margin() + (has_voice_ ? 0 : threshold_.get_stall_margin()) +
-         extra_queue_delay_;
+  return threshold_.get_jitter_margin() + extra_queue_delay_;
 }
 
 double FileRateController::get_speedup() const {
-  return std::max(std::pow(get_threshold() / kSmoothThreshold, 2), 1.0);
+  return std::clamp(std::pow(get_threshold() / kSmoothThreshold, 2), 1.0, kMaxSpeedup);
 }
 
 double FileRateController::get_feedback_delay() const { return lowest_rtt_ + kFeedbackMargin; }

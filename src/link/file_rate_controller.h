@@ -21,7 +21,6 @@ struct FileSample {
   double delivery_rate = 0;
   /// The sum of the rates of the connection's paths that leave the local network.
   double connection_rate = 0;
-  bool has_voice = false;  ///< A call of this device is talking on the local link.
   /// This device has talked within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
 };
@@ -129,7 +128,6 @@ class FileRateController {
   /// Since when the RTT has been too long for voice, and the sender starved or competing.
   TimePoint starvation_time_ = kNever;
   double max_rtt_ = 0;  ///< While competing.
-  bool has_voice_ = false;
   double connection_rate_ = 0;
 };
 

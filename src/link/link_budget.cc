@@ -107,15 +107,6 @@ void LinkBudget::decrease(float share, TimePoint send_time, TimePoint now) {
 
 void LinkBudget::undo_decreases() { state_ = undo_state_; }
 
-void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time) {
-  if (witnesses_[0].peer != peer) witnesses_[1] = witnesses_[0];
-  witnesses_[0] = {peer, send_time};
-}
-
-bool LocalBudget::is_queue_remote(DeviceId peer, TimePoint send_time) const {
-  return witnesses_[witnesses_[0].peer == peer ? 1 : 0].send_time > send_time - kMaxSampleDuration;
-}
-
 void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, DeviceId peer,
                     Duration delay_limit, TimePoint now) {
   const TimePoint send_time = estimate.get_sample_send_time();
@@ -133,7 +124,7 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     const float carried_share = std::max(lower_share, kMinimumBitrateShare);
     const bool refuses = is_near_minimum(share) && is_queue_harmful(estimate, delay_limit, now);
     budgets.path.decrease(refuses ? lower_share : carried_share, send_time, now);
-    if (budgets.local != nullptr && !budgets.local->is_queue_remote(peer, send_time))
+    if (budgets.local != nullptr && !budgets.local->witnesses.is_delay_remote(peer, send_time))
       budgets.local->decrease(carried_share, send_time, now);
   } else if (estimate.has_excess_loss()) {
     if (send_time < budgets.path.get_decrease_time() + kLossDecreaseInterval) return;
@@ -148,7 +139,7 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     budgets.path.increase(now);
     if (budgets.local == nullptr) return;
     budgets.local->increase(now);
-    budgets.local->record_empty_queue(peer, send_time);
+    budgets.local->witnesses.record_timely_packet(peer, send_time);
   }
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <array>
-
 #include "base/ids.h"
 #include "link/delay_estimator.h"
 #include "link/link_allocator.h"
+#include "link/peer_witnesses.h"
 
 namespace roamlink {
 
@@ -57,19 +56,8 @@ class LinkBudget {
 
 /// The budget of a local link, which all connections share. A queue on the paths to all peers is
 /// the link's; one on the path to a single peer is that peer's.
-class LocalBudget : public LinkBudget {
- public:
-  void record_empty_queue(DeviceId peer, TimePoint send_time);
-  /// Returns whether a packet to another peer than `peer` met no queue near `send_time`.
-  [[nodiscard]] bool is_queue_remote(DeviceId peer, TimePoint send_time) const;
-
- private:
-  struct Witness {
-    DeviceId peer{};
-    TimePoint send_time = kDistantPast;
-  };
-
-  std::array<Witness, 2> witnesses_;  ///< The last two distinct peers, the newest first.
+struct LocalBudget : LinkBudget {
+  PeerWitnesses witnesses;  ///< By the send times of packets that met no queue.
 };
 
 /// The budgets on the way to one peer: of the path, and of the local link unless that is bypassed.

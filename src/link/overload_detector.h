@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time_util.h"
+#include "link/peer_witnesses.h"
 
 namespace roamlink {
 
@@ -15,17 +16,18 @@ class OverloadDetector {
     return late_count_ >= kMinLateCount && now - late_time_ < kMemory;
   }
 
-  /// Records a round trip that took `excess` longer than it does without queues.
-  void record_round_trip(Duration excess, TimePoint now) {
+  /// Records a round trip to `peer` that took `excess` longer than it does without queues.
+  void record_round_trip(DeviceId peer, Duration excess, TimePoint now) {
     if (excess > kMaxTimelyExcess) {
-      record_late_packet(now);
+      record_late_packet(peer, now);
     } else {
       late_count_ = 0;
+      witnesses_.record_timely_packet(peer, now);
     }
   }
 
-  void record_late_packet(TimePoint now) {
-    if (now - late_time_ < kMinSpacing) return;
+  void record_late_packet(DeviceId peer, TimePoint now) {
+    if (now - late_time_ < kMinSpacing || witnesses_.is_delay_remote(peer, now)) return;
     if (now - late_time_ >= kMemory) late_count_ = 0;
     late_count_ = std::min<std::uint8_t>(late_count_ + 1, kMinLateCount);
     late_time_ = now;
@@ -40,6 +42,7 @@ class OverloadDetector {
   /// Longer than the time between the checks of a silent phone that is being limited.
   static constexpr Duration kMemory = 3s;
 
+  PeerWitnesses witnesses_;
   TimePoint late_time_ = kDistantPast;
   std::uint8_t late_count_ = 0;
 };

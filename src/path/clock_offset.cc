@@ -24,8 +24,8 @@ constexpr Duration kMaxDoubt = 30ms;
 constexpr Duration kMinFloorDuration = 450ms;
 // A silent connection has a packet every few seconds, and no single one may end the doubt.
 constexpr Duration kMaxFloorInterval = 300ms;
-// A route may be slower than every earlier measurement, but a full queue is constant too. Each
-// second of a plateau therefore counts only another 10 ms as base delay.
+// A pool delay may have been measured in a full queue, which is constant too. Each second of a
+// plateau therefore removes the doubt from only another 10 ms of it.
 constexpr std::int64_t kPlateauDivisor = 100;
 // Limits the round trips for frames that a queue has made late, since they add to that queue.
 constexpr Duration kMinRoundTripInterval = 1s;
@@ -55,11 +55,12 @@ std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
       std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
 }
 
-PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
+PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route_key) {
   if (!update_time_) {
     upper_bound_ = floor_ = now.time_since_epoch() - timestamp * kTimestampTick;
     lower_bound_ = upper_bound_ - (now - handshake_time_);
-    last_trip_ = {lower_bound_, upper_bound_, (now - handshake_time_) / 2, kMaxDoubt};
+    // The two messages of a handshake may have taken different routes, so none of it is base delay.
+    last_trip_ = {lower_bound_, upper_bound_};
     trusted_offset_ = lower_bound_;
     update_time_ = floor_time_ = now;
   }
@@ -67,8 +68,12 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
 
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
-  inbound_bound_ = now.time_since_epoch() - time.since_origin;
+  const Duration bound = now.time_since_epoch() - time.since_origin;
+  compare_routes(bound, route_key);
+  inbound_bound_ = bound;
+  route_key_ = route_key;
   if (inbound_bound_ < upper_bound_) lower_upper_bound(time);
+  floor_ = std::max(floor_, upper_bound_);
   if (is_at_floor())
     floor_duration_ += std::min(now - std::exchange(floor_time_, now), kMaxFloorInterval);
   inbound_plateau_.add_sample(inbound_bound_, now);
@@ -77,14 +82,30 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now) {
   return time;
 }
 
+void ClockOffset::compare_routes(Duration bound, std::uint64_t route_key) {
+  if (route_change_ && (*update_time_ - route_change_->time > DelayPlateau::kMaxSampleInterval ||
+                        bound < std::get<2>(route_change_->state))) {
+    route_change_.reset();
+  }
+  if (route_change_ && route_key == route_change_->previous_route_key) {
+    if (std::chrono::abs(bound - route_change_->previous_bound) <= kJitter) {
+      tie_step_state() = route_change_->state;
+      route_change_.reset();
+    }
+  } else if (!route_change_ && route_key != route_key_ && bound < floor_ - kJitter && bound >= trusted_offset_ && is_bounded_) {
+    route_change_ = RouteChange{*update_time_, route_key_, inbound_bound_, tie_step_state()};
+  }
+}
+
 void ClockOffset::apply_drift(Duration drift) {
   // Bounds from a path that is gone widen evenly, so their middle would not follow the drift.
-  const Duration rise = get_supported_offset() > get_estimate() ? 3 * drift : drift;
+  const Duration rise = is_estimate_low_ || get_supported_offset() > get_estimate() ? 3 * drift : drift;
   upper_bound_ += rise;
-  floor_ += rise;
+  floor_ -= drift;
   lower_bound_ -= drift;
   trusted_offset_ -= drift;
   last_trip_.lower_bound -= drift;
+  outbound_delay_.apply_drift(drift);
 }
 
 void ClockOffset::lower_upper_bound(PeerTime send_time) {
@@ -111,6 +132,7 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                                      const PathBaseline& baseline) {
   if (arrival_time < step_time_) return std::nullopt;
+  route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
   const RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
@@ -134,6 +156,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
   if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)
     record_last_trip(trip, baseline);
+  if (const std::optional<Duration> offset = outbound_delay_.add_round_trip(bound, rtt, trusted_offset_)) {
+    is_estimate_low_ = *offset > get_estimate();
+    trusted_offset_ = std::max(trusted_offset_, *offset);
+  }
   update_trusted_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
@@ -209,13 +235,7 @@ Duration ClockOffset::get_remaining_doubt() const {
 }
 
 Duration ClockOffset::get_supported_offset() const {
-  const RoundTrip& trip = last_trip_;
-  const Duration offset = trip.lower_bound + trip.base_delay - get_remaining_doubt();
-  const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
-  // A round trip whose answer was delayed for longer than its request never raises the offset.
-  if (!inbound_plateau_.contains(trip.upper_bound) || middle > get_estimate() + kJitter)
-    return offset;
-  return std::min(middle, offset + inbound_plateau_.get_duration() / kPlateauDivisor);
+  return last_trip_.lower_bound + last_trip_.base_delay - get_remaining_doubt();
 }
 
 void ClockOffset::update_trusted_offset() {

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
 #include "base/time_util.h"
 #include "path/delay_plateau.h"
+#include "path/outbound_delay_tracker.h"
 
 namespace roamlink {
 
@@ -43,7 +45,8 @@ class ClockOffset {
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
-  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
+  /// Packets with equal `route_key` came over the same links and relay.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route_key = 0);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
   /// its estimated delay. Follows `record_inbound` for the packet that reported this. Returns
   /// `std::nullopt` if the peer's clock may have stepped between the arrival and the report.
@@ -78,6 +81,23 @@ class ClockOffset {
     [[nodiscard]] bool has_queue() const;
   };
 
+  /// A fall of `floor_` by a packet that took another route than its predecessor.
+  struct RouteChange {
+    TimePoint time;
+    std::uint64_t previous_route_key = 0;
+    Duration previous_bound{};
+    /// The earlier values of `tie_step_state`.
+    std::tuple<Duration, Duration, Duration, Duration, Duration, RoundTrip, DelayPlateau, TimePoint, PeerTime, bool, bool> state;
+  };
+
+  /// Returns references to everything that a suspected step changes.
+  [[nodiscard]] auto tie_step_state() {
+    return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_, last_trip_,
+                    inbound_plateau_, symmetric_trip_time_, step_time_, suspects_step_, is_shifted_);
+  }
+  /// Takes back a suspected step if the route in use before it still has its delay, since a step
+  /// would have changed every route. `bound` and `route_key` are those of a new packet.
+  void compare_routes(Duration bound, std::uint64_t route_key);
   [[nodiscard]] Duration get_estimate() const {
     return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
   }
@@ -85,7 +105,7 @@ class ClockOffset {
   [[nodiscard]] Duration get_usual_delay() const;
   /// Returns the doubt of `last_trip_` that inbound packets have not dispelled.
   [[nodiscard]] Duration get_remaining_doubt() const;
-  /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
+  /// Returns the highest offset that `last_trip_` supports.
   [[nodiscard]] Duration get_supported_offset() const;
   void apply_drift(Duration drift);
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
@@ -115,18 +135,22 @@ class ClockOffset {
   Duration inbound_bound_{};  ///< Of the last packet.
   /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
   Duration trusted_offset_{};
-  Duration floor_{};  ///< `upper_bound_` when it last fell by more than jitter, plus drift.
+  Duration floor_{};  ///< `upper_bound_` without its small falls, as far as they exceed drift.
   Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
   DelayPlateau inbound_plateau_;  ///< Of the bounds of all inbound packets.
+  OutboundDelayTracker outbound_delay_;
+  std::uint64_t route_key_ = 0;  ///< Of the last packet.
+  std::optional<RouteChange> route_change_;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};
   bool suspects_step_ = false;  ///< `floor_` has fallen, and no round trip has shown why.
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;
+  bool is_estimate_low_ = false;  ///< `outbound_delay_` supports more than the estimate.
   bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
   bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.
 };

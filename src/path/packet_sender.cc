@@ -84,16 +84,16 @@ class PacketSender::Packet {
 
 void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
   if (path.estimate.is_local()) return;
-  const Duration excess = rtt - path.estimate.get_base_rtt();
-  overload_.record_round_trip(excess, now);
-  path.local->overload.record_round_trip(excess, now);
+  const Duration excess = rtt - path.estimate.get_route_rtt();
+  overload_.record_round_trip(peer_, excess, now);
+  path.local->overload.record_round_trip(peer_, excess, now);
   if (path.local->overload.is_overloaded(now))
     path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);
 }
 
 void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
-  overload_.record_late_packet(now);
-  link.overload.record_late_packet(now);
+  overload_.record_late_packet(peer_, now);
+  link.overload.record_late_packet(peer_, now);
 }
 
 TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class,

@@ -286,8 +286,30 @@ void PathSelector::end_recovery(TimePoint now) {
   recovery_.reset();
 }
 
+Path* PathSelector::find_uncongested_standby(TimePoint now) const {
+  const Path* active = get_active();
+  if (active == nullptr || active->get_share(now) >= kMinimumBitrateShare) return nullptr;
+  const auto* standby = std::ranges::find_if(standbys_, [&](const Path* path) {
+    return path->is_healthy(now) && path->avoids_radio_link(*active) && !path->uses_neighbor() &&
+           now >= path->budget.get_spare_time() && now >= path->local->budget.get_settled_time() &&
+           path->estimate.get_optimistic_delay(now) <= demand_.delay_limit;
+  });
+  return standby == standbys_.end() ? nullptr : *standby;
+}
+
 void PathSelector::improve_active(TimePoint now) {
+  if (Path* standby = find_uncongested_standby(now)) {
+    congested_id_ = active_id_;
+    switch_active(standby, now);
+    return;
+  }
+  const Path* congested = congested_id_ ? table_.find_path(*congested_id_) : nullptr;
   Path* cheapest = find_cheapest_eligible_path(now, [&](const Path& path) {
+    // Without voice on them, the queue of these links is no longer measured.
+    if (congested != nullptr && now < congested->budget.get_spare_time() && &path != active_ &&
+        path.has_same_links(*congested)) {
+      return false;
+    }
     // A path over the same radios has the same queue, even if it has not been measured there.
     const bool shares_queue = &path != active_ && active_->estimate.has_queue() &&
                               !path.avoids_radio_link(*active_) && path.is_relayed();

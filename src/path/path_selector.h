@@ -75,6 +75,9 @@ class PathSelector {
   }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
+  /// Returns a standby on other radio links with room for the voice that the active path's budget
+  /// would refuse, or null. The next selection makes it active.
+  [[nodiscard]] Path* find_uncongested_standby(TimePoint now) const;
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
   /// Returns whether a path has failed and none is confirmed. A new connection merely awaits its
   /// first answer.
@@ -153,6 +156,7 @@ class PathSelector {
   PathDemand demand_;
   // Only the ids outlive a change of the table.
   PathId active_id_{};
+  std::optional<PathId> congested_id_;  ///< The last path that voice left because of its queue.
   absl::InlinedVector<PathId, 3> standby_ids_;
   mutable Path* active_ = nullptr;
   mutable Paths standbys_;

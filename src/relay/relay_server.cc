@@ -212,6 +212,7 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   if ((is_report_due || outcome == Outcome::kBound) && observe_address_) {
     observe_address_(binding.get_address());
   }
+  response.timestamp = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   response.status =
       store_certificate(request) ? BindStatus::kProven : BindStatus::kProvenWithoutCertificate;
   response.pool_map_epoch = pool_map_->get_epoch();

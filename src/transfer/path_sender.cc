@@ -52,7 +52,6 @@ bool PathSender::is_blocked() const {
 
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
   connection_rate_ = connection_rate;
-  path_.has_voice = path.has_voice;
   path_.serves_calls = path.serves_calls;
   handle_move(path.move_time);
   if (path.limits_voice) controller_.yield_to_voice(now);
@@ -189,7 +188,6 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
        .send_rate = packet.send_rate,
        .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
        .connection_rate = connection_rate_,
-       .has_voice = path_.has_voice,
        .serves_calls = path_.serves_calls},
       estimate_, now);
 }

@@ -31,7 +31,6 @@ struct FilePath {
   TimePoint move_time = kDistantPast;
   /// Whether a queue has just lowered the bitrate of voice on the path or its local link.
   bool limits_voice = false;
-  bool has_voice = false;  ///< A call is talking on the local link.
   /// This device has talked within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
 };

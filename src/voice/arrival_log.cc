@@ -1,7 +1,6 @@
 #include "voice/arrival_log.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace roamlink {
 namespace {
@@ -34,6 +33,11 @@ void ArrivalLog::record_packet(std::uint64_t number, bool has_frames, const Arri
   samples_.push_back({arrival, number, now});
 }
 
+void ArrivalLog::add_reception(const ReceptionReport& report) {
+  auto* const queued = std::ranges::find(receptions_, report.call, &ReceptionReport::call);
+  (queued == receptions_.end() ? receptions_.emplace_back() : *queued) = report;
+}
+
 Feedback ArrivalLog::make_feedback(TimePoint now) {
   const std::uint64_t largest_number = number_limit_ - 1;
   Feedback feedback{static_cast<std::uint16_t>(largest_number), missing_mask_};
@@ -43,7 +47,11 @@ Feedback ArrivalLog::make_feedback(TimePoint now) {
           {static_cast<std::uint8_t>(largest_number - sample.number), now - sample.time});
     }
   }
-  feedback.reception = std::exchange(reception_, std::nullopt);
+  if (!receptions_.empty()) {
+    feedback.reception = receptions_.front();
+    receptions_.erase(receptions_.begin());
+  }
+  feedback.deadline_margin = deadline_margin_;
   samples_.clear();
   unreported_count_ = 0;
   return feedback;

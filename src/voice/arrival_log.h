@@ -16,8 +16,11 @@ class ArrivalLog {
   void record_packet(std::uint64_t number, bool has_frames, const Arrival& arrival, TimePoint now);
   /// Returns the number of packets with frames since the last `make_feedback`.
   [[nodiscard]] std::uint32_t get_unreported_count() const { return unreported_count_; }
-  /// Makes `report` part of the next feedback.
-  void set_reception(const ReceptionReport& report) { reception_ = report; }
+  /// Queues `report` in place of an earlier one of its call. Each feedback takes one report.
+  void add_reception(const ReceptionReport& report);
+  [[nodiscard]] std::size_t get_reception_count() const { return receptions_.size(); }
+  /// Sets `Feedback::deadline_margin` of all further feedback.
+  void set_deadline_margin(Duration margin) { deadline_margin_ = margin; }
   [[nodiscard]] Feedback make_feedback(TimePoint now);
 
  private:
@@ -31,7 +34,8 @@ class ArrivalLog {
   std::uint32_t missing_mask_ = 0;
   std::uint32_t unreported_count_ = 0;
   absl::InlinedVector<Sample, 3> samples_;  ///< The newest few of each route.
-  std::optional<ReceptionReport> reception_;
+  absl::InlinedVector<ReceptionReport, 1> receptions_;  ///< Oldest first.
+  Duration deadline_margin_{};
 };
 
 }  // namespace roamlink

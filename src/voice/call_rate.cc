@@ -24,6 +24,8 @@ constexpr std::array<std::array<float, 2>, 4> kRefusalRanges{
 // Smaller changes raise no event.
 constexpr float kMinBitrateChange = 0.25F;
 constexpr float kMinOnTimeChange = 0.05F;
+// Half of the distance that a truncated sequence number covers.
+constexpr std::uint32_t kMaxUnreportedFrameCount = 1U << (kFrameSequenceBits - 2);
 
 }  // namespace
 
@@ -42,6 +44,15 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
   refusal_end_time_ = now + kRefusalDuration;
   context.events.emplace_back(TalkspurtRefusedEvent{context.call});
   return false;
+}
+
+void CallRate::set_links(std::uint32_t local_generation, LinkId remote_link) {
+  const std::pair links(local_generation, remote_link);
+  if (std::exchange(links_, links) != links) refusal_end_time_ = kDistantPast;
+}
+
+bool CallRate::needs_full_sequence(std::uint64_t sequence) const {
+  return static_cast<std::uint32_t>(sequence - reception_.frame_count) >= kMaxUnreportedFrameCount;
 }
 
 bool CallRate::needs_pairing(float share) const { return get_single_frame_ratio(share) <= rank_; }

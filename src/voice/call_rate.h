@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time_util.h"
 #include "roamlink/call_types.h"
@@ -24,6 +25,10 @@ class CallRate {
   /// Returns whether the frame that is submitted at `now` is carried. If not, neither is the rest
   /// of its talkspurt.
   [[nodiscard]] bool admit_frame(const Context& context, float share, TimePoint now);
+  /// Records the links that the call's frames take. A refusal ends when they change.
+  void set_links(std::uint32_t local_generation, LinkId remote_link);
+  /// Returns whether the peer may be too far behind `sequence` to expand its truncated value.
+  [[nodiscard]] bool needs_full_sequence(std::uint64_t sequence) const;
   /// Returns whether the current talkspurt should send two frames per packet.
   [[nodiscard]] bool needs_pairing(float share) const;
   /// Returns whether the application can lower its bitrate. Valid after the first frame.
@@ -42,6 +47,7 @@ class CallRate {
   float rank_ = 0;
   float reported_on_time_ratio_ = 1;
   std::uint32_t reported_bitrate_ = 0;
+  std::pair<std::uint32_t, LinkId> links_{};
   ReceptionReport reception_;
   bool is_elastic_ = false;
 };

@@ -35,9 +35,10 @@ struct CallState {
 
   Cadence send_cadence;
   std::uint64_t next_sequence = 0;
-  TimePoint last_submit_time = kDistantPast;
   /// Consecutive frames that a working path could not have delivered in time.
   std::uint32_t infeasible_frame_count = 0;
+  /// Consecutive frames that were sent although the peer's deadline margin makes them late.
+  std::uint32_t rejected_frame_count = 0;
   bool defers_next_frame = false;  ///< The next frame waits for its successor.
   bool sends_pairs = false;        ///< The last packet announced a pair.
   CallRate rate;

@@ -37,14 +37,14 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
   const bool is_deferred = std::exchange(call.defers_next_frame, false) &&
                            call.send_cadence.is_in_talkspurt() && !options.ends_talkspurt;
   const Duration age = std::clamp(options.age, Duration{}, 2 * kMaxFrameDeadline);
-  call.last_submit_time = std::max(call.last_submit_time, now - age);
   call.send_cadence.record_frame(true, now);
   if (options.ends_talkspurt) call.send_cadence.end_talkspurt();
   ++call.stats.submitted_frame_count;
   frames_.push_back({.call = call.id,
                      .sequence = call.next_sequence++,
-                     .submit_time = call.last_submit_time,
-                     .deadline = call.last_submit_time + call.entry.options.deadline,
+                     .enqueue_time = now,
+.submit_time = now - age,
+                     .deadline = now - age + call.entry.options.deadline,
                      .ends_talkspurt = options.ends_talkspurt,
                      .is_deferred = is_deferred,
                      .payload = FramePayload(payload.begin(), payload.end()),
@@ -53,7 +53,7 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
 
 void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
   std::erase_if(frames_, [&](const PendingFrame& frame) {
-    if (now < frame.deadline) return false;
+    if (now < frame.deadline || (frame.is_new && !frame.has_waited(now))) return false;
     CallState* call = frame.packet_numbers.empty() ? calls.find_call(frame.call) : nullptr;
     if (call != nullptr) ++call->stats.unsent_frame_count;
     return true;

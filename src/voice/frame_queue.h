@@ -13,7 +13,8 @@ namespace roamlink {
 struct PendingFrame {
   CallId call{};
   std::uint64_t sequence = 0;
-  TimePoint submit_time;
+  TimePoint enqueue_time;
+  TimePoint submit_time;  ///< `enqueue_time` minus `FrameOptions::age`.
   TimePoint deadline;
   bool ends_talkspurt = false;
   bool is_new = true;         ///< No path has been sought for it yet.
@@ -26,6 +27,11 @@ struct PendingFrame {
   absl::InlinedVector<std::uint64_t, 4> packet_numbers;  ///< Of its copies.
   FramePayload payload;
   absl::InlinedVector<std::uint8_t, 40> fallback_payload;
+
+  /// Returns whether the frame has waited here for so long that its delay says nothing of a path.
+  [[nodiscard]] bool has_waited(TimePoint now) const {
+    return now - enqueue_time > kMinFrameDeadline / 2;
+  }
 };
 
 /// The submitted frames of all calls with one peer, oldest first. It outlives handshakes.
@@ -35,7 +41,8 @@ class FrameQueue {
   [[nodiscard]] Result<void> validate_frame(ByteView payload, const FrameOptions& options) const;
   /// Precondition: `validate_frame` accepts the frame.
   void submit_frame(CallState& call, ByteView payload, const FrameOptions& options, TimePoint now);
-  /// Drops the frames whose deadline has passed, and counts those that were never sent.
+  /// Drops the frames whose deadline has passed, and counts those that were never sent. A frame
+  /// that was submitted after its deadline stays until the sender has seen it.
   void drop_expired_frames(const CallTable& calls, TimePoint now);
   /// Makes all frames unsent again, because packet numbers start anew.
   void forget_transmissions();

@@ -21,30 +21,31 @@ constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
 constexpr std::size_t kMaxReportCopyCount = 5;
 // Requested feedback leaves this long before the sender stops allowing for its wait.
 constexpr Duration kFeedbackTimerMargin = 2ms;
+// A deadline margin that exceeds the usual one by less is not worth its bytes in the feedback.
+constexpr Duration kMinReportedMarginExcess = 3ms;
 
 }  // namespace
 
-bool FrameReceiver::insert_frame(const VoiceFrame& frame, PeerTime send_time, bool precedes_pair,
+bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload& payload, PeerTime send_time,
                                  const Arrival& arrival, TimePoint now) {
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return false;
   call->is_accepted = true;
   const ClockOffset& clock = paths_.get_clock();
-  const PeerTime peer_submit_time = send_time - frame.age;
-  const TimePoint submit_time = clock.to_local_time(peer_submit_time);
+  const TimePoint submit_time = clock.to_local_time(send_time - frame.age);
   const TimePoint expiry_time =
       submit_time + call->entry.options.deadline - clock.get_deadline_margin();
 
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
-      frame, peer_submit_time, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
+      frame, payload.has_full_sequences, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
   if (now - call->report_time >= kReceptionInterval || frame.ends_talkspurt) {
     call->report_time = now;
-    arrivals_.set_reception(call->reorder_buffer.make_report(frame.call));
+    arrivals_.add_reception(call->reorder_buffer.make_report(frame.call));
   }
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
-                                     precedes_pair);
+                                     payload.precedes_pair);
   if (paths_.get_input_clock().get_arrival_time(now) > expiry_time && clock.is_bounded())
     paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
@@ -63,9 +64,14 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
                                    PeerTime send_time, RealtimePayload& reply, TimePoint now) {
   if (payload.ends_talkspurt && send_time >= frame_send_time_) end_talkspurts();
   if (payload.frames.empty()) return;
+  const ClockOffset& clock = paths_.get_clock();
+  const Duration margin = std::min<Duration>(clock.get_deadline_margin(), kMaxFrameDeadline);
+  arrivals_.set_deadline_margin(margin > clock.get_peer_margin() + kMinReportedMarginExcess
+                                    ? std::chrono::ceil<std::chrono::milliseconds>(margin)
+                                    : Duration{});
   bool has_newest_frame = false;
   for (const VoiceFrame& frame : payload.frames) {
-    has_newest_frame |= insert_frame(frame, send_time, payload.precedes_pair, arrival, now);
+    has_newest_frame |= insert_frame(frame, payload, send_time, arrival, now);
   }
   // The sender took the report for a failure, and must learn soon that frames arrive again.
   const bool retracts_report = has_newest_frame && report_count_ > 0;
@@ -156,11 +162,17 @@ bool FrameReceiver::advance(TimePoint now) {
   }
   const bool is_overdue = paths_.get_input_clock().get_time(now) >= get_report_time();
   if (is_overdue) report_overdue_frame(now);
-  if (arrivals_.get_unreported_count() > 0 && now >= feedback_time_) {
-    RealtimePayload payload{.feedback = arrivals_.make_feedback(now)};
-    paths_.send_return(frame_arrival_, payload, now);
+  if (arrivals_.get_unreported_count() > 0 && now >= feedback_time_) send_feedback(now);
+  // Regular feedback is too rare for the reports of several calls.
+  if (arrivals_.get_reception_count() > 1) {
+    while (arrivals_.get_reception_count() > 0) send_feedback(now);
   }
   return is_overdue;
+}
+
+void FrameReceiver::send_feedback(TimePoint now) {
+  RealtimePayload payload{.feedback = arrivals_.make_feedback(now)};
+  paths_.send_return(frame_arrival_, payload, now);
 }
 
 TimePoint FrameReceiver::get_next_timeout() const {

@@ -32,12 +32,13 @@ class FrameReceiver {
 
  private:
   /// Returns whether `frame` is the newest of its call.
-  bool insert_frame(const VoiceFrame& frame, PeerTime send_time, bool precedes_pair,
+  bool insert_frame(const VoiceFrame& frame, const RealtimePayload& payload, PeerTime send_time,
                     const Arrival& arrival, TimePoint now);
   [[nodiscard]] TimePoint get_report_time() const;
   /// Returns the paths that carry the current overdue report.
   [[nodiscard]] PathSelector::Paths select_report_paths(TimePoint now) const;
   void report_overdue_frame(TimePoint now);
+  void send_feedback(TimePoint now);
   void end_talkspurts();
 
   PathManager& paths_;

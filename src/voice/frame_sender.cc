@@ -19,6 +19,8 @@ constexpr Duration kFullLinkTimeoutMargin = 60ms;
 constexpr Duration kTalkspurtEndMargin = 1500us;
 // `deadline_unreachable` is raised when this many consecutive frames were too slow for every path.
 constexpr std::uint32_t kInfeasibleFrameLimit = 25;
+// Or when the peer's margin made this many late. A margin that a round trip corrects lasts less.
+constexpr std::uint32_t kRejectedFrameLimit = 100;
 // The suggested deadline leaves one frame interval beyond what the path needs.
 constexpr Duration kSuggestedDeadlineMargin = 20ms;
 
@@ -35,6 +37,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   const bool reports_overdue_frame = payload.is_urgent && payload.frames.empty();
   needs_reevaluation_ |=
       sent_packets_.handle_feedback(*payload.feedback, reports_overdue_frame, send_time, now);
+  reported_margin_ = payload.feedback->deadline_margin;
   const std::optional<ReceptionReport>& report = payload.feedback->reception;
   if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
     call->stats.peer_on_time_frame_count += call->rate.handle_report(call->id, *report, events_);
@@ -44,12 +47,23 @@ Duration FrameSender::get_time_left(const PendingFrame& frame, TimePoint now) co
   return frame.deadline - now - paths_.get_clock().get_peer_margin();
 }
 
+Duration FrameSender::get_receiver_margin() const {
+  return std::max(paths_.get_clock().get_peer_margin(), reported_margin_);
+}
+
+TimePoint FrameSender::get_deferral_end_time(const PendingFrame& frame) const {
+  const Path* active = paths_.get_selector().get_active();
+  if (active == nullptr) return kNever;
+  return frame.deadline - get_receiver_margin() - active->estimate.get_base_delay() -
+         active->estimate.get_queue_threshold();
+}
+
 bool FrameSender::are_new_frames_deferred(TimePoint now) const {
   return std::ranges::all_of(queue_.get_frames(), [&](const PendingFrame& frame) {
     if (!frame.is_new) return true;
     const CallState* call = calls_.find_call(frame.call);
     return frame.is_deferred && call != nullptr && call->send_cadence.is_in_talkspurt() &&
-           now < call->send_cadence.get_overdue_time(kTalkspurtEndMargin);
+           now < call->send_cadence.get_overdue_time(kTalkspurtEndMargin) && now < get_deferral_end_time(frame);
   });
 }
 
@@ -68,9 +82,9 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
   // A lower bitrate relieves the link without using up the deadline.
   const bool is_optional =
-      is_shared || (call.rate.is_elastic() ? !snapshot.is_full : snapshot.has_spare_budget);
+      is_shared || (call.rate.is_elastic() ? !snapshot.is_full : !path.limits_voice(now));
   const Duration margin = is_optional ? kOptionalPairMargin : Duration{};
-  return can_pair_frames(snapshot, get_time_left(frame, now) - margin,
+  return can_pair_frames(snapshot, frame.deadline - now - get_receiver_margin() - margin,
                          call.send_cadence.get_interval());
 }
 
@@ -147,6 +161,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     return;
   }
   call->infeasible_frame_count = 0;
+  if (is_new) report_rejected_frame(frame, *call, *paths.front(), now);
 
   PendingFrame* previous = nullptr;
   for (PendingFrame& other : std::span(frames).first(index)) {
@@ -171,13 +186,24 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
       active.estimate.get_base_delay() <= get_time_left(frame, now))
     return;
   paths_.request_check(active, now);
-  if (!active.is_healthy(now) || frame.submit_time + kMinFrameDeadline / 2 < now) return;
+  if (!active.is_healthy(now) || frame.has_waited(now)) return;
   const std::uint32_t frame_count = ++calls_.find_call(frame.call)->infeasible_frame_count;
   // The peer must not take the missing frames for a failure.
   if (frame_count == 1) send_talkspurt_end(active, now);
-  if (frame_count != kInfeasibleFrameLimit) return;
-  const Duration required_deadline = active.estimate.get_pessimistic_delay() +
-                                     paths_.get_clock().get_peer_margin() +
+  if (frame_count == kInfeasibleFrameLimit) suggest_deadline(frame, active);
+}
+
+void FrameSender::report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path, TimePoint now) {
+  if (path.estimate.get_base_delay() + reported_margin_ <= frame.deadline - frame.enqueue_time) {
+    call.rejected_frame_count = 0;
+  } else if (path.is_healthy(now) && ++call.rejected_frame_count == kRejectedFrameLimit) {
+    suggest_deadline(frame, path);
+  }
+}
+
+void FrameSender::suggest_deadline(const PendingFrame& frame, const Path& path) {
+  const Duration required_deadline = frame.enqueue_time - frame.submit_time +
+                                     path.estimate.get_pessimistic_delay() + get_receiver_margin() +
                                      kSuggestedDeadlineMargin;
   events_.emplace_back(DeadlineUnreachableEvent{
       frame.call, std::chrono::ceil<std::chrono::milliseconds>(required_deadline)});
@@ -225,7 +251,7 @@ std::optional<std::uint64_t> FrameSender::send_payload(Path& path, RealtimePaylo
                                                        TimePoint now) {
   const CallNumber number = payload.frames.front().call;
   const MemberCall* member = calls_.find_call(number)->member.get();
-  if (member == nullptr || !member->prefers_fan_out || !member->cipher ||
+  if (member == nullptr || !member->prefers_fan_out || !member->cipher || payload.has_full_sequences ||
       std::ranges::count(payload.frames, number, &VoiceFrame::call) != std::ssize(payload.frames)) {
     return paths_.get_sender().send_realtime(path, payload, now);
   }
@@ -251,7 +277,9 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
          .has_no_predecessor = frame->has_no_predecessor,
          .age = std::chrono::round<TimestampTicks>(now - frame->submit_time),
          .payload = is_fallback ? ByteView(frame->fallback_payload) : frame->payload,
-         .is_fallback = is_fallback});
+         .is_fallback = is_fallback,
+         .sequence_wrap_count = static_cast<std::uint32_t>(frame->sequence >> kFrameSequenceBits)});
+    payload.has_full_sequences |= call->rate.needs_full_sequence(call->next_sequence);
     // The peer must not take the frames that a queue keeps back for a failure.
     payload.frames.back().ends_talkspurt |=
         !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) &&
@@ -301,6 +329,9 @@ TimePoint FrameSender::get_next_timeout() const {
   TimePoint timeout = sent_packets_.get_next_timeout();
   for (const CallState& call : calls_.get_calls()) {
     timeout = std::min(timeout, call.send_cadence.get_overdue_time(kTalkspurtEndMargin));
+  }
+  for (const PendingFrame& frame : queue_.get_frames()) {
+    if (frame.is_new && frame.is_deferred) timeout = std::min(timeout, get_deferral_end_time(frame));
   }
   return timeout;
 }

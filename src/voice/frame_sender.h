@@ -62,11 +62,19 @@ class FrameSender {
                                Transmissions& transmissions, TimePoint now);
   /// Returns whether all new frames wait for their successors.
   [[nodiscard]] bool are_new_frames_deferred(TimePoint now) const;
+  /// Returns when `frame` must leave without its successor to meet its deadline.
+  [[nodiscard]] TimePoint get_deferral_end_time(const PendingFrame& frame) const;
   /// Returns whether the frame after `frame`, which takes `path`, should wait for its successor.
   [[nodiscard]] bool should_pair_next(const PendingFrame& frame, const CallState& call,
                                       const Path& path, TimePoint now) const;
   void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
+  /// Tells the application if the peer keeps dropping frames like `frame`, which takes `path`.
+  void report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path, TimePoint now);
+  void suggest_deadline(const PendingFrame& frame, const Path& path);
+  /// Assumes the peer's usual margin, because only frames that arrive can reduce a larger one.
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
+  /// Returns the margin that the peer subtracts from deadlines.
+  [[nodiscard]] Duration get_receiver_margin() const;
   /// Returns the packet's number, or `std::nullopt` if `path` has no lease.
   std::optional<std::uint64_t> send_payload(Path& path, RealtimePayload& payload, TimePoint now);
   void send_transmission(const Transmission& transmission, const PeerActivity& peer, TimePoint now);
@@ -81,6 +89,7 @@ class FrameSender {
   const Tuning& tuning_;
   FramePlanner planner_;
   SentPacketLog sent_packets_;
+  Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
   bool needs_reevaluation_ = false;
 };
 

@@ -7,37 +7,23 @@ namespace {
 
 // A sender has at most half as many unexpired frames.
 constexpr std::size_t kMaxStoredFrameCount = 1024;
-// Two copies of a frame may state submit times that differ by rounding.
-constexpr Duration kSubmitTimeTolerance = 1s;
-// A fallback waits for its original until that is this much later than recent ones, and is released
-// early enough for the application to take it.
-constexpr Duration kOriginalMargin = 8ms;
-constexpr Duration kDeliveryMargin = 3ms;
-constexpr Duration kAgeDecay = 200us;  // Per frame.
+// A fallback waits for its original until this long before it expires, which leaves the application
+// time to take it.
+constexpr Duration kFallbackReleaseLead = 8ms;
 
 }  // namespace
 
-std::int64_t ReorderBuffer::expand_sequence(std::uint16_t truncated, PeerTime submit_time) const {
+ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame, bool has_full_sequence,
+                                                   const Timing& timing, TimePoint now) {
   const std::int64_t sequence =
-      expand_truncated(truncated, kFrameSequenceBits, newest_sequence_ + 1);
-  // After a long run of dropped frames, the nearest value may lie in the past.
-  const bool is_newer = submit_time - kSubmitTimeTolerance > newest_submit_time_;
-  return is_newer && sequence <= newest_sequence_ ? sequence + (1 << kFrameSequenceBits) : sequence;
-}
-
-ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame,
-                                                   PeerTime peer_submit_time, const Timing& timing,
-                                                   TimePoint now) {
-  const std::int64_t sequence = expand_sequence(frame.sequence, peer_submit_time);
-  if (sequence > newest_sequence_) {
-    newest_sequence_ = sequence;
-    newest_submit_time_ = peer_submit_time;
-  }
+      has_full_sequence
+          ? std::int64_t{frame.sequence_wrap_count} << kFrameSequenceBits | frame.sequence
+          : expand_truncated(frame.sequence, kFrameSequenceBits, newest_sequence_ + 1);
+  newest_sequence_ = std::max(newest_sequence_, sequence);
   Outcome outcome = Outcome::kBehind;
   if (!frame.is_fallback && sequence > newest_original_sequence_) {
     outcome = sequence == newest_original_sequence_ + 1 ? Outcome::kNext : Outcome::kAhead;
     newest_original_sequence_ = sequence;
-    original_age_ = std::max(now - timing.submit_time, original_age_ - kAgeDecay);
   }
   drop_expired_frames(now);
   store_frame(frame, sequence, timing, now);
@@ -67,8 +53,7 @@ void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
   position->is_fallback = frame.is_fallback;
   position->timing = timing;
   if (frame.is_fallback) {
-    position->timing.hold_time = std::min(timing.submit_time + original_age_ + kOriginalMargin,
-                                          timing.expiry_time - kDeliveryMargin);
+    position->timing.hold_time = timing.expiry_time - kFallbackReleaseLead;
   } else if (frame.has_no_predecessor) {
     position->timing.hold_time = now;
   }

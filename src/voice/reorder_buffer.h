@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "path/clock_offset.h"
+#include "base/time_util.h"
 #include "roamlink/call_types.h"
 #include "wire/realtime_payload.h"
 
@@ -33,9 +33,8 @@ class ReorderBuffer {
 
   explicit ReorderBuffer(CallStats& stats) : stats_(stats) {}
 
-  /// Stores `frame` unless it is late or a copy. `peer_submit_time` resolves its sequence number.
-  Outcome insert_frame(const VoiceFrame& frame, PeerTime peer_submit_time, const Timing& timing,
-                       TimePoint now);
+  /// Stores `frame` unless it is late or a copy. With `has_full_sequence`, its wrap count is valid.
+  Outcome insert_frame(const VoiceFrame& frame, bool has_full_sequence, const Timing& timing, TimePoint now);
   /// Releases the frames that need not wait any longer. Returns whether there were any.
   bool release_frames(TimePoint now);
   /// Returns when a held frame must be released, or `kNever`.
@@ -52,7 +51,6 @@ class ReorderBuffer {
     bool is_fallback = false;
   };
 
-  [[nodiscard]] std::int64_t expand_sequence(std::uint16_t truncated, PeerTime submit_time) const;
   void store_frame(const VoiceFrame& frame, std::int64_t sequence, const Timing& timing,
                    TimePoint now);
   void drop_expired_frames(TimePoint now);
@@ -64,9 +62,6 @@ class ReorderBuffer {
   std::int64_t newest_sequence_ = -1;
   std::int64_t newest_original_sequence_ = -1;  ///< Ignores fallbacks.
   std::uint32_t on_time_count_ = 0;
-  /// About the greatest recent age at which a frame that is no fallback arrived.
-  Duration original_age_{};
-  PeerTime newest_submit_time_{Duration::min() / 2};
 };
 
 }  // namespace roamlink

@@ -27,9 +27,11 @@ enum Field : unsigned {
   kIsUrgent = 1 << 12,
   kReception = 1 << 13,
   kClosesConnection = 1 << 14,
+  kDeadlineMargin = 1 << 15,
+  kHasFullSequences = 1 << 16,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 15;
+constexpr unsigned kKnownFieldCount = 17;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -50,6 +52,8 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
   return select_bit(!payload.frames.empty(), kFrames) |
          select_bit(payload.feedback.has_value(), kFeedback) |
          select_bit(payload.feedback && payload.feedback->reception, kReception) |
+         select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{}, kDeadlineMargin) |
+         select_bit(payload.has_full_sequences, kHasFullSequences) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
          select_bit(payload.requests_feedback, kRequestsFeedback) |
@@ -72,13 +76,15 @@ void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
     writer.write(arrival.number_offset);
     writer.write(arrival.age / milliseconds(1), 1);
   }
+  if (feedback.deadline_margin != Duration{})
+    writer.write_varint(feedback.deadline_margin / milliseconds(1));
   if (!feedback.reception) return;
   writer.write_varint(to_underlying(feedback.reception->call));
   writer.write_varint(feedback.reception->frame_count);
   writer.write_varint(feedback.reception->frame_count - feedback.reception->on_time_count);
 }
 
-Feedback decode_feedback(ByteReader& reader, bool has_reception) {
+Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
   feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> kArrivalCountBits);
@@ -87,6 +93,7 @@ Feedback decode_feedback(ByteReader& reader, bool has_reception) {
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
                                  .age = milliseconds(reader.read<std::uint8_t>())});
   }
+  if (has_margin) feedback.deadline_margin = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
   if (has_reception) {
     ReceptionReport& report = feedback.reception.emplace();
     report.call = static_cast<CallNumber>(reader.read_varint());
@@ -105,7 +112,7 @@ void decode_responses(ByteReader& reader, RealtimePayload& payload) {
   }
 }
 
-void encode_frame(const VoiceFrame& frame, bool is_last, ByteWriter& writer) {
+void encode_frame(const VoiceFrame& frame, bool has_full_sequence, bool is_last, ByteWriter& writer) {
   const auto age_ticks = static_cast<std::uint64_t>(frame.age / kTimestampTick);
   writer.write_varint(std::uint64_t{to_underlying(frame.call)} << kFrameFlagBits |
                       select_bit(frame.ends_talkspurt, kFrameEndsTalkspurt) |
@@ -114,6 +121,7 @@ void encode_frame(const VoiceFrame& frame, bool is_last, ByteWriter& writer) {
                       select_bit(age_ticks != 0, kFrameHasAge) |
                       select_bit(!is_last, kFrameHasSize));
   writer.write(frame.sequence);
+  if (has_full_sequence) writer.write_varint(frame.sequence_wrap_count);
   if (age_ticks != 0) writer.write_varint(age_ticks);
   if (!is_last) writer.write_varint(frame.payload.size());
   writer.write_bytes(frame.payload);
@@ -128,6 +136,8 @@ void decode_frames(ByteReader& reader, RealtimePayload& payload) {
                      .ends_talkspurt = (flags & kFrameEndsTalkspurt) != 0,
                      .has_no_predecessor = (flags & kFrameHasNoPredecessor) != 0,
                      .is_fallback = (flags & kFrameIsFallback) != 0};
+    if (payload.has_full_sequences)
+      frame.sequence_wrap_count = static_cast<std::uint32_t>(reader.read_varint());
     const std::uint64_t age_ticks = (flags & kFrameHasAge) != 0 ? reader.read_varint() : 0;
     frame.age = static_cast<std::uint16_t>(age_ticks) * kTimestampTick;
     frame.payload = has_size ? reader.read_sized_bytes(kMaxFrameSize) : reader.read_remaining();
@@ -144,6 +154,8 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (!payload.responses.empty()) size += 1 + payload.responses.size() * 9;
   if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
   if (payload.feedback && payload.feedback->reception) size += 15;
+  if (payload.feedback && payload.feedback->deadline_margin != Duration{}) size += 3;
+  if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
@@ -169,7 +181,7 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   if (!payload.candidate_set.empty()) writer.write_sized_bytes(payload.candidate_set);
   if (!payload.call_list.empty()) writer.write_sized_bytes(payload.call_list);
   for (const VoiceFrame& frame : payload.frames) {
-    encode_frame(frame, &frame == &payload.frames.back(), writer);
+    encode_frame(frame, payload.has_full_sequences, &frame == &payload.frames.back(), writer);
   }
 }
 
@@ -189,9 +201,10 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->requests_challenge = has_field(kRequestsChallenge);
   payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
+  payload->has_full_sequences = has_field(kHasFullSequences);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
-  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader, has_field(kReception));
+  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader, has_field(kDeadlineMargin), has_field(kReception));
   if (has_field(kAcknowledgement)) {
     payload->acknowledgement = {
         .candidate_version = static_cast<std::uint32_t>(reader.read_varint()),

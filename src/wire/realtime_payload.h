@@ -59,6 +59,9 @@ struct Feedback {
   std::uint32_t missing_mask = 0;    ///< Bit i: packet `largest_number` - 1 - i has not arrived.
   absl::InlinedVector<ArrivalReport, kMaxArrivalCount> arrivals;  ///< In the order of arrival.
   std::optional<ReceptionReport> reception;
+  /// What the receiver subtracts from deadlines, in whole milliseconds. 0 stands for the usual
+  /// margin, which the sender can compute.
+  Duration deadline_margin{};
 };
 
 struct VoiceFrame {
@@ -71,6 +74,8 @@ struct VoiceFrame {
   ByteView payload;
   /// `payload` is the smaller encoding, which is used only if the frame itself does not arrive.
   bool is_fallback = false;
+  /// The bits above `sequence`. Sent only with `RealtimePayload::has_full_sequences`.
+  std::uint32_t sequence_wrap_count = 0;
 };
 
 /// The highest versions of the peer's state that the sender has received.
@@ -100,6 +105,8 @@ struct RealtimePayload {
   /// The frame after the last of `frames` will wait for its successor, and share its packet.
   bool precedes_pair = false;
   bool closes_connection = false;
+  /// The receiver may have missed too many frames to expand a truncated sequence number.
+  bool has_full_sequences = false;
 
   std::optional<ChallengeToken> challenge;
   absl::InlinedVector<ChallengeResponse, 2> responses;

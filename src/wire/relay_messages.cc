@@ -122,17 +122,19 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
   writer.write(response.cookie, kAddressCookieSize);
   writer.write_address(response.observed_address);
   writer.write_varint(response.pool_map_epoch);
+  if (response.status != BindStatus::kChallenge) writer.write(response.timestamp);
 }
 
 BindResponse decode_bind_response(ByteReader& reader) {
   const auto [link, covers_routes] = read_link(reader);
-  const BindResponse response{.link = link,
+  BindResponse response{.link = link,
                               .sequence = reader.read<std::uint16_t>(),
                               .status = reader.read<BindStatus>(),
                               .cookie = reader.read<AddressCookie>(kAddressCookieSize),
                               .observed_address = reader.read_address(),
                               .pool_map_epoch = reader.read_varint(),
                               .covers_routes = covers_routes};
+  if (response.status != BindStatus::kChallenge) response.timestamp = reader.read<std::uint16_t>();
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;
 }

@@ -69,6 +69,7 @@ struct BindResponse {
   SocketAddress observed_address;
   std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
   bool covers_routes = false;        ///< The address is proven, and so was `route_proof`.
+  std::uint16_t timestamp = 0;  ///< The relay's clock in milliseconds, truncated. 0 in a challenge.
 };
 
 /// Tells a device that packets wait for a new proof of `link`.

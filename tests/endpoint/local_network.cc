@@ -62,7 +62,7 @@ void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& d
                               destination.get_scope() == AddressScope::kMulticast;
     if (!is_addressed || &receiver == &sender || !segment.is_up) continue;
     const Route route{link, get_address(sender, link)};
-    transits_.emplace(now + segment.delay,
+    transits_.emplace(now + segment.delay + sender.uplink_delay,
                       Transit{&receiver, {route, datagram.traffic_class, datagram.payload}});
   }
 }

@@ -41,6 +41,7 @@ struct Phone {
   std::unique_ptr<EndpointCore> core;
   std::vector<Event> events;  ///< Except FrameReadyEvent.
   std::vector<Delivery> deliveries;
+  Duration uplink_delay{};  ///< Added to each datagram that the phone sends directly to a phone.
 
   template <typename EventType>
   [[nodiscard]] std::vector<EventType> get_events() const {

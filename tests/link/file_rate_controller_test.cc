@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 namespace roamlink {
@@ -135,19 +136,50 @@ TEST_F(FileRateControllerTest, SendsATrickleWhileVoiceIsLimited) {
   EXPECT_GE(get_rate(), 500'000);
 }
 
-TEST(FileQueueThresholdTest, RisesWithStallsButNotWithAQueue) {
+TEST(ThinLinkTest, SenderDoesNotCompeteWithItsOwnQueue) {
+  constexpr double kCapacity = 4000;
+  constexpr std::size_t kPacketSize = 400;
+  constexpr Duration kRtt = 300ms;
+  const auto get_interval = [](double rate) { return static_cast<int>(1e6 * kPacketSize / rate) * 1us; };
+  FileRateController controller(kRtt, {});
+  DelayEstimator estimate;
+  std::deque<FileSample> samples;
+  TimePoint idle_time{1000s};
+  Duration total_delay{};
+  int packet_count = 0;
+  for (TimePoint now = idle_time; now < TimePoint(1060s); ++packet_count) {
+    for (; !samples.empty() && samples[0].send_time + samples[0].transit_time + kRtt <= now; samples.pop_front()) {
+      const Duration delay = samples[0].transit_time;
+      estimate.add_sample({samples[0].send_time, delay, kRtt / 2 + delay, kRtt + delay}, now);
+      controller.handle_sample(samples[0], estimate, now);
+    }
+    const double rate = controller.get_pacing_rate(now);
+    const Duration queue_delay = std::max(idle_time - now, Duration{});
+    if (queue_delay < 1s) {
+      samples.push_back({now, queue_delay, kPacketSize, rate, std::min(rate, kCapacity)});
+      idle_time = now + queue_delay + get_interval(kCapacity);
+    } else {
+      controller.handle_packet_result(now, /*is_lost=*/true, now + kRtt + queue_delay);
+    }
+    total_delay += queue_delay;
+    now += get_interval(rate);
+  }
+  EXPECT_LE(total_delay / packet_count / 1ms, 150);
+}
+
+TEST(FileQueueThresholdTest, RisesWithNeitherAQueueNorStalls) {
   const auto measure_margin = [](const auto& get_delay) {
     FileQueueThreshold threshold;
     for (int index = 0; index < 1000; ++index)
       threshold.add_sample(TimePoint(1000s + index * 5ms), get_delay(index), 0.005);
-    return threshold.get_jitter_margin() + threshold.get_stall_margin();
+    return threshold.get_jitter_margin();
   };
   EXPECT_LE(measure_margin([](int index) {
               return index % 200 * 500us * (index / 200 % 2 == 0 ? 1 : -1) +
                      index / 200 % 2 * 100ms;
             }),
             0.002);
-  EXPECT_GE(measure_margin([](int index) { return (3 - index % 4) * 5ms; }), 0.040);
+  EXPECT_LE(measure_margin([](int index) { return std::max(7 - index % 60, 0) * 5ms; }), 0.005);
 }
 
 TEST(PolicerDetectorTest, IgnoresRandomLossAndBurstsButNotLossThatRises) {

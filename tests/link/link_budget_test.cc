@@ -111,13 +111,13 @@ TEST(LinkBudgetTest, YieldsToAPolicerButNotToRandomLoss) {
 TEST(OverloadDetectorTest, NeedsTwoSeparateLateAnswersAndEndsWithATimelyOne) {
   OverloadDetector detector;
   const TimePoint start_time{100s};
-  detector.record_round_trip(200ms, start_time);
-  detector.record_round_trip(180ms, start_time + 1ms);
+  detector.record_round_trip(DeviceId{1}, 200ms, start_time);
+  detector.record_round_trip(DeviceId{1}, 180ms, start_time + 1ms);
   EXPECT_FALSE(detector.is_overloaded(start_time + 1ms));
-  detector.record_round_trip(200ms, start_time + 100ms);
+  detector.record_round_trip(DeviceId{1}, 200ms, start_time + 100ms);
   EXPECT_TRUE(detector.is_overloaded(start_time + 1s));
   EXPECT_FALSE(detector.is_overloaded(start_time + 4s));
-  detector.record_round_trip(5ms, start_time + 200ms);
+  detector.record_round_trip(DeviceId{1}, 5ms, start_time + 200ms);
   EXPECT_FALSE(detector.is_overloaded(start_time + 200ms));
 }
 

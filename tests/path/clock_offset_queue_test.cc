@@ -152,10 +152,23 @@ TEST(ClockOffsetQueueTest, SlowPathLosesNoFrameAfterAFailoverDespiteDrift) {
   }
 }
 
-TEST(ClockOffsetQueueTest, RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSeconds) {
-  Listener listener;
-  listener.receive_frames(4s, make_symmetric_route(70ms, 20ms));
-  EXPECT_EQ(listener.receive_frames(60s, make_symmetric_route(70ms, 20ms)).dropped_count, 0);
+TEST(ClockOffsetQueueTest, ConstantQueueThatThePoolDelayLacksMakesNoFrameLate) {
+  for (const std::int64_t drift_ppm : {-200, 0, 200}) {
+    for (const Duration idle_duration : {0s, 5s}) {
+      Listener listener(drift_ppm);
+      listener.receive_frames(idle_duration, make_symmetric_route(51ms, 53ms));
+      const Route route{make_constant(51ms), make_constant(115ms), 53ms};
+      EXPECT_EQ(listener.receive_frames(3600s, route).late_count, 0) << drift_ppm;
+    }
+  }
+}
+
+TEST(ClockOffsetQueueTest, RouteThatBecomesSlowerThanItsPoolDelayLosesNoFrame) {
+  for (const std::int64_t drift_ppm : {-200, 0, 200}) {
+    Listener listener(drift_ppm);
+    listener.receive_frames(4s, make_symmetric_route(20ms, 20ms));
+    EXPECT_EQ(listener.receive_frames(3600s, make_symmetric_route(70ms, 20ms)).dropped_count, 0) << drift_ppm;
+  }
 }
 
 TEST(ClockOffsetQueueTest, DroppedFramesReplaceARoundTripThatMetAStall) {

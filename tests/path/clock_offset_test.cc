@@ -281,6 +281,30 @@ TEST(ClockOffsetTest, QueuedRoundTripAfterAFasterPacketDoesNotRaiseOffset) {
   EXPECT_LT(std::chrono::abs(pair.repeat_exchange(1s, 60ms, baseline)), 2ms);
 }
 
+TEST(ClockOffsetTest, CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees) {
+  for (const Duration step : {0ms, 20ms}) {
+    ClockPair pair;
+    pair.repeat_exchange(4s, 75ms, {.pool_delay = 75ms});
+    pair.offset += step;
+    pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 37ms), pair.now, /*route_key=*/1);
+    pair.now += 20ms;
+    const PeerTime time = pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 75ms), pair.now);
+    const Duration max_age = pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin();
+    EXPECT_GE(max_age, 90ms);
+    EXPECT_EQ(max_age < 94ms, step == 0ms);
+  }
+}
+
+TEST(ClockOffsetTest, WorstCaseDriftIsNotTakenForAStep) {
+  ClockPair pair;
+  pair.repeat_exchange(4s, 75ms, {.pool_delay = 75ms});
+  for (int round = 0; round < 15; ++round) {
+    pair.now += 4s;
+    pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 75ms), pair.now);
+    EXPECT_FALSE(pair.clock.needs_round_trip(10ms)) << round;
+  }
+}
+
 TEST(ClockOffsetTest, FindsStepThatTheLossOfAFastPathHides) {
   // Only a forward step of the peer's clock makes frames late, so the other may take longer.
   for (const auto& [step, duration] : {std::pair{-50ms, 6s}, std::pair{50ms, 0s}}) {

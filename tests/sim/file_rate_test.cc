@@ -57,6 +57,21 @@ TEST(FileRateTest, YieldsToCallThatFailsOverToThinLink) {
   }
 }
 
+TEST(FileRateTest, YieldsToAnotherPhonesCallOnALinkWithStalls) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const TestRun run(
+        add_upload({"measurement={steady_start_s=10, fault_s=29, window_s=1}",
+                    "links.wifi={kind='wifi', delay_ms=18, jitter_ms=2, rate_mbit_s=25}",
+                    "links.wifi.stall_interval_s=0.3", "links.wifi.max_stall_ms=45",
+                    "links.wifi.shared_rate_mbit_s=4", "links.wifi.queue_ms=400",
+                    "populations.phone={count=4, links=['wifi']}", "populations.office.count=4",
+                    "transfers.a.count=4", "transfers.a.pairing='in_order'"}),
+        seed);
+    EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99) << "seed " << seed;
+    EXPECT_GE(get_utilization(run), 0.5) << "seed " << seed;
+  }
+}
+
 TEST(FileRateTest, YieldsToCallBehindPolicer) {
   const TestRun run(add_upload({"populations.phone.links=['lte']", "links.lte.policer_mbit_s=1"}));
   EXPECT_GE(get_utilization(run), 0.7);

@@ -21,8 +21,9 @@ class ReorderBufferTest : public ::testing::Test {
     const TimePoint submit_time = get_submit_time(sequence);
     buffer.insert_frame({.sequence = static_cast<std::uint16_t>(sequence),
                          .has_no_predecessor = has_no_predecessor,
-                         .payload = payload},
-                        PeerTime{submit_time.time_since_epoch()},
+                         .payload = payload,
+                         .sequence_wrap_count = static_cast<std::uint32_t>(sequence >> kFrameSequenceBits)},
+                        has_full_sequences,
                         {submit_time, submit_time + 100ms, submit_time + 80ms}, now);
   }
 
@@ -35,6 +36,7 @@ class ReorderBufferTest : public ::testing::Test {
     return sequences;
   }
 
+  bool has_full_sequences = false;
   CallStats stats;
   ReorderBuffer buffer{stats};
   FramePayload storage;
@@ -70,6 +72,7 @@ TEST_F(ReorderBufferTest, ChecksDeadlineAgainWhenFrameIsTaken) {
 TEST_F(ReorderBufferTest, ContinuesAfterMoreThanHalfOfSequenceRangeIsDropped) {
   insert_frame(0, TimePoint(30ms));
   EXPECT_THAT(take_sequences(TimePoint(30ms)), ElementsAre(0));
+  has_full_sequences = true;
   insert_frame(40'000, get_submit_time(40'000), true);
   EXPECT_THAT(take_sequences(get_submit_time(40'000)), ElementsAre(40'000));
 }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time_util.h"
+
+namespace roamlink {
+
+/// The RTT to one relay without queues: the lowest sample, until the route becomes slower.
+///
+/// A standing queue lengthens the RTT as a slower route does, but in one direction. The relay's
+/// timestamps show the direction, and only a lasting delay that both have gained counts.
+class BaseRttEstimator {
+ public:
+  /// Returns `Duration::max()` before the first sample.
+  [[nodiscard]] Duration get_rtt() const { return rtt_; }
+  /// `timestamp` is the answer's `BindResponse::timestamp`, if it has one.
+  void add_sample(Duration rtt, std::optional<std::uint16_t> timestamp, TimePoint now);
+
+ private:
+  Duration rtt_ = Duration::max();
+  /// When a round trip last took about `rtt_`, and the relay's clock minus the local one in its
+  /// middle, in milliseconds.
+  std::optional<TimePoint> reference_time_;
+  std::uint16_t reference_offset_ = 0;
+  /// Since when every sample has shown a slower route of about `slower_rtt_`.
+  std::optional<TimePoint> slower_time_;
+  Duration slower_rtt_{};
+};
+
+}  // namespace roamlink

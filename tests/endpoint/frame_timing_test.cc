@@ -1,0 +1,200 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+
+// Deadlines, pairs of frames, reports and refusals, with whole endpoints in virtual time.
+
+namespace roamlink::test {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr CallOptions kElasticOptions{.min_bitrate = 8000, .max_bitrate = 32000};
+
+struct TimingFixture {
+  explicit TimingFixture(std::vector<Segment> segments, const CallOptions& options = {})
+      : network(std::move(segments)),
+        call(alice.core->open_call("bob", options, network.now).value()) {
+    network.run_for(10s);
+  }
+
+  void submit_frame(Phone& phone, CallId id, const FrameOptions& options = {}) const {
+    ASSERT_TRUE(phone.core->send_frame(id, Bytes(80), options, network.now));
+  }
+
+  /// Submits a frame of alice every 20 ms. The delay of the first segment grows by `step` with each.
+  void submit_frames(int frame_count, const FrameOptions& options = {}, Duration step = {}) {
+    for (int index = 0; index < frame_count; ++index) {
+      submit_frame(alice, call, options);
+      network.segments[0].delay += step;
+      network.run_for(20ms);
+    }
+  }
+
+  /// Returns how many of `frame_count` further frames bob receives.
+  std::size_t count_deliveries(int frame_count, const FrameOptions& options = {}) {
+    network.run_for(500ms);
+    bob.deliveries.clear();
+    submit_frames(frame_count, options);
+    network.run_for(500ms);
+    return bob.deliveries.size();
+  }
+
+  LocalNetwork network;
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  CallId call;
+};
+
+TEST(FrameAgeTest, ExpiredFrameAfterAYoungerOneIsDropped) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  fixture.submit_frames(1);
+  fixture.submit_frames(1, {.age = 500ms});
+  fixture.submit_frames(1);
+  fixture.network.run_for(500ms);
+  ASSERT_THAT(fixture.bob.deliveries, SizeIs(2));
+  EXPECT_EQ(fixture.bob.deliveries[1].sequence, 2);
+}
+
+TEST(FrameAgeTest, SuggestedDeadlineIncludesTheAge) {
+  for (const Duration age : {60ms, 300ms}) {
+    TimingFixture fixture({{LinkKind::kWifi, 70ms}});
+    EXPECT_EQ(fixture.count_deliveries(50, {.age = age}), 0);
+    const auto events = fixture.alice.get_events<DeadlineUnreachableEvent>();
+    ASSERT_THAT(events, SizeIs(1));
+    ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, events[0].required_deadline,
+                                                      fixture.network.now));
+    EXPECT_EQ(fixture.count_deliveries(50, {.age = age}), 50);
+  }
+}
+
+TEST(FrameSequenceTest, CountsSeveralWrapsOfDroppedFrames) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  fixture.submit_frames(1);
+  for (int index = 0; index < 140'000; ++index) {
+    fixture.submit_frame(fixture.alice, fixture.call, {.age = 1s});
+    if (index % 100 == 0) fixture.network.run_for(20ms);
+  }
+  ASSERT_EQ(fixture.count_deliveries(200), 200);
+  EXPECT_EQ(fixture.bob.deliveries.front().sequence, 140'001);
+  EXPECT_EQ(fixture.bob.deliveries.back().sequence, 140'200);
+}
+
+TEST(FramePairTest, FrameDoesNotWaitForItsSuccessorBeyondItsDeadline) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}, {LinkKind::kMesh, 40ms}});
+  const auto submit_bursts = [&] {
+    for (int index = 0; index < 10; ++index) {
+      fixture.submit_frames(8);
+      fixture.network.run_for(100ms);
+    }
+  };
+  submit_bursts();
+  fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+  submit_bursts();
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(160));
+}
+
+TEST(FramePairTest, QueueInTheOppositeDirectionCostsNoFrame) {
+  TimingFixture fixture({{LinkKind::kWifi, 51ms}});
+  fixture.submit_frames(100);
+  fixture.bob.uplink_delay = 70ms;
+  fixture.submit_frames(250);
+  EXPECT_EQ(fixture.count_deliveries(20'000), 20'000);
+}
+
+TEST(FramePairTest, PairLeavesRoomForAShortDelayAfterAFailover) {
+  TimingFixture fixture({{LinkKind::kWifi, 50ms}, {LinkKind::kMesh, 65ms}});
+  fixture.submit_frames(100);
+  fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+  fixture.submit_frames(20);
+  for (int index = 0; index < 40; ++index) {
+    fixture.alice.uplink_delay = index % 4 < 2 ? 12ms : 0ms;
+    fixture.submit_frames(1);
+  }
+  fixture.network.run_for(500ms);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(160));
+}
+
+TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
+  TimingFixture fixture({{LinkKind::kWifi, 50ms}, {LinkKind::kMesh, 65ms}}, kElasticOptions);
+  const Bytes fallback(20);
+  for (const Duration delay : {50ms, 80ms, 50ms}) {
+    fixture.network.segments[0].delay = delay;
+    fixture.submit_frames(delay == 50ms ? 100 : 4, {.fallback_payload = fallback});
+  }
+  EXPECT_EQ(std::ranges::count_if(fixture.bob.deliveries, &Delivery::is_fallback), 0);
+}
+
+TEST(ReceptionReportTest, EveryCallToOnePeerIsReportedEachSecond) {
+  TimingFixture fixture({{LinkKind::kWifi, 30ms}});
+  std::vector<CallId> calls{fixture.call};
+  while (calls.size() < 16) calls.push_back(fixture.network.connect(fixture.alice, fixture.bob));
+  for (std::uint64_t index = 0; index < 300; ++index) {
+    for (const CallId call : calls) {
+      fixture.submit_frame(fixture.alice, call);
+      ASSERT_GE(fixture.alice.core->get_call_stats(call)->peer_on_time_frame_count + 65, index);
+    }
+    fixture.network.run_for(20ms);
+  }
+}
+
+TEST(RefusalTest, CallLeavesAGrowingQueueForAnIdleLink) {
+  TimingFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 70ms}},
+                        {.min_bitrate = 8000, .max_bitrate = 32000, .priority = CallPriority::kLow});
+  fixture.submit_frames(100);
+  fixture.submit_frames(150, {}, 1ms);
+  fixture.network.run_for(500ms);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(testing::Ge(245)));
+}
+
+TEST(RefusalTest, EndsWhenTheCallMovesToOtherLinks) {
+  TimingFixture fixture({{LinkKind::kWifi, 30ms}, {LinkKind::kMesh, 20ms, false}},
+                        {.priority = CallPriority::kLow});
+  fixture.submit_frames(50);
+  fixture.submit_frames(70, {}, 1500us);
+  ASSERT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(1));
+  fixture.network.segments[1].is_up = true;
+  fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+  fixture.bob.deliveries.clear();
+  fixture.submit_frames(150);
+  EXPECT_THAT(fixture.bob.deliveries, SizeIs(testing::Ge(50)));
+}
+
+TEST(SlowPeerTest, DoesNotLowerTheBitrateOfAnotherCall) {
+  TimingFixture fixture({{LinkKind::kWifi, 30ms}}, kElasticOptions);
+  Phone& carol = fixture.network.add_phone("carol");
+  const CallId slow_call = fixture.network.connect(fixture.alice, carol);
+  const CallId reverse_call = carol.get_events<IncomingCallEvent>().at(0).call;
+  for (int index = 0; index < 500; ++index) {
+    if (index >= 100) carol.uplink_delay = 100ms + index % 50 * 2ms;
+    fixture.submit_frame(fixture.alice, slow_call);
+    fixture.submit_frame(carol, reverse_call);
+    fixture.submit_frames(1);
+    ASSERT_EQ(fixture.alice.core->get_target_bitrate(fixture.call, fixture.network.now), 32000)
+        << "frame " << index;
+  }
+}
+
+TEST(SlowerRouteTest, BitrateReturnsToTheMaximum) {
+  for (const Duration delay : {50ms, 80ms}) {
+    TimingFixture fixture({{LinkKind::kWifi, 25ms}}, kElasticOptions);
+    fixture.network.segments[0].delay = delay;
+    fixture.submit_frames(400);
+    EXPECT_EQ(fixture.alice.core->get_target_bitrate(fixture.call, fixture.network.now), 32000);
+    fixture.submit_frames(30'000);
+    EXPECT_EQ(fixture.count_deliveries(100), 100);
+  }
+}
+
+TEST(LastingQueueTest, MakesNoFrameLate) {
+  TimingFixture fixture({{LinkKind::kWifi, 51ms}});
+  fixture.submit_frames(100);
+  fixture.alice.uplink_delay = 70ms;
+  EXPECT_EQ(fixture.count_deliveries(45'000), 0);
+  EXPECT_THAT(fixture.alice.get_events<DeadlineUnreachableEvent>(), testing::Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace roamlink::test

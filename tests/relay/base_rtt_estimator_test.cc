@@ -1,0 +1,45 @@
+#include "directory/base_rtt_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace roamlink {
+namespace {
+
+/// An idle device, which proves its address every 25 s.
+struct RelayProbe {
+  /// Returns the base RTT, in milliseconds, after `count` proofs with the given delays.
+  std::int64_t add_samples(int count, Duration uplink_delay, Duration downlink_delay) {
+    for (int index = 0; index < count; ++index, now += 25s) {
+      const Duration time = (now + uplink_delay).time_since_epoch();
+      const auto timestamp = static_cast<std::uint16_t>((time + time / 1'000'000 * drift_ppm + 77s) / 1ms);
+      const Duration rtt = uplink_delay + downlink_delay;
+      estimator.add_sample(rtt, timestamp, now + rtt);
+    }
+    return estimator.get_rtt() / 1ms;
+  }
+
+  std::int64_t drift_ppm = 0;
+  TimePoint now{1000s};
+  BaseRttEstimator estimator;
+};
+
+TEST(BaseRttEstimatorTest, FollowsARouteThatIsSlowerInBothDirections) {
+  RelayProbe probe;
+  EXPECT_EQ(probe.add_samples(100, 25ms, 25ms), 50);
+  EXPECT_EQ(probe.add_samples(1, 60ms, 60ms), 50);
+  EXPECT_NEAR(probe.add_samples(1, 60ms, 60ms), 120, 2);
+  EXPECT_EQ(probe.add_samples(1, 25ms, 25ms), 50);
+}
+
+TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
+  for (const std::int64_t drift_ppm : {-100, 0, 100}) {
+    RelayProbe probe{drift_ppm};
+    probe.add_samples(2, 25ms, 25ms);
+    EXPECT_EQ(probe.add_samples(5000, 105ms, 25ms), 50) << drift_ppm;
+    probe.add_samples(1, 25ms, 25ms);
+    EXPECT_EQ(probe.add_samples(5000, 25ms, 105ms), 50) << drift_ppm;
+  }
+}
+
+}  // namespace
+}  // namespace roamlink
