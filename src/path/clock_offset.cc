@@ -41,9 +41,10 @@ bool matches_pool_delay(Duration rtt, const PathBaseline& baseline) {
 /// Returns the one-way delay without queues of a round trip that took `rtt`.
 Duration get_base_delay(Duration rtt, const PathBaseline& baseline) {
   const Duration delay = std::min(rtt / 2, baseline.pool_delay.value_or(rtt));
-  // The lowest RTT may be that of an answer over a faster path.
-  if (matches_pool_delay(rtt, baseline)) return delay;
-  return std::min(delay, baseline.lowest_rtt.value_or(rtt) / 2);
+  // The lowest RTT may be that of an answer over a faster path. A small excess is likelier a queue.
+  const Duration lowest_delay = baseline.lowest_rtt.value_or(rtt) / 2;
+  if (matches_pool_delay(rtt, baseline) && delay - lowest_delay > kAsymmetryMargin) return delay;
+  return std::min(delay, lowest_delay);
 }
 
 }  // namespace

@@ -28,11 +28,13 @@ class OutboundDelayTracker {
     rtt_ = trip_count_ == 0 ? rtt : std::min(rtt_, rtt);
     if (++trip_count_ < kMinTripCount || drift_ < kMinDrift) return std::nullopt;
     const Duration observed_delay = trusted_offset - lower_bound_;
-    delay_ = std::clamp(delay_, observed_delay - DelayPlateau::kTolerance, observed_delay + 2 * drift_);
-    delay_ = std::min(delay_, rtt_ / 2);
+    // Each window lowers the observed delay by the assumed drift and by the actual one.
+    const Duration max_rise = 3 * drift_;
+    if (delay_ > observed_delay + max_rise + DelayPlateau::kTolerance) delay_ = observed_delay;
+    delay_ = std::min(std::max(delay_, observed_delay - DelayPlateau::kTolerance), rtt_ / 2);
     trip_count_ = 0;
     drift_ = {};
-    return lower_bound_ + delay_;
+    return std::min(lower_bound_ + delay_, trusted_offset + max_rise);
   }
 
  private:

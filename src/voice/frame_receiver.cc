@@ -62,7 +62,11 @@ void FrameReceiver::end_talkspurts() {
 
 void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival& arrival,
                                    PeerTime send_time, RealtimePayload& reply, TimePoint now) {
-  if (payload.ends_talkspurt && send_time >= frame_send_time_) end_talkspurts();
+  if (payload.ends_talkspurt && send_time >= frame_send_time_) {
+    end_talkspurts();
+    // No later frame will request feedback, and the sender's lease lapses without it.
+    if (arrivals_.get_unreported_count() > 0) reply.feedback = arrivals_.make_feedback(now);
+  }
   if (payload.frames.empty()) return;
   const ClockOffset& clock = paths_.get_clock();
   const Duration margin = std::min<Duration>(clock.get_deadline_margin(), kMaxFrameDeadline);

@@ -55,6 +55,8 @@ bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedba
     }
     if (!packet.is_lost) path->estimate.add_loss_sample(false);
     paths_.record_answer(*path, packet.send_time, now);
+    // The path works, but only a challenge restores a lease that has lapsed before this answer.
+    if (!path->has_lease(now)) paths_.request_check(*path, now);
   }
   return true;
 }
