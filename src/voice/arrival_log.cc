@@ -1,6 +1,7 @@
 #include "voice/arrival_log.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -52,6 +53,7 @@ Feedback ArrivalLog::make_feedback(TimePoint now) {
     receptions_.erase(receptions_.begin());
   }
   feedback.deadline_margin = deadline_margin_;
+  feedback.lacks_pair_slack = std::exchange(lacks_pair_slack_, false);
   samples_.clear();
   unreported_count_ = 0;
   return feedback;

@@ -21,6 +21,8 @@ class ArrivalLog {
   [[nodiscard]] std::size_t get_reception_count() const { return receptions_.size(); }
   /// Sets `Feedback::deadline_margin` of all further feedback.
   void set_deadline_margin(Duration margin) { deadline_margin_ = margin; }
+  /// Sets `Feedback::lacks_pair_slack` of the next feedback.
+  void record_lack_of_pair_slack() { lacks_pair_slack_ = true; }
   [[nodiscard]] Feedback make_feedback(TimePoint now);
 
  private:
@@ -36,6 +38,7 @@ class ArrivalLog {
   absl::InlinedVector<Sample, 3> samples_;  ///< The newest few of each route.
   absl::InlinedVector<ReceptionReport, 1> receptions_;  ///< Oldest first.
   Duration deadline_margin_{};
+  bool lacks_pair_slack_ = false;
 };
 
 }  // namespace roamlink

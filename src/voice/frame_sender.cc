@@ -12,6 +12,8 @@ constexpr std::size_t kMaxFrameBytesPerPacket = estimate_frame_size(kMaxFrameSiz
 constexpr std::size_t kMaxPairedFrameSize = 200;
 // A pair that the link does not depend on must leave this much of the deadline for short queues.
 constexpr Duration kOptionalPairMargin = 10ms;
+// The receiver judges deadlines by its own clock estimate. Its objection lasts several feedbacks.
+constexpr Duration kPairRefusalDuration = 500ms;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
@@ -38,6 +40,10 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   needs_reevaluation_ |=
       sent_packets_.handle_feedback(*payload.feedback, reports_overdue_frame, send_time, now);
   reported_margin_ = payload.feedback->deadline_margin;
+  const Path* active = paths_.get_selector().get_active();
+  // Pairs shorten a queue, so they continue although it uses up their slack.
+  if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
+    pair_refusal_time_ = now;
   const std::optional<ReceptionReport>& report = payload.feedback->reception;
   if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
     call->stats.peer_on_time_frame_count += call->rate.handle_report(call->id, *report, events_);
@@ -70,7 +76,7 @@ bool FrameSender::are_new_frames_deferred(TimePoint now) const {
 bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& call,
                                    const Path& path, TimePoint now) const {
   if (!tuning_.pairs_frames || frame.payload.size() > kMaxPairedFrameSize ||
-      frame.sequence + 1 != call.next_sequence ||
+      frame.sequence + 1 != call.next_sequence || now - pair_refusal_time_ < kPairRefusalDuration ||
       (paths_.get_selector().has_failed() && !path.limits_voice(now))) {
     return false;
   }

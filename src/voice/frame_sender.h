@@ -90,6 +90,7 @@ class FrameSender {
   FramePlanner planner_;
   SentPacketLog sent_packets_;
   Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
+  TimePoint pair_refusal_time_ = kDistantPast;  ///< Of the last `Feedback::lacks_pair_slack`.
   bool needs_reevaluation_ = false;
 };
 

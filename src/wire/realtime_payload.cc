@@ -42,7 +42,7 @@ enum FrameFlag : unsigned {
   kFrameIsFallback = 1 << 4,
 };
 constexpr unsigned kFrameFlagBits = 5;
-// Feedback has a varint that holds the arrival count below the missing mask.
+// Feedback has a varint that holds the arrival count and `lacks_pair_slack` below the missing mask.
 constexpr unsigned kArrivalCountBits = 3;
 static_assert(kMaxArrivalCount == (1 << kArrivalCountBits) - 1);
 
@@ -70,7 +70,7 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
 
 void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   writer.write(feedback.largest_number);
-  writer.write_varint(std::uint64_t{feedback.missing_mask} << kArrivalCountBits |
+  writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) | select_bit(feedback.lacks_pair_slack, 1 << kArrivalCountBits) |
                       feedback.arrivals.size());
   for (const ArrivalReport& arrival : feedback.arrivals) {
     writer.write(arrival.number_offset);
@@ -87,7 +87,8 @@ void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
 Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
-  feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> kArrivalCountBits);
+  feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> (kArrivalCountBits + 1));
+  feedback.lacks_pair_slack = (mask_and_count & 1 << kArrivalCountBits) != 0;
   const std::size_t arrival_count = mask_and_count % (1 << kArrivalCountBits);
   while (reader.is_valid() && feedback.arrivals.size() < arrival_count) {
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),

@@ -62,6 +62,8 @@ struct Feedback {
   /// What the receiver subtracts from deadlines, in whole milliseconds. 0 stands for the usual
   /// margin, which the sender can compute.
   Duration deadline_margin{};
+  /// A frame since the last feedback would have been late had it waited for its successor.
+  bool lacks_pair_slack = false;
 };
 
 struct VoiceFrame {
