@@ -167,9 +167,6 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
 
 bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
   if (trip.lower_bound > upper_bound_) return true;
-  // Packets of another route still have their usual delay, which a step would have changed.
-  if (!is_at_floor() && !is_shifted_ && *update_time_ - floor_time_ < DelayPlateau::kMaxSampleInterval)
-    return false;
   // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
   // directions would otherwise differ by more than the supported asymmetry.
   const Duration highest_offset = trip.upper_bound - trip.base_delay + kAsymmetryMargin + kJitter;

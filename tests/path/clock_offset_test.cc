@@ -295,17 +295,6 @@ TEST(ClockOffsetTest, CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees) {
   }
 }
 
-TEST(ClockOffsetTest, AsymmetricRoundTripIsNoStepWhileFramesKeepTheirDelay) {
-  ClockPair pair;
-  pair.repeat_exchange(4s, 50ms, {.pool_delay = 50ms});
-  const TimePoint send_time = pair.now;
-  pair.now += 250ms;
-  pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 50ms), pair.now);
-  const PeerTime time = pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 90ms), pair.now);
-  pair.clock.record_outbound(send_time, time, {.pool_delay = 128ms});
-  EXPECT_LT(pair.clock.get_deadline_margin(), 18ms);
-}
-
 TEST(ClockOffsetTest, WorstCaseDriftIsNotTakenForAStep) {
   ClockPair pair;
   pair.repeat_exchange(4s, 75ms, {.pool_delay = 75ms});
