@@ -20,7 +20,7 @@ decays by drift and never exceeds the middle of the bounds. No rule depends on t
 |---|---|
 | What is base delay? | The least of half the RTT, half the path's lowest RTT and the delay through the pool. |
 | The pool was measured in the same queue | Up to 30 ms are in doubt until the delay has been constant for 450 ms. A lowest delay that merely recurs is trusted up to the connection's lowest pool delay, or 70 ms. A pool delay far above the path's is replaced by the connection's lowest. |
-| The route is slower than was measured | Each second of constant delay adds 10 ms. |
+| The route is slower than was measured | The established offset is kept while the outbound delay is constant, and the pool delay follows a link that has become slower in both directions. |
 | The lowest delay falls by over 5 ms | A faster path, a drained queue and a clock step look alike, so the lower bound and the trusted offset fall as far. |
 | The estimate is too low | A round trip without queues, on a constant delay, raises it: at once on a path no slower than one that agreed before. |
 | A frame is dropped | The receiver asks for a round trip: at once if it could help, otherwise once per second. |

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "path/pair_rules.h"
+#include "path/relay_detour.h"
 
 namespace roamlink {
 namespace {
@@ -17,32 +18,6 @@ constexpr Duration kDefaultPoolDelay = 28ms;
 std::optional<Duration> get_pool_delay(const LinkCandidates* link) {
   if (link == nullptr || link->pool_delay == Duration{}) return std::nullopt;
   return link->pool_delay;
-}
-
-/// Returns the extra delay of `link` to `server`, if it has a binding there.
-std::optional<Duration> find_extra_delay(const LinkCandidates& link, ServerId server) {
-  const auto* binding = std::ranges::find(link.bindings, server, &RelayBinding::server);
-  if (binding == link.bindings.end()) return std::nullopt;
-  return binding->extra_delay;
-}
-
-/// Returns the extra delay of `link` to the nearest relay of `other`, if it has a binding there.
-std::optional<Duration> find_detour(const LinkCandidates& link, const LinkCandidates& other) {
-  const auto* nearest = std::ranges::min_element(other.bindings, {}, &RelayBinding::extra_delay);
-  return nearest == other.bindings.end() ? std::nullopt : find_extra_delay(link, nearest->server);
-}
-
-/// Returns what the way through one relay adds to the sum of the pool delays of `path`, each of
-/// which is measured to the relay that is nearest to that end.
-Duration get_relay_detour(const Path& path, const LinkCandidates* remote) {
-  const LinkCandidates& local = path.local->candidates;
-  if (path.is_relayed()) {
-    const RelayBinding& binding = path.remote->binding;
-    return find_extra_delay(local, binding.server).value_or(binding.extra_delay) + binding.extra_delay;
-  }
-  if (remote == nullptr) return {};
-  return std::min(find_detour(local, *remote).value_or(Duration{}),
-                  find_detour(*remote, local).value_or(Duration{}));
 }
 
 template <typename List, typename Item>
@@ -210,9 +185,10 @@ void PathTable::set_initial_delay(Path& path) const {
   const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
   const std::optional<Duration> remote_delay = get_pool_delay(remote);
+  const Duration detour = path.is_relayed() ? get_relay_detour(path.local->candidates, path.remote->binding) : get_shortest_detour(path.local->candidates, remote);
   path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) +
                                       remote_delay.value_or(kDefaultPoolDelay) +
-                                      get_relay_detour(path, remote),
+                                      detour,
                                   local_delay && remote_delay);
 }
 

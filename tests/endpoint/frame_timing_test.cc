@@ -116,6 +116,18 @@ TEST(FramePairTest, PairLeavesRoomForAShortDelayAfterAFailover) {
   EXPECT_THAT(fixture.bob.deliveries, SizeIs(160));
 }
 
+TEST(FeedbackTest, LeaseOutlastsAnUnmarkedEndOfATalkspurt) {
+  for (int frame_count = 20; frame_count < 26; ++frame_count) {
+    TimingFixture fixture({{LinkKind::kWifi, 90ms}});
+    fixture.submit_frames(frame_count);
+    for (int step = 0; step < 100; ++step) {
+      fixture.network.run_for(5ms);
+      const PeerStatus status = fixture.alice.core->get_status(fixture.network.now).peers.at(0);
+      ASSERT_TRUE(status.paths.at(0).has_lease) << frame_count << " frames";
+    }
+  }
+}
+
 TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
   TimingFixture fixture({{LinkKind::kWifi, 50ms}, {LinkKind::kMesh, 65ms}}, kElasticOptions);
   const Bytes fallback(20);

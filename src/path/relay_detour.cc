@@ -1,0 +1,33 @@
+#include "path/relay_detour.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace roamlink {
+namespace {
+
+/// Returns the extra delay of `link` to `server`, if it has a binding there.
+std::optional<Duration> find_extra_delay(const LinkCandidates& link, ServerId server) {
+  const auto* binding = std::ranges::find(link.bindings, server, &RelayBinding::server);
+  if (binding == link.bindings.end()) return std::nullopt;
+  return binding->extra_delay;
+}
+
+/// Returns the extra delay of `link` to the nearest relay of `other`, if it has a binding there.
+std::optional<Duration> find_detour(const LinkCandidates& link, const LinkCandidates& other) {
+  const auto* nearest = std::ranges::min_element(other.bindings, {}, &RelayBinding::extra_delay);
+  return nearest == other.bindings.end() ? std::nullopt : find_extra_delay(link, nearest->server);
+}
+
+}  // namespace
+
+Duration get_relay_detour(const LinkCandidates& local, const RelayBinding& binding) {
+  return find_extra_delay(local, binding.server).value_or(binding.extra_delay) + binding.extra_delay;
+}
+
+Duration get_shortest_detour(const LinkCandidates& local, const LinkCandidates* remote) {
+  if (remote == nullptr) return {};
+  return std::min(find_detour(local, *remote).value_or(Duration{}), find_detour(*remote, local).value_or(Duration{}));
+}
+
+}  // namespace roamlink

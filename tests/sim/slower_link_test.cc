@@ -1,0 +1,30 @@
+#include "sim/test_scenario.h"
+
+// A link whose delay rises before a call, with the same address.
+
+namespace roamlink::sim {
+namespace {
+
+TestRun run_call(int delay_ms, int call_start_s, int steady_start_s) {
+  return TestRun({"duration_s=" + std::to_string(steady_start_s + 6),
+                  "measurement.steady_start_s=" + std::to_string(steady_start_s),
+                  "measurement.fault_s=" + std::to_string(steady_start_s + 5),
+                  "measurement.window_s=1", "voice.min_frame_size=20",
+                  "populations.phone.links=['lte']",
+                  "links.slow={like='lte', delay_ms=" + std::to_string(delay_ms) + "}",
+                  "calls.pair.start_s=" + std::to_string(call_start_s),
+                  make_fault("a", "link_change", "indexes=[0], profile='slow', start_s=2")});
+}
+
+TEST(SlowerLinkTest, CallReachesItsMaximumBitrate) {
+  const TestRun run = run_call(45, 3, 13);
+  EXPECT_GE(run.summary.find_ratio("mean_frame_size_steady").value_or(0), 76);
+}
+
+TEST(SlowerLinkTest, LaterCallLosesNoFrame) {
+  const TestRun run = run_call(52, 60, 60);
+  EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.97);
+}
+
+}  // namespace
+}  // namespace roamlink::sim
