@@ -16,10 +16,12 @@ constexpr Duration kMaxUndriftedAge = 50s;
 
 }  // namespace
 
-void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> timestamp, TimePoint now) {
+void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> timestamp,
+                                  TimePoint now) {
   rtt_ = std::min(rtt_, rtt);
   if (!timestamp) return;
-  const auto offset = static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
+  const auto offset =
+      static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
   if (rtt <= rtt_ + kRttJitter) {
     reference_time_ = now;
     reference_offset_ = offset;
@@ -27,7 +29,8 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
   if (!reference_time_) return;
   // A delay in one direction moves the middle of the round trip by half of that delay.
   const Duration shift = std::abs(static_cast<std::int16_t>(offset - reference_offset_)) * 1ms;
-  const Duration drift = std::max(now - *reference_time_ - kMaxUndriftedAge, Duration{}) / kDriftDivisor;
+  const Duration drift =
+      std::max(now - *reference_time_ - kMaxUndriftedAge, Duration{}) / kDriftDivisor;
   const Duration symmetric_rtt = rtt - 2 * (shift + drift);
   if (symmetric_rtt <= rtt_ + kRttJitter) {
     slower_time_.reset();

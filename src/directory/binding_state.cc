@@ -17,7 +17,8 @@ std::optional<BindingState::Request> BindingState::handle_response(const BindRes
   const Request request = *found;
   record_rtt(now - request.send_time);
   is_proven_ = response.status != BindStatus::kChallenge;
-  base_rtt_.add_sample(now - request.send_time, is_proven_ ? std::optional(response.timestamp) : std::nullopt, now);
+  base_rtt_.add_sample(now - request.send_time,
+                       is_proven_ ? std::optional(response.timestamp) : std::nullopt, now);
   if (is_proven_) needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
   const bool is_complete = response.status == BindStatus::kProven;
   // Otherwise the later requests get the same answer.

@@ -25,7 +25,8 @@ constexpr std::uint8_t kClockReviewCount = 4;
 /// Returns a value that is equal for packets that came over the same links and relay.
 std::uint64_t make_route_key(const IncomingPacket& packet, LinkId sender_link) {
   const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
-  return (relay * kMaxLinkCount + to_underlying(packet.link.get_id())) * kMaxLinkCount + to_underlying(sender_link);
+  return (relay * kMaxLinkCount + to_underlying(packet.link.get_id())) * kMaxLinkCount +
+         to_underlying(sender_link);
 }
 
 }  // namespace
@@ -105,7 +106,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (payload->closes_connection) return PacketResult::kClosesConnection;
 
   const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
-  const PeerTime send_time = paths_.get_clock().record_inbound(payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
+  const PeerTime send_time = paths_.get_clock().record_inbound(
+      payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {

@@ -76,7 +76,8 @@ constexpr double kYieldRoundCount = 6;
 /// What stays free for them meanwhile: 1 Mbit/s, the rate of about fifteen calls.
 constexpr double kMoveReserve = 125'000;
 
-/// A sender competes after this long below `kMaxStarvedRate`, in a queue and with an RTT too long for voice.
+/// A sender competes after this long below `kMaxStarvedRate`, in a queue and with an RTT too long
+/// for voice.
 constexpr double kStarvationTimeout = 2;
 constexpr double kMaxStarvedRate = 2 * kMinRate;
 /// Competing senders could keep each other's queue standing, so each one tests for that again.
@@ -245,7 +246,8 @@ void FileRateController::update_competition(const FileSample& sample, double ela
                                             TimePoint now) {
   const bool is_competing = setting_.state == State::kCompeting;
   // A thin link has a low rate and a long RTT too, but its queue drains behind a trickle.
-  const bool is_starved = setting_.state == State::kProbing && sample.send_rate < kMaxStarvedRate && queue_delay_ > get_threshold();
+  const bool is_starved = setting_.state == State::kProbing && sample.send_rate < kMaxStarvedRate &&
+                          queue_delay_ > get_threshold();
   starvation_time_ = std::min(starvation_time_, now);
   const double duration = to_seconds(now - starvation_time_);
   if (rtt_ < kMaxVoiceRtt || now < trickle_end_time_ ||

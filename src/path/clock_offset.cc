@@ -56,7 +56,8 @@ std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
       std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
 }
 
-PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route_key) {
+PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
+                                     std::uint64_t route_key) {
   if (!update_time_) {
     upper_bound_ = floor_ = now.time_since_epoch() - timestamp * kTimestampTick;
     lower_bound_ = upper_bound_ - (now - handshake_time_);
@@ -93,14 +94,16 @@ void ClockOffset::compare_routes(Duration bound, std::uint64_t route_key) {
       tie_step_state() = route_change_->state;
       route_change_.reset();
     }
-  } else if (!route_change_ && route_key != route_key_ && bound < floor_ - kJitter && bound >= trusted_offset_ && is_bounded_) {
+  } else if (!route_change_ && route_key != route_key_ && bound < floor_ - kJitter &&
+             bound >= trusted_offset_ && is_bounded_) {
     route_change_ = RouteChange{*update_time_, route_key_, inbound_bound_, tie_step_state()};
   }
 }
 
 void ClockOffset::apply_drift(Duration drift) {
   // Bounds from a path that is gone widen evenly, so their middle would not follow the drift.
-  const Duration rise = is_estimate_low_ || get_supported_offset() > get_estimate() ? 3 * drift : drift;
+  const Duration rise =
+      is_estimate_low_ || get_supported_offset() > get_estimate() ? 3 * drift : drift;
   upper_bound_ += rise;
   floor_ -= drift;
   lower_bound_ -= drift;
@@ -157,7 +160,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
   if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)
     record_last_trip(trip, baseline);
-  if (const std::optional<Duration> offset = outbound_delay_.add_round_trip(bound, rtt, trusted_offset_)) {
+  if (const std::optional<Duration> offset =
+          outbound_delay_.add_round_trip(bound, rtt, trusted_offset_)) {
     is_estimate_low_ = *offset > get_estimate();
     trusted_offset_ = std::max(trusted_offset_, *offset);
   }

@@ -87,13 +87,16 @@ class ClockOffset {
     std::uint64_t previous_route_key = 0;
     Duration previous_bound{};
     /// The earlier values of `tie_step_state`.
-    std::tuple<Duration, Duration, Duration, Duration, Duration, RoundTrip, DelayPlateau, TimePoint, PeerTime, bool, bool> state;
+    std::tuple<Duration, Duration, Duration, Duration, Duration, RoundTrip, DelayPlateau, TimePoint,
+               PeerTime, bool, bool>
+        state;
   };
 
   /// Returns references to everything that a suspected step changes.
   [[nodiscard]] auto tie_step_state() {
-    return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_, last_trip_,
-                    inbound_plateau_, symmetric_trip_time_, step_time_, suspects_step_, is_shifted_);
+    return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_,
+                    last_trip_, inbound_plateau_, symmetric_trip_time_, step_time_, suspects_step_,
+                    is_shifted_);
   }
   /// Takes back a suspected step if the route in use before it still has its delay, since a step
   /// would have changed every route. `bound` and `route_key` are those of a new packet.
@@ -150,7 +153,7 @@ class ClockOffset {
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;
-  bool is_estimate_low_ = false;  ///< `outbound_delay_` supports more than the estimate.
+  bool is_estimate_low_ = false;   ///< `outbound_delay_` supports more than the estimate.
   bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
   bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.
 };

@@ -10,9 +10,9 @@ namespace roamlink {
 
 /// Keeps a trusted clock offset from decaying on a route that has become slower than its baseline.
 ///
-/// The trusted offset shows how long outbound packets take. While that delay is constant, any change
-/// of their bounds is the actual drift, which replaces the worst case. An inbound queue does not
-/// change those bounds, so it gains no trust however long it lasts.
+/// The trusted offset shows how long outbound packets take. While that delay is constant, any
+/// change of their bounds is the actual drift, which replaces the worst case. An inbound queue does
+/// not change those bounds, so it gains no trust however long it lasts.
 class OutboundDelayTracker {
  public:
   /// Records the worst-case `drift` since the last call.
@@ -23,7 +23,8 @@ class OutboundDelayTracker {
 
   /// Records a round trip. At the end of a window, returns the offset that its trips support, which
   /// exceeds `trusted_offset` by no more than drift explains.
-  std::optional<Duration> add_round_trip(Duration lower_bound, Duration rtt, Duration trusted_offset) {
+  std::optional<Duration> add_round_trip(Duration lower_bound, Duration rtt,
+                                         Duration trusted_offset) {
     lower_bound_ = trip_count_ == 0 ? lower_bound : std::max(lower_bound_, lower_bound);
     rtt_ = trip_count_ == 0 ? rtt : std::min(rtt_, rtt);
     if (++trip_count_ < kMinTripCount || drift_ < kMinDrift) return std::nullopt;

@@ -185,11 +185,12 @@ void PathTable::set_initial_delay(Path& path) const {
   const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
   const std::optional<Duration> remote_delay = get_pool_delay(remote);
-  const Duration detour = path.is_relayed() ? get_relay_detour(path.local->candidates, path.remote->binding) : get_shortest_detour(path.local->candidates, remote);
-  path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) +
-                                      remote_delay.value_or(kDefaultPoolDelay) +
-                                      detour,
-                                  local_delay && remote_delay);
+  const Duration detour = path.is_relayed()
+                              ? get_relay_detour(path.local->candidates, path.remote->binding)
+                              : get_shortest_detour(path.local->candidates, remote);
+  path.estimate.set_initial_delay(
+      local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay) + detour,
+      local_delay && remote_delay);
 }
 
 void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {

@@ -22,12 +22,14 @@ std::optional<Duration> find_detour(const LinkCandidates& link, const LinkCandid
 }  // namespace
 
 Duration get_relay_detour(const LinkCandidates& local, const RelayBinding& binding) {
-  return find_extra_delay(local, binding.server).value_or(binding.extra_delay) + binding.extra_delay;
+  return find_extra_delay(local, binding.server).value_or(binding.extra_delay) +
+         binding.extra_delay;
 }
 
 Duration get_shortest_detour(const LinkCandidates& local, const LinkCandidates* remote) {
   if (remote == nullptr) return {};
-  return std::min(find_detour(local, *remote).value_or(Duration{}), find_detour(*remote, local).value_or(Duration{}));
+  return std::min(find_detour(local, *remote).value_or(Duration{}),
+                  find_detour(*remote, local).value_or(Duration{}));
 }
 
 }  // namespace roamlink

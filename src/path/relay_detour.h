@@ -12,6 +12,7 @@ namespace roamlink {
 
 /// Returns the shorter detour through the nearest relay of either link. Returns 0 unless `remote`
 /// is known and both links have measured both relays.
-[[nodiscard]] Duration get_shortest_detour(const LinkCandidates& local, const LinkCandidates* remote);
+[[nodiscard]] Duration get_shortest_detour(const LinkCandidates& local,
+                                           const LinkCandidates* remote);
 
 }  // namespace roamlink

@@ -35,7 +35,7 @@ class ArrivalLog {
   std::uint64_t number_limit_ = 0;  ///< One more than the largest number.
   std::uint32_t missing_mask_ = 0;
   std::uint32_t unreported_count_ = 0;
-  absl::InlinedVector<Sample, 3> samples_;  ///< The newest few of each route.
+  absl::InlinedVector<Sample, 3> samples_;              ///< The newest few of each route.
   absl::InlinedVector<ReceptionReport, 1> receptions_;  ///< Oldest first.
   Duration deadline_margin_{};
   bool lacks_pair_slack_ = false;

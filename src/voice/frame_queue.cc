@@ -43,7 +43,7 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
   frames_.push_back({.call = call.id,
                      .sequence = call.next_sequence++,
                      .enqueue_time = now,
-.submit_time = now - age,
+                     .submit_time = now - age,
                      .deadline = now - age + call.entry.options.deadline,
                      .ends_talkspurt = options.ends_talkspurt,
                      .is_deferred = is_deferred,

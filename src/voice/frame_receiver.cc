@@ -26,8 +26,8 @@ constexpr Duration kMinReportedMarginExcess = 3ms;
 
 }  // namespace
 
-bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload& payload, PeerTime send_time,
-                                 const Arrival& arrival, TimePoint now) {
+bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload& payload,
+                                 PeerTime send_time, const Arrival& arrival, TimePoint now) {
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return false;
   call->is_accepted = true;
@@ -37,7 +37,8 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
       submit_time + call->entry.options.deadline - clock.get_deadline_margin();
 
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
-      frame, payload.has_full_sequences, {submit_time, expiry_time, expiry_time - kReleaseLead}, now);
+      frame, payload.has_full_sequences, {submit_time, expiry_time, expiry_time - kReleaseLead},
+      now);
   if (now - call->report_time >= kReceptionInterval || frame.ends_talkspurt) {
     call->report_time = now;
     arrivals_.add_reception(call->reorder_buffer.make_report(frame.call));
@@ -49,8 +50,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
   if (arrival_time - frame.age + call->receive_cadence.get_interval() > expiry_time)
     arrivals_.record_lack_of_pair_slack();
-  if (arrival_time > expiry_time && clock.is_bounded())
-    paths_.record_late_frame(arrival.link, now);
+  if (arrival_time > expiry_time && clock.is_bounded()) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   Path* const active = paths_.get_selector().get_active();
   if (active != nullptr && clock.needs_round_trip(expiry_time - now))

@@ -69,7 +69,8 @@ bool FrameSender::are_new_frames_deferred(TimePoint now) const {
     if (!frame.is_new) return true;
     const CallState* call = calls_.find_call(frame.call);
     return frame.is_deferred && call != nullptr && call->send_cadence.is_in_talkspurt() &&
-           now < call->send_cadence.get_overdue_time(kTalkspurtEndMargin) && now < get_deferral_end_time(frame);
+           now < call->send_cadence.get_overdue_time(kTalkspurtEndMargin) &&
+           now < get_deferral_end_time(frame);
   });
 }
 
@@ -199,7 +200,8 @@ void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint n
   if (frame_count == kInfeasibleFrameLimit) suggest_deadline(frame, active);
 }
 
-void FrameSender::report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path, TimePoint now) {
+void FrameSender::report_rejected_frame(const PendingFrame& frame, CallState& call,
+                                        const Path& path, TimePoint now) {
   if (path.estimate.get_base_delay() + reported_margin_ <= frame.deadline - frame.enqueue_time) {
     call.rejected_frame_count = 0;
   } else if (path.is_healthy(now) && ++call.rejected_frame_count == kRejectedFrameLimit) {
@@ -257,7 +259,8 @@ std::optional<std::uint64_t> FrameSender::send_payload(Path& path, RealtimePaylo
                                                        TimePoint now) {
   const CallNumber number = payload.frames.front().call;
   const MemberCall* member = calls_.find_call(number)->member.get();
-  if (member == nullptr || !member->prefers_fan_out || !member->cipher || payload.has_full_sequences ||
+  if (member == nullptr || !member->prefers_fan_out || !member->cipher ||
+      payload.has_full_sequences ||
       std::ranges::count(payload.frames, number, &VoiceFrame::call) != std::ssize(payload.frames)) {
     return paths_.get_sender().send_realtime(path, payload, now);
   }
@@ -337,7 +340,8 @@ TimePoint FrameSender::get_next_timeout() const {
     timeout = std::min(timeout, call.send_cadence.get_overdue_time(kTalkspurtEndMargin));
   }
   for (const PendingFrame& frame : queue_.get_frames()) {
-    if (frame.is_new && frame.is_deferred) timeout = std::min(timeout, get_deferral_end_time(frame));
+    if (frame.is_new && frame.is_deferred)
+      timeout = std::min(timeout, get_deferral_end_time(frame));
   }
   return timeout;
 }

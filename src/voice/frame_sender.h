@@ -69,7 +69,8 @@ class FrameSender {
                                       const Path& path, TimePoint now) const;
   void report_infeasible_frame(const PendingFrame& frame, TimePoint now);
   /// Tells the application if the peer keeps dropping frames like `frame`, which takes `path`.
-  void report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path, TimePoint now);
+  void report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path,
+                             TimePoint now);
   void suggest_deadline(const PendingFrame& frame, const Path& path);
   /// Assumes the peer's usual margin, because only frames that arrive can reduce a larger one.
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
@@ -89,7 +90,7 @@ class FrameSender {
   const Tuning& tuning_;
   FramePlanner planner_;
   SentPacketLog sent_packets_;
-  Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
+  Duration reported_margin_{};                  ///< The latest `Feedback::deadline_margin`.
   TimePoint pair_refusal_time_ = kDistantPast;  ///< Of the last `Feedback::lacks_pair_slack`.
   bool needs_reevaluation_ = false;
 };

@@ -34,7 +34,8 @@ class ReorderBuffer {
   explicit ReorderBuffer(CallStats& stats) : stats_(stats) {}
 
   /// Stores `frame` unless it is late or a copy. With `has_full_sequence`, its wrap count is valid.
-  Outcome insert_frame(const VoiceFrame& frame, bool has_full_sequence, const Timing& timing, TimePoint now);
+  Outcome insert_frame(const VoiceFrame& frame, bool has_full_sequence, const Timing& timing,
+                       TimePoint now);
   /// Releases the frames that need not wait any longer. Returns whether there were any.
   bool release_frames(TimePoint now);
   /// Returns when a held frame must be released, or `kNever`.

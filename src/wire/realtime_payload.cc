@@ -52,7 +52,8 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
   return select_bit(!payload.frames.empty(), kFrames) |
          select_bit(payload.feedback.has_value(), kFeedback) |
          select_bit(payload.feedback && payload.feedback->reception, kReception) |
-         select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{}, kDeadlineMargin) |
+         select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
+                    kDeadlineMargin) |
          select_bit(payload.has_full_sequences, kHasFullSequences) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
@@ -70,7 +71,8 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
 
 void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   writer.write(feedback.largest_number);
-  writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) | select_bit(feedback.lacks_pair_slack, 1 << kArrivalCountBits) |
+  writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) |
+                      select_bit(feedback.lacks_pair_slack, 1 << kArrivalCountBits) |
                       feedback.arrivals.size());
   for (const ArrivalReport& arrival : feedback.arrivals) {
     writer.write(arrival.number_offset);
@@ -94,7 +96,8 @@ Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
                                  .age = milliseconds(reader.read<std::uint8_t>())});
   }
-  if (has_margin) feedback.deadline_margin = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
+  if (has_margin)
+    feedback.deadline_margin = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
   if (has_reception) {
     ReceptionReport& report = feedback.reception.emplace();
     report.call = static_cast<CallNumber>(reader.read_varint());
@@ -113,7 +116,8 @@ void decode_responses(ByteReader& reader, RealtimePayload& payload) {
   }
 }
 
-void encode_frame(const VoiceFrame& frame, bool has_full_sequence, bool is_last, ByteWriter& writer) {
+void encode_frame(const VoiceFrame& frame, bool has_full_sequence, bool is_last,
+                  ByteWriter& writer) {
   const auto age_ticks = static_cast<std::uint64_t>(frame.age / kTimestampTick);
   writer.write_varint(std::uint64_t{to_underlying(frame.call)} << kFrameFlagBits |
                       select_bit(frame.ends_talkspurt, kFrameEndsTalkspurt) |
@@ -205,7 +209,8 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->has_full_sequences = has_field(kHasFullSequences);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
-  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader, has_field(kDeadlineMargin), has_field(kReception));
+  if (has_field(kFeedback))
+    payload->feedback = decode_feedback(reader, has_field(kDeadlineMargin), has_field(kReception));
   if (has_field(kAcknowledgement)) {
     payload->acknowledgement = {
         .candidate_version = static_cast<std::uint32_t>(reader.read_varint()),

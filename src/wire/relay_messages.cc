@@ -128,12 +128,12 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
 BindResponse decode_bind_response(ByteReader& reader) {
   const auto [link, covers_routes] = read_link(reader);
   BindResponse response{.link = link,
-                              .sequence = reader.read<std::uint16_t>(),
-                              .status = reader.read<BindStatus>(),
-                              .cookie = reader.read<AddressCookie>(kAddressCookieSize),
-                              .observed_address = reader.read_address(),
-                              .pool_map_epoch = reader.read_varint(),
-                              .covers_routes = covers_routes};
+                        .sequence = reader.read<std::uint16_t>(),
+                        .status = reader.read<BindStatus>(),
+                        .cookie = reader.read<AddressCookie>(kAddressCookieSize),
+                        .observed_address = reader.read_address(),
+                        .pool_map_epoch = reader.read_varint(),
+                        .covers_routes = covers_routes};
   if (response.status != BindStatus::kChallenge) response.timestamp = reader.read<std::uint16_t>();
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;

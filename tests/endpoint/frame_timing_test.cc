@@ -23,7 +23,8 @@ struct TimingFixture {
     ASSERT_TRUE(phone.core->send_frame(id, Bytes(80), options, network.now));
   }
 
-  /// Submits a frame of alice every 20 ms. The delay of the first segment grows by `step` with each.
+  /// Submits a frame of alice every 20 ms. The delay of the first segment grows by `step` with
+  /// each.
   void submit_frames(int frame_count, const FrameOptions& options = {}, Duration step = {}) {
     for (int index = 0; index < frame_count; ++index) {
       submit_frame(alice, call, options);
@@ -152,8 +153,9 @@ TEST(ReceptionReportTest, EveryCallToOnePeerIsReportedEachSecond) {
 }
 
 TEST(RefusalTest, CallLeavesAGrowingQueueForAnIdleLink) {
-  TimingFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 70ms}},
-                        {.min_bitrate = 8000, .max_bitrate = 32000, .priority = CallPriority::kLow});
+  TimingFixture fixture(
+      {{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 70ms}},
+      {.min_bitrate = 8000, .max_bitrate = 32000, .priority = CallPriority::kLow});
   fixture.submit_frames(100);
   fixture.submit_frames(150, {}, 1ms);
   fixture.network.run_for(500ms);

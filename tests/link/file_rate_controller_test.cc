@@ -140,7 +140,9 @@ TEST(ThinLinkTest, SenderDoesNotCompeteWithItsOwnQueue) {
   constexpr double kCapacity = 4000;
   constexpr std::size_t kPacketSize = 400;
   constexpr Duration kRtt = 300ms;
-  const auto get_interval = [](double rate) { return static_cast<int>(1e6 * kPacketSize / rate) * 1us; };
+  const auto get_interval = [](double rate) {
+    return static_cast<int>(1e6 * kPacketSize / rate) * 1us;
+  };
   FileRateController controller(kRtt, {});
   DelayEstimator estimate;
   std::deque<FileSample> samples;
@@ -148,7 +150,8 @@ TEST(ThinLinkTest, SenderDoesNotCompeteWithItsOwnQueue) {
   Duration total_delay{};
   int packet_count = 0;
   for (TimePoint now = idle_time; now < TimePoint(1060s); ++packet_count) {
-    for (; !samples.empty() && samples[0].send_time + samples[0].transit_time + kRtt <= now; samples.pop_front()) {
+    for (; !samples.empty() && samples[0].send_time + samples[0].transit_time + kRtt <= now;
+         samples.pop_front()) {
       const Duration delay = samples[0].transit_time;
       estimate.add_sample({samples[0].send_time, delay, kRtt / 2 + delay, kRtt + delay}, now);
       controller.handle_sample(samples[0], estimate, now);

@@ -169,7 +169,8 @@ TEST(ClockOffsetQueueTest, RouteThatBecomesSlowerThanItsPoolDelayLosesNoFrame) {
     listener.receive_frames(4s, make_symmetric_route(20ms, 20ms));
     // The worst drift costs up to 25 ms more of margin.
     const Duration delay = drift_ppm < 0 ? 60ms : 70ms;
-    EXPECT_EQ(listener.receive_frames(3600s, make_symmetric_route(delay, 20ms)).dropped_count, 0) << drift_ppm;
+    EXPECT_EQ(listener.receive_frames(3600s, make_symmetric_route(delay, 20ms)).dropped_count, 0)
+        << drift_ppm;
   }
 }
 

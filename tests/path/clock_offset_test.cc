@@ -288,8 +288,10 @@ TEST(ClockOffsetTest, CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees) {
     pair.offset += step;
     pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 37ms), pair.now, /*route_key=*/1);
     pair.now += 20ms;
-    const PeerTime time = pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 75ms), pair.now);
-    const Duration max_age = pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin();
+    const PeerTime time =
+        pair.clock.record_inbound(pair.get_peer_timestamp(pair.now - 75ms), pair.now);
+    const Duration max_age =
+        pair.now - pair.clock.to_local_time(time) + pair.clock.get_deadline_margin();
     EXPECT_GE(max_age, 90ms);
     EXPECT_EQ(max_age < 94ms, step == 0ms);
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/time_util.h"
+
 namespace roamlink {
 namespace {
 

@@ -11,7 +11,8 @@ struct RelayProbe {
   std::int64_t add_samples(int count, Duration uplink_delay, Duration downlink_delay) {
     for (int index = 0; index < count; ++index, now += 25s) {
       const Duration time = (now + uplink_delay).time_since_epoch();
-      const auto timestamp = static_cast<std::uint16_t>((time + time / 1'000'000 * drift_ppm + 77s) / 1ms);
+      const auto timestamp =
+          static_cast<std::uint16_t>((time + time / 1'000'000 * drift_ppm + 77s) / 1ms);
       const Duration rtt = uplink_delay + downlink_delay;
       estimator.add_sample(rtt, timestamp, now + rtt);
     }

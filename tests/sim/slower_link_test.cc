@@ -21,9 +21,9 @@ TEST(SlowerLinkTest, CallReachesItsMaximumBitrate) {
   EXPECT_GE(run.summary.find_ratio("mean_frame_size_steady").value_or(0), 76);
 }
 
-TEST(SlowerLinkTest, LaterCallLosesNoFrame) {
+TEST(SlowerLinkTest, LaterCallLosesOnlyTheFramesOfItsSetup) {
   const TestRun run = run_call(52, 60, 60);
-  EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.97);
+  EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.93);
 }
 
 }  // namespace

@@ -19,12 +19,12 @@ class ReorderBufferTest : public ::testing::Test {
   void insert_frame(std::int64_t sequence, TimePoint now, bool has_no_predecessor = false) {
     const Bytes payload{static_cast<std::uint8_t>(sequence)};
     const TimePoint submit_time = get_submit_time(sequence);
-    buffer.insert_frame({.sequence = static_cast<std::uint16_t>(sequence),
-                         .has_no_predecessor = has_no_predecessor,
-                         .payload = payload,
-                         .sequence_wrap_count = static_cast<std::uint32_t>(sequence >> kFrameSequenceBits)},
-                        has_full_sequences,
-                        {submit_time, submit_time + 100ms, submit_time + 80ms}, now);
+    buffer.insert_frame(
+        {.sequence = static_cast<std::uint16_t>(sequence),
+         .has_no_predecessor = has_no_predecessor,
+         .payload = payload,
+         .sequence_wrap_count = static_cast<std::uint32_t>(sequence >> kFrameSequenceBits)},
+        has_full_sequences, {submit_time, submit_time + 100ms, submit_time + 80ms}, now);
   }
 
   std::vector<std::int64_t> take_sequences(TimePoint now) {
