@@ -10,7 +10,7 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr CallOptions kElasticOptions{.min_bitrate = 8000, .max_bitrate = 32000};
+const CallOptions kElasticOptions{.min_bitrate = 8000, .max_bitrate = 32000};
 
 struct TimingFixture {
   explicit TimingFixture(std::vector<Segment> segments, const CallOptions& options = {})
