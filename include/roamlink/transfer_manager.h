@@ -87,6 +87,8 @@ class TransferManager {
   void handle_peer_connected(DeviceId peer, PeerChannel& channel, TimePoint now);
   /// Reports that the connection closed or could not be opened.
   void handle_peer_closed(DeviceId peer, CloseReason reason, TimePoint now);
+  /// Suspends the waiting incoming transfers of each peer for which `is_revoked` returns true.
+  void handle_revocations(const std::function<bool(DeviceId)>& is_revoked);
   /// Reports that the result of PeerChannel::get_file_paths may have changed.
   void handle_paths_changed(DeviceId peer, TimePoint now);
   /// Returns false if `packet` is malformed.

@@ -39,7 +39,7 @@ class File {
   virtual Result<void> sync() = 0;
   virtual Result<FileInfo> get_info() = 0;
   /// Makes the next reads of synced bytes come from the disk.
-  virtual void drop_cache() = 0;
+  virtual void drop_cache() {}
 };
 
 enum class OpenMode : std::uint8_t {
@@ -62,10 +62,21 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Result<void> create_directory(const std::string& path, DirectoryAccess access) = 0;
   virtual Result<void> sync_directory(const std::string& path) = 0;
-  /// Makes every earlier change on the file system of `directory` durable.
-  virtual Result<void> sync_file_system(const std::string& directory) = 0;
-  /// Atomically renames `source` over `target`.
-  virtual Result<void> replace_file(const std::string& source, const std::string& target) = 0;
+  /// Makes `directory` and all files in it durable. The default syncs each of them.
+  virtual Result<void> sync_file_system(const std::string& directory) {
+    return list_directory(directory).and_then([&](const std::vector<std::string>& names) {
+      for (const std::string& name : names) {
+        auto synced = open_file((directory + "/").append(name), OpenMode::kRead)
+                          .and_then([](const auto& file) { return file->sync(); });
+        if (!synced && synced.error().code != ErrorCode::kNotFound) return synced;
+      }
+      return sync_directory(directory);
+    });
+  }
+  /// Renames `source` over `target`. A crash may leave only `source`, as with the default.
+  virtual Result<void> replace_file(const std::string& source, const std::string& target) {
+    return remove_file(target).and_then([&] { return rename_file(source, target); });
+  }
   /// Fails with kAlreadyExists instead of replacing `target`.
   virtual Result<void> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Result<void> remove_file(const std::string& path) = 0;

@@ -17,6 +17,8 @@ constexpr std::uint64_t kEarlyWriteSize = 2 << 20;
 /// The most bytes of a stream that are accepted beyond the application's read offset.
 constexpr std::uint64_t kMaxUnreadStreamSize = 16 << 20;
 constexpr std::size_t kMaxStreamReadSize = 1 << 20;
+/// A stream without a new byte for this long returns its window.
+constexpr Duration kStreamIdleTime = 1s;
 
 constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
@@ -125,6 +127,7 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
                                      TimePoint now) {
   if (attempt_) attempt_->failure.reset();  // The new attempt keeps this object in use.
   end_attempt(now);
+  is_revoked_ = false;
   attempt_ = std::make_unique<Attempt>(
       Attempt{.handle = offer.handle,
               .expected_offset = std::max(offer.acknowledged_offset, record_.acknowledged.size),
@@ -194,12 +197,20 @@ void IncomingTransfer::handle_query(const TransferQuery& query, TimePoint now) {
   attempt_->final_digest = query.final_digest;
 }
 
-bool IncomingTransfer::handle_segment(const FileSegment& segment) {
+bool IncomingTransfer::handle_segment(const FileSegment& segment, TimePoint now) {
   assert(attempt_);
   if (!attempt_->buffer) return true;
+  attempt_->segment_time = now;
   const std::uint64_t end = segment.offset + segment.data.size();
   if (end > attempt_->limit || (record_.is_size_final && end > record_.size)) return false;
+  attempt_->received_end = std::max(attempt_->received_end, end);
   return attempt_->buffer->insert(segment.offset, segment.data);
+}
+
+bool IncomingTransfer::is_idle(TimePoint now) const {
+  assert(attempt_);
+  return record_.kind == TransferKind::kStream && now >= attempt_->segment_time + kStreamIdleTime &&
+         attempt_->received_end <= record_.acknowledged.size;
 }
 
 std::uint64_t IncomingTransfer::get_granted_size() const {
@@ -271,12 +282,16 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
   if (now >= get_next_timeout()) write_buffered_bytes(now);
   std::uint64_t limit = record_.acknowledged.size + window;
   if (record_.kind == TransferKind::kStream) {
-    limit = std::min(limit, read_offset_ + kMaxUnreadStreamSize);
+    limit = std::min(limit, std::max(read_offset_ + kMaxUnreadStreamSize, attempt.largest_limit));
   }
+  // The sender keeps the larger limit. Its first segment restores the window, and any that arrive
+  // beyond the window before that are not acknowledged.
+  if (is_idle(now)) attempt.limit = std::min(attempt.limit, limit);
   if (attempt.buffer && limit > attempt.limit) {
     // A sender that is stopped at the old limit would otherwise learn of the new one by a query.
     attempt.is_progress_due |= attempt.limit <= record_.acknowledged.size;
     attempt.limit = limit;
+    attempt.largest_limit = std::max(attempt.largest_limit, limit);
   }
 
   const bool is_acceptance_due = std::exchange(attempt.is_acceptance_due, false);
@@ -294,7 +309,9 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
 }
 
 void IncomingTransfer::handle_revocation() {
-  if (is_receiving()) raise_event(make_failed_event(record_, {TransferFailure::kRevoked}));
+  if (attempt_ ? !is_receiving() : get_state() != TransferState::kWaiting) return;
+  is_revoked_ = true;
+  raise_event(make_failed_event(record_, {TransferFailure::kRevoked}));
 }
 
 bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
@@ -372,7 +389,7 @@ void IncomingTransfer::restart_attempt() {
 std::optional<TransferState> IncomingTransfer::get_state() const {
   if (has_ended_ || record_.phase > RecordPhase::kCompleted) return std::nullopt;
   if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
-  if (!attempt_) return TransferState::kWaiting;
+  if (!attempt_) return is_revoked_ ? TransferState::kSuspended : TransferState::kWaiting;
   return attempt_->failure ? TransferState::kSuspended : TransferState::kActive;
 }
 

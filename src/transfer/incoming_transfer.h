@@ -26,17 +26,19 @@ class IncomingTransfer final : public StoredTransfer {
   /// Replaces the current attempt. `directory` will hold the partial file.
   void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
   void end_attempt(TimePoint now);
-  /// Reports that the connection closed for good. The bytes stay until they expire.
+  /// Reports that the sender's key is revoked. The bytes stay until they expire.
   void handle_revocation();
   /// Returns whether the abort takes effect only when `is_finished()` becomes true.
   [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
-  // Precondition for the next six methods: an attempt exists.
+  // Precondition for the next seven methods: an attempt exists.
   void handle_repeated_offer();
   void handle_query(const TransferQuery& query, TimePoint now);
   /// Returns false if the packet must not be acknowledged.
-  bool handle_segment(const FileSegment& segment);
+  bool handle_segment(const FileSegment& segment, TimePoint now);
+  /// Returns whether this is a stream that has nothing to receive, so that its window may shrink.
+  [[nodiscard]] bool is_idle(TimePoint now) const;
   /// Returns how many bytes past the durable offset the sender may send.
   [[nodiscard]] std::uint64_t get_granted_size() const;
   /// Starts a due write and returns a due message. The limit is `window` past the durable offset.
@@ -59,9 +61,12 @@ class IncomingTransfer final : public StoredTransfer {
     std::optional<PrefixDigest> accepted_prefix;
     std::optional<ReceiveBuffer> buffer;
     std::uint64_t limit = 0;
+    std::uint64_t largest_limit = 0;  ///< Exceeds `limit` after a stream was idle.
     std::optional<PrefixDigest> final_digest;
     std::optional<TransferFailure> failure;
     TimePoint write_time = kDistantPast;  ///< When the last write started.
+    TimePoint segment_time = kDistantPast;
+    std::uint64_t received_end = 0;  ///< The largest end of a segment.
     bool is_writing = false;
     bool is_acceptance_due = false;
     bool is_progress_due = false;
@@ -98,6 +103,7 @@ class IncomingTransfer final : public StoredTransfer {
   bool has_final_write_ = false;  ///< A task of `task_count_` may deliver the transfer.
   bool is_stored_ = false;
   bool is_retired_ = false;
+  bool is_revoked_ = false;
   bool is_reading_ = false;
   bool is_stream_announced_ = false;
 };

@@ -15,7 +15,7 @@ namespace {
 
 /// Above the sender's limit, because an attempt may linger here after the sender gave it up.
 constexpr std::size_t kMaxAttemptCount = 2 * kMaxActiveTransfersPerPeer;
-/// The transfers of one peer share this much window. A window cannot be taken back, so each also
+/// The transfers of one peer share this much window. A busy one's window cannot be taken back, so each also
 /// has a minimum, which makes 32 MiB in all.
 constexpr std::uint64_t kSharedWindow = 24 << 20;
 constexpr std::uint64_t kMinWindow = 256 << 10;
@@ -42,7 +42,7 @@ PeerReceiver::PeerReceiver(TransferContext& context, TransferTable& table, PeerC
 void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPacket& packet,
                                   TimePoint now) {
   IncomingTransfer* transfer = find_transfer(segment.handle, now);
-  if (transfer != nullptr && !transfer->handle_segment(segment)) return;
+  if (transfer != nullptr && !transfer->handle_segment(segment, now)) return;
   FileSpace& space = spaces_[packet.space];
   space.tracker.record_packet(packet.packet_number, now);
   space.route = latest_route_ = {packet.arrival_link, segment.sender_link, packet.reverse_path};
@@ -249,14 +249,19 @@ void PeerReceiver::advance_attempts(TimePoint now) {
     return entry.second.transfer->get_handle() != entry.first;
   });
   std::uint64_t granted_size = 0;
-  for (const auto& [handle, attempt] : attempts_)
+  std::size_t busy_count = 0;
+  for (const auto& [handle, attempt] : attempts_) {
     granted_size += attempt.transfer->get_granted_size();
+    if (!attempt.transfer->is_idle(now)) ++busy_count;
+  }
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     IncomingTransfer& transfer = *entry->second.transfer;
     granted_size -= transfer.get_granted_size();
     const std::uint64_t free_size = kSharedWindow - std::min(granted_size, kSharedWindow);
-    const std::uint64_t window = std::clamp(std::min(kSharedWindow / attempts_.size(), free_size),
-                                            kMinWindow, kMaxTransferWindow);
+    const std::uint64_t window =
+        transfer.is_idle(now) ? kMinWindow
+                              : std::clamp(std::min(kSharedWindow / busy_count, free_size),
+                                           kMinWindow, kMaxTransferWindow);
     if (auto message = transfer.advance(window, now)) send_message(*message, latest_route_, now);
     granted_size += transfer.get_granted_size();
     // If the last message is lost, the sender's query is rejected and it repeats its offer.

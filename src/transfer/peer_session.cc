@@ -31,7 +31,12 @@ void PeerSession::reset_backoff() {
 }
 
 void PeerSession::handle_connected(PeerChannel& channel, TimePoint now) {
-  if (receiver_) handle_closed(CloseReason::kPeerRestarted, now);
+  if (receiver_) {
+    // The connection outlives its keys, and is still retained.
+    const bool was_retained = is_retained_;
+    handle_closed(CloseReason::kPeerRestarted, now);
+    is_retained_ = was_retained;
+  }
   reset_backoff();
   receiver_.emplace(context_, table_, channel);
   sender_.handle_connected(channel, now);

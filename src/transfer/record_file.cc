@@ -302,6 +302,10 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
   return create(file_system, new_path, record, SyncMode::kImmediate)
       .and_then([&](const Position& position) {
         return file_system.replace_file(new_path, path_)
+            .or_else([&](const Error& /*error*/) {
+              // A stale replacement would restore the record after its removal.
+              if (file_system.get_info(path_)) std::ignore = file_system.remove_file(new_path);
+            })
             .and_then([&] {
               durable_ = position;
               return file_system.sync_directory(store_->get_record_directory());
@@ -363,9 +367,19 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     }
   };
   for (const std::string& name : *names) {
-    const std::string path = fmt::format("{}/{}", directory, name);
-    if (name.ends_with(kReplacementExtension)) std::ignore = file_system.remove_file(path);
-    if (!name.ends_with(kRecordExtension)) continue;
+    std::string path = fmt::format("{}/{}", directory, name);
+    if (name.ends_with(kReplacementExtension)) {
+      // It counts only if the record that it was to replace is gone.
+      const std::string new_path = path;
+      path.resize(path.size() - kReplacementExtension.size());
+      if (const Result<void> renamed = file_system.rename_file(new_path, path); !renamed) {
+        if (renamed.error().code == ErrorCode::kAlreadyExists) {
+          std::ignore = file_system.remove_file(new_path);
+        }
+        continue;
+      }
+    }
+    if (!path.ends_with(kRecordExtension)) continue;
     auto loaded = load_record(file_system, store, path);
     if (loaded) {
       records.push_back(std::move(*loaded));

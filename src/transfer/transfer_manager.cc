@@ -471,6 +471,19 @@ void TransferManager::handle_peer_closed(DeviceId peer, CloseReason reason, Time
   implementation_->handle_peer_closed(peer, reason, now);
 }
 
+void TransferManager::handle_revocations(const std::function<bool(DeviceId)>& is_revoked) {
+  absl::btree_set<DeviceId> revoked_peers;
+  for (const auto& [peer, usage] : implementation_->get_context().sender_usage) {
+    if (is_revoked(peer)) revoked_peers.insert(peer);
+  }
+  if (revoked_peers.empty()) return;
+  for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
+    if (!revoked_peers.contains(transfer->get_peer_id())) continue;
+    auto* const incoming = dynamic_cast<IncomingTransfer*>(transfer.get());
+    if (incoming != nullptr && !incoming->get_handle()) incoming->handle_revocation();
+  }
+}
+
 void TransferManager::handle_paths_changed(DeviceId peer, TimePoint /*now*/) {
   if (auto* session = implementation_->wake_session(peer)) {
     session->get_sender().handle_paths_changed();

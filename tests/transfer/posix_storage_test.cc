@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -12,6 +15,25 @@
 #include "transfer/file_names.h"
 #include "transfer/partial_file.h"
 #include "transfer/source_reader.h"
+
+namespace {
+
+bool rejects_rename_flags = false;
+
+}  // namespace
+
+/// With `rejects_rename_flags`, acts as NFS does while another program creates `target`.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int renameat2(int source_directory, const char* source, int target_directory,
+                         const char* target, unsigned flags) noexcept {
+  if (!rejects_rename_flags || flags == 0) {
+    return static_cast<int>(
+        syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
+  }
+  if (std::string_view(target).ends_with("contested")) std::ofstream(target) << "other";
+  errno = EINVAL;
+  return -1;
+}
 
 namespace roamlink::test {
 namespace {
@@ -80,6 +102,14 @@ TEST_F(PosixStorageTest, ManyOpenFilesNeedFewDescriptors) {
   EXPECT_EQ(files.back()->read(0, data), 1);
   EXPECT_EQ(data, Bytes{7});
   EXPECT_LT(count_descriptors() - initial_count, 300);
+}
+
+TEST_F(PosixStorageTest, NeverOverwritesANewEntryWithoutRenameFlags) {
+  rejects_rename_flags = true;
+  EXPECT_EQ(receive_file("contested"), "contested (1)");
+  rejects_rename_flags = false;
+  EXPECT_EQ(read_text(inbox_ / "contested"), "other");
+  EXPECT_THAT(file_system_.list_directory(inbox_).value(), ElementsAre("contested", "contested (1)"));
 }
 
 TEST_F(PosixStorageTest, NeverFollowsSymbolicLink) {
@@ -169,6 +199,33 @@ TEST(ThreadedTransferStorageTest, BlockedTransferDoesNotDelayAnother) {
   storage->poll_callback({}).value()({});
   disk_ready.release();
   EXPECT_EQ(finished_transfer, TransferId{2});
+}
+
+TEST(ThreadedTransferStorageTest, RunsAllTasksWhenNoFurtherThreadCanStart) {
+  auto storage = create_threaded_transfer_storage([] {});
+  pthread_attr_t original;
+  pthread_attr_t oversized;
+  ASSERT_EQ(pthread_getattr_default_np(&original), 0);
+  pthread_attr_init(&oversized);
+  pthread_attr_setstacksize(&oversized, std::size_t{1} << 60);
+  ASSERT_EQ(pthread_setattr_default_np(&oversized), 0);
+  std::binary_semaphore disk_ready(0);
+  std::atomic<int> finished_count = 0;
+  const StorageTask task = [&](FileSystem& /*file_system*/) -> StorageCallback {
+    disk_ready.acquire();
+    ++finished_count;
+    disk_ready.release();
+    return {};
+  };
+  for (std::uint64_t id = 0; id < 5; ++id) {
+    EXPECT_NO_THROW(storage->submit_task(TransferId{id}, task, {}));
+  }
+  pthread_setattr_default_np(&original);
+  pthread_attr_destroy(&original);
+  pthread_attr_destroy(&oversized);
+  disk_ready.release();
+  storage.reset();
+  EXPECT_EQ(finished_count, 5);
 }
 
 TEST(FileNamesTest, RestrictsNamesForOtherFileSystems) {

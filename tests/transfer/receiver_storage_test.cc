@@ -214,6 +214,29 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
   }
 }
 
+TEST_F(ReceiverStorageTest, ReleasesAPeerWhoseNewHandshakeEndedItsAttempts) {
+  create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  set_links_down(true);
+  network.run_for(1s);
+  ASSERT_TRUE(bob.is_retaining_peer());
+  bob.renew_connection(alice);
+  network.run_for(1s);
+  EXPECT_FALSE(bob.is_retaining_peer());
+}
+
+TEST_F(ReceiverStorageTest, ReportsTheRevocationOfASenderThatIsNotConnected) {
+  const TransferId id = interrupt_transfer();
+  alice.kill();
+  bob.start();
+  for (const bool is_revoked : {false, true, true}) {
+    bob.get_manager().handle_revocations([&](DeviceId /*peer*/) { return is_revoked; });
+    network.run_for(1s);
+    EXPECT_EQ(list_failures(bob), std::vector(is_revoked ? 1 : 0, TransferFailure::kRevoked));
+  }
+  EXPECT_EQ(bob.get_manager().get_transfer_status(id, get_time())->state, TransferState::kSuspended);
+}
+
 TEST_F(ReceiverStorageTest, DeliversALongNameOverTheSmallestMtu) {
   wifi.mtu = lte.mtu = 576;
   wifi.loss_ratio = lte.loss_ratio = 0.2;

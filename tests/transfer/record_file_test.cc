@@ -58,6 +58,21 @@ TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
   }
 }
 
+TEST(RecordFileTest, DefaultsOfTheFileSystemKeepARecord) {
+  VirtualFileSystem disk;
+  const auto store = std::make_shared<TransferStore>("/records");
+  const TransferRecord record{.id = TransferId{1}, .peer = "bob"};
+  ASSERT_THAT(RecordFile(store, record.id).save(disk, record, SyncMode::kDeferred), IsOk());
+  ASSERT_THAT(disk.FileSystem::sync_file_system("/records"), IsOk());
+  disk.lose_power(0);
+  const std::string path = "/records/0000000000000001.transfer";
+  disk.put_file(path + ".new", disk.find_node(path)->content);
+  disk.set_operation_limit(disk.get_operation_count() + 1);
+  ASSERT_FALSE(disk.FileSystem::replace_file(path + ".new", path));
+  disk.set_operation_limit(std::nullopt);
+  EXPECT_EQ(load_all_records(disk, store).at(0).record, record);
+}
+
 Duration load_uptime(const Bytes& bytes) {
   VirtualFileSystem disk;
   SparseContent content;

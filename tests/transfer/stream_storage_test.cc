@@ -189,5 +189,44 @@ TEST_F(StreamStorageTest, DamagedBytesOfACompleteStreamAreReported) {
   EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kReceiverIoError));
 }
 
+TEST_F(StreamStorageTest, CompletesAlthoughTheRecordCannotBeSaved) {
+  ASSERT_THAT(finish_stream(), IsOk());
+  network.run_for(10ms);
+  alice.get_disk().set_unreadable_prefix("/state/transfers/" + to_string(id_));
+  EXPECT_TRUE(wait_for_completion());
+}
+
+TEST_F(StreamStorageTest, KeepsItsIdAfterAFailedFirstWrite) {
+  const TransferId id = alice.get_manager().open_stream("bob", "other", get_time()).value();
+  network.run_for(1s);
+  alice.get_disk().set_capacity(0);
+  ASSERT_TRUE(alice.get_manager().write_stream(id, 0, Bytes(10), get_time()));
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  EXPECT_EQ(alice.get_manager().open_stream("bob", "other", get_time()), id);
+}
+
+TEST(StreamWindowTest, IdleStreamsLeaveTheWindowToAFile) {
+  const auto measure_duration = [](int stream_count) {
+    TransferWorld world;
+    world.lte.is_down = true;
+    world.wifi.bits_per_second = 50e6;
+    world.wifi.delay = world.wifi_reverse.delay = 80ms;
+    for (int index = 0; index < stream_count; ++index) {
+      TransferManager& manager = world.alice.get_manager();
+      const TransferId id =
+          manager.open_stream("bob", std::to_string(index), world.get_time()).value();
+      EXPECT_TRUE(manager.write_stream(id, 0, Bytes(7), world.get_time()));
+      world.network.run_for(1s);
+    }
+    const TimePoint start_time = world.get_time();
+    world.create_and_send("map", 30'000'000);
+    EXPECT_TRUE(world.wait_for_completion());
+    return (world.get_time() - start_time) / 1ms;
+  };
+  const auto duration_ms = measure_duration(0);
+  EXPECT_LT(measure_duration(4), duration_ms * 5 / 4);
+  EXPECT_LT(measure_duration(31), duration_ms * 5 / 4);
+}
+
 }  // namespace
 }  // namespace roamlink::test

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <queue>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -23,7 +24,9 @@ constexpr std::size_t kMaxWorkerCount = 16;
 class ThreadedTransferStorage final : public TransferStorage {
  public:
   explicit ThreadedTransferStorage(std::function<void()> wake_driver)
-      : wake_driver_(std::move(wake_driver)) {}
+      : wake_driver_(std::move(wake_driver)) {
+    start_worker();
+  }
 
   void submit_task(TransferId transfer, StorageTask task, TimePoint /*now*/) override {
     {
@@ -33,7 +36,11 @@ class ThreadedTransferStorage final : public TransferStorage {
       if (!is_new) return;
       ready_transfers_.push(transfer);
       if (workers_.size() < std::min(tasks_.size(), kMaxWorkerCount)) {
-        workers_.emplace_back(std::bind_front(&ThreadedTransferStorage::run_worker, this));
+        try {
+          start_worker();
+        } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+          // At the thread limit, the existing workers run the task.
+        }
       }
     }
     task_condition_.notify_one();
@@ -51,6 +58,10 @@ class ThreadedTransferStorage final : public TransferStorage {
   FileSystem& get_file_system() override { return file_system_; }
 
  private:
+  void start_worker() {
+    workers_.emplace_back(std::bind_front(&ThreadedTransferStorage::run_worker, this));
+  }
+
   void run_worker(const std::stop_token& stop_token) {
     // Signals belong to the application's threads. A blocked SIGXFSZ also becomes EFBIG.
     sigset_t signals;

@@ -154,6 +154,8 @@ void TestDevice::disconnect(TestDevice& peer, CloseReason reason) {
   peer.channels_.at(name_)->close(reason);
 }
 
+void TestDevice::renew_connection(const TestDevice& peer) { channels_.at(peer.name_)->open(); }
+
 TransferManager& TestDevice::get_manager() {
   schedule_advance(network_.get_time());
   return *manager_;

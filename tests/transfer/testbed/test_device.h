@@ -46,6 +46,8 @@ class TestDevice final : public PeerConnector {
   void close();
   /// Closes the connection, as when the hold expires.
   void disconnect(TestDevice& peer, CloseReason reason = CloseReason::kHoldExpired);
+  /// Replaces the connection's keys, as a new handshake of `peer` does. This end stays retained.
+  void renew_connection(const TestDevice& peer);
   [[nodiscard]] bool is_running() const { return manager_ != nullptr; }
 
   /// Returns the manager, and schedules an `advance` for whatever the caller does with it.
