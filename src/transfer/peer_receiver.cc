@@ -15,8 +15,8 @@ namespace {
 
 /// Above the sender's limit, because an attempt may linger here after the sender gave it up.
 constexpr std::size_t kMaxAttemptCount = 2 * kMaxActiveTransfersPerPeer;
-/// The transfers of one peer share this much window. A busy one's window cannot be taken back, so each also
-/// has a minimum, which makes 32 MiB in all.
+/// The transfers of one peer share this much window. A busy one's window cannot be taken back, so
+/// each also has a minimum, which makes 32 MiB in all.
 constexpr std::uint64_t kSharedWindow = 24 << 20;
 constexpr std::uint64_t kMinWindow = 256 << 10;
 /// An attempt without packets is dropped; its sender offers it again if it still exists.
@@ -258,10 +258,10 @@ void PeerReceiver::advance_attempts(TimePoint now) {
     IncomingTransfer& transfer = *entry->second.transfer;
     granted_size -= transfer.get_granted_size();
     const std::uint64_t free_size = kSharedWindow - std::min(granted_size, kSharedWindow);
-    const std::uint64_t window =
-        transfer.is_idle(now) ? kMinWindow
-                              : std::clamp(std::min(kSharedWindow / busy_count, free_size),
-                                           kMinWindow, kMaxTransferWindow);
+    const std::uint64_t window = transfer.is_idle(now)
+                                     ? kMinWindow
+                                     : std::clamp(std::min(kSharedWindow / busy_count, free_size),
+                                                  kMinWindow, kMaxTransferWindow);
     if (auto message = transfer.advance(window, now)) send_message(*message, latest_route_, now);
     granted_size += transfer.get_granted_size();
     // If the last message is lost, the sender's query is rejected and it repeats its offer.

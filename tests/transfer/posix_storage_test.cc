@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <pthread.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-#include <sys/stat.h>
 
 #include <fstream>
 #include <semaphore>
@@ -109,7 +109,8 @@ TEST_F(PosixStorageTest, NeverOverwritesANewEntryWithoutRenameFlags) {
   EXPECT_EQ(receive_file("contested"), "contested (1)");
   rejects_rename_flags = false;
   EXPECT_EQ(read_text(inbox_ / "contested"), "other");
-  EXPECT_THAT(file_system_.list_directory(inbox_).value(), ElementsAre("contested", "contested (1)"));
+  EXPECT_THAT(file_system_.list_directory(inbox_).value(),
+              ElementsAre("contested", "contested (1)"));
 }
 
 TEST_F(PosixStorageTest, NeverFollowsSymbolicLink) {

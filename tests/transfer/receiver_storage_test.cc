@@ -234,7 +234,8 @@ TEST_F(ReceiverStorageTest, ReportsTheRevocationOfASenderThatIsNotConnected) {
     network.run_for(1s);
     EXPECT_EQ(list_failures(bob), std::vector(is_revoked ? 1 : 0, TransferFailure::kRevoked));
   }
-  EXPECT_EQ(bob.get_manager().get_transfer_status(id, get_time())->state, TransferState::kSuspended);
+  EXPECT_EQ(bob.get_manager().get_transfer_status(id, get_time())->state,
+            TransferState::kSuspended);
 }
 
 TEST_F(ReceiverStorageTest, DeliversALongNameOverTheSmallestMtu) {
