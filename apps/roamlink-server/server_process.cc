@@ -51,13 +51,17 @@ void log_reachability_change(const ServerSnapshot& previous, const ServerSnapsho
   }
 }
 
+void log_version_mismatch(const std::string& description) {
+  spdlog::warn("event=unsupported_version error={}", format_json(description));
+}
+
 void log_status_change(const RegistryStatus& previous, const RegistryStatus& current) {
   if (current.refused_map != previous.refused_map && current.refused_map.epoch != 0) {
     spdlog::error("event=pool_map_refused epoch={} error={}", current.refused_map.epoch,
                   format_json(current.refused_map.reason));
   }
   if (current.version_mismatch != previous.version_mismatch && !current.version_mismatch.empty()) {
-    spdlog::warn("event=unsupported_version error={}", format_json(current.version_mismatch));
+    log_version_mismatch(current.version_mismatch);
   }
   if (previous.is_recovering() && !current.is_recovering()) {
     spdlog::info("event=recovery_completed record_count={}", current.record_count);
@@ -143,7 +147,9 @@ Result<void> run_server(const ServerOptions& options) {
                             .relay_port = server->get_port(ServerPort::kRelay),
                             .tls_port = server->tls_port,
                             .host = server->host,
-                            .preface = encode_stream_preface(server->public_key)});
+                            .preface = encode_stream_preface(server->public_key),
+                            .pool_secret = identity->pool_secret,
+                            .report_version_mismatch = log_version_mismatch});
   if (!gateway) return make_start_error(gateway.error(), *server);
   if (const std::string damage = (*registry)->get_storage_damage(); !damage.empty()) {
     spdlog::error("event=database_replaced error={}", format_json(damage));

@@ -105,6 +105,8 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
     handle_pool_change(now);
   } else if (!has_answering_relay()) {
     handle_pool_change(now);  // The driver repeats a configuration when a route appears.
+  } else if (config_.is_relay_only && !is_virtual_link(link_)) {
+    refresh_bindings(now);  // It has a new TCP connection, which a relay sees as a new address.
   }
 }
 

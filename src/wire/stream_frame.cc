@@ -1,5 +1,6 @@
 #include "wire/stream_frame.h"
 
+#include <algorithm>
 #include <cassert>
 
 #include "roamlink/environment.h"
@@ -22,6 +23,14 @@ Bytes encode_stream_preface(ByteView server_key) {
   writer.write(kWireVersion);
   writer.write_bytes(server_key.first(kKeyPrefixSize));
   return preface;
+}
+
+std::optional<std::uint8_t> decode_preface_version(ByteView preface) {
+  if (preface.size() <= kPrefaceMagic.size() ||
+      !std::ranges::equal(preface.first(kPrefaceMagic.size()), as_byte_view(kPrefaceMagic))) {
+    return std::nullopt;
+  }
+  return preface[kPrefaceMagic.size()];
 }
 
 Bytes encode_stream_frame(StreamChannel channel, ByteView payload) {

@@ -35,7 +35,9 @@ needs_tayga = pytest.mark.skipif(
 
 def start_nat64_with_dns64(lab):
     start_nat64_gateway(lab, NAT64_PREFIX)
-    NameServer(lab).serve({"ipv4only.arpa": [str(NAT64_PREFIX[int(DISCOVERY_ADDRESS)])]})
+    name_server = NameServer(lab)
+    name_server.serve({"ipv4only.arpa": [str(NAT64_PREFIX[int(DISCOVERY_ADDRESS)])]})
+    return name_server
 
 
 def test_call_moves_to_ipv6_only_network_through_dual_stack_servers(lab):
@@ -63,6 +65,43 @@ def test_call_moves_between_ipv4_and_nat64_with_ipv4_only_servers(lab, fleet):
         move_time = alice.wifi.attach(network)
         assert_call_and_files_continue(call)
         print("gaps:", [stream.get_report(move_time).gap_ms for stream in call.streams])
+
+
+@needs_tayga
+def test_false_nat64_prefix_gets_no_media(lab, fleet):
+    false_prefix = IPv6Network("2001:db8:bad::/96")
+    padding_size = 700
+    name_server = start_nat64_with_dns64(lab)
+    outsider = lab.add_host("outsider", wired=lab.internet)
+    outsider.wired.port.routes.append(false_prefix)
+    outsider.wired.start_capture()
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", lte=lab.add_lte(ipv4=False, ipv6=True))
+    alice.voice_padding_size = padding_size
+    call = alice.start_call(bob)
+    name_server.serve({"ipv4only.arpa": [str(false_prefix[int(DISCOVERY_ADDRESS)])]})
+    alice.add_link("mesh0", lab.add_mesh())  # A new link causes a query.
+    wait_until(outsider.wired.read_capture, "a packet to the false prefix")
+    time.sleep(3)
+    assert all(len(packet.payload) < padding_size for packet in outsider.wired.read_capture())
+    assert_call_continues(call)
+
+
+@needs_tayga
+def test_nat64_prefix_is_queried_again_before_the_next_resolution(lab, fleet):
+    start_nat64_gateway(lab, NAT64_PREFIX)
+    NameServer(lab).serve({"other.test": ["192.0.2.1"]})
+    alice = fleet.add_phone("alice", lte=lab.add_lte(ipv4=False, ipv6=True), start=False)
+    alice.lte.start_capture()
+    alice.start(wait_for="ready")
+
+    def list_query_times():
+        packets = alice.lte.read_capture()
+        times = [each.time for each in packets if each.is_sent and b"ipv4only" in each.payload]
+        return times if len(times) >= 12 else None
+
+    times = wait_until(list_query_times, "12 queries, which are at least 3 lookups")
+    assert times[11] - times[0] < 4.5
 
 
 @needs_tayga

@@ -21,6 +21,18 @@ def test_mapped_port_gives_a_direct_path_between_symmetric_nats(lab, fleet, prot
     assert_call_and_files_continue(call)
 
 
+def test_phone_whose_port_another_has_mapped_by_upnp_gets_a_direct_path(lab, fleet):
+    network = lab.add_wifi(Nat.SYMMETRIC)
+    start_port_mapping(network, nat_pmp=False, upnp=True)
+    bob = add_remote_peer(fleet)
+    for name in ("carol", "alice"):
+        phone = fleet.add_phone(name, wifi=network, start=False)
+        phone.start("--port=40000")
+        call = phone.start_call(bob)
+        wait_for_direct_path(call)
+        call.hang_up()
+
+
 @pytest.mark.parametrize(
     ("nat", "options", "has_requests"),
     [

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
+#include "crypto/pool_key.h"
+#include "crypto/relay_authentication.h"
 #include "namespace_test.h"
 #include "platform/io/clock.h"
 #include "platform/socket_helpers.h"
@@ -170,6 +173,57 @@ TEST_P(StreamGatewayTest, SurvivesClientOfAnotherProtocol) {
   }
   EXPECT_LE(size, 0) << "the gateway did not close the connection";
   EXPECT_TRUE(Client(GetParam()).wait_for_outcome());
+}
+
+TEST_P(StreamGatewayTest, DropsUnverifiedAndReplayedFramesButNoAuthenticOne) {
+  constexpr std::uint32_t kSerial = 7;
+  constexpr int kFrameCount = 180;
+  const auto gateway = start_gateway().value();
+  UdpSocket relay = UdpSocket::open({.address = make_address(kRegistryPort + 1)}).value();
+  const auto seal_request = [](int index) {
+    DatagramBuffer buffer;
+    const ByteView sealed = seal_relay_message(CertificateRequest{DeviceId(index), kSerial},
+                                               derive_forwarding_key({}, kSerial), buffer);
+    return Bytes(sealed.begin(), sealed.end());
+  };
+  // The frames fill one write, and so arrive in one read.
+  const auto count_forwarded_frames = [&](const std::function<Bytes(int)>& make_payload) {
+    Client client(GetParam());
+    EXPECT_TRUE(client.wait_for_outcome());
+    for (int index = 0; index < kFrameCount; ++index) {
+      client.connection->queue_frame(StreamChannel::kRelay, FramePriority::kControl,
+                                     make_payload(index), read_clock());
+    }
+    client.connection->flush();
+    EXPECT_TRUE(client.run_until([&] { return is_readable(relay.get_descriptor()); }));
+    client.send_payload(StreamChannel::kRelay, {kStreamPing.begin(), kStreamPing.end()});
+    EXPECT_TRUE(client.run_until([&] { return !client.received.empty(); }));
+    ReceiveBatch batch(1);
+    std::size_t count = 0;
+    while (is_readable(relay.get_descriptor())) count += relay.receive_batch(batch).size();
+    return count;
+  };
+  EXPECT_EQ(count_forwarded_frames(seal_request), kFrameCount);
+  EXPECT_LT(count_forwarded_frames([](int) { return Bytes{0xff}; }), kFrameCount / 2);
+  EXPECT_LT(count_forwarded_frames([&](int) { return seal_request(0); }), kFrameCount / 2);
+}
+
+TEST_P(StreamGatewayTest, ReportsClientOfAnotherWireVersion) {
+  std::promise<std::string> report;
+  const auto gateway =
+      StreamGateway::start({.bind_addresses = {parse_address("0.0.0.0:0")},
+                            .registry_port = kRegistryPort,
+                            .tls_port = kTlsPort,
+                            .host = "a.test",
+                            .preface = make_preface(),
+                            .report_version_mismatch = [&](const std::string& description) { report.set_value(description); }})
+          .value();
+  Bytes preface = make_preface();
+  preface.at(std::string_view("roamlink").size()) = 1;
+  EXPECT_FALSE(Client(GetParam(), preface).wait_for_outcome());
+  std::future<std::string> description = report.get_future();
+  ASSERT_EQ(description.wait_for(kWaitTimeout), std::future_status::ready);
+  EXPECT_THAT(description.get(), testing::HasSubstr("wire version 1"));
 }
 
 TEST_P(StreamGatewayTest, ReportsPortInUse) {

@@ -25,6 +25,15 @@ bool expects_server_response(TrafficClass traffic_class, ByteView datagram) {
          (traffic_class == TrafficClass::kCheck && find_relay_message<BindRequest>(datagram));
 }
 
+/// Returns whether a server sent `datagram` in answer to a request. The others, such as a proof
+/// request or a forwarded packet, also arrive while outgoing UDP is blocked.
+bool is_server_response(ByteView datagram) {
+  if (const auto envelope = decode_gateway_envelope(datagram)) datagram = envelope->datagram;
+  return classify_datagram(datagram.front()) == DatagramProtocol::kRegistry ||
+         find_relay_message<BindResponse>(datagram) ||
+         find_relay_message<CertificateResponse>(datagram);
+}
+
 /// Returns the home servers' registry addresses as they appear on the wire, in both families.
 std::vector<ProbeTarget> list_probe_targets(const ServerIndex& servers,
                                             const AddressTranslator& translator) {
@@ -118,7 +127,7 @@ void DeviceNetwork::send_datagram(const Route& route, TrafficClass traffic_class
 void DeviceNetwork::handle_server_datagram(const Route& route, ByteView datagram) {
   if (!traversals_.contains(route.link) || servers_->find_service(route.remote) == nullptr) return;
   const Traversal& traversal = traversals_.at(route.link);
-  traversal.fallback->handle_udp_response(read_clock());
+  if (is_server_response(datagram)) traversal.fallback->handle_udp_response(read_clock());
   const auto response = find_relay_message<BindResponse>(datagram);
   if (response && traversal.port_mapper) {
     traversal.port_mapper->handle_observed_address(response->observed_address);
@@ -196,7 +205,10 @@ void DeviceNetwork::handle_translator(AddressTranslator translator) {
   });
   if (translator == link_manager_.get_translator()) return;
   link_manager_.set_translator(std::move(translator));
-  for (const auto& [id, traversal] : traversals_) refresh_link(id, traversal);
+  for (const auto& [id, traversal] : traversals_) {
+    refresh_link(id, traversal);
+    traversal.fallback->replace_outdated_connections();
+  }
 }
 
 void DeviceNetwork::handle_unanswered_link() {

@@ -4,10 +4,18 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/ids.h"
+#include "platform/network/link_selection.h"
 
 namespace roamlink {
+namespace {
+
+// Leaves a slot for each interface.
+constexpr std::size_t kMaxStreamLinkCount = kMaxPhysicalLinkCount - kMaxDiscoveredLinkCount;
+
+}  // namespace
 
 Result<LinkId> LinkTable::set_link(OpenLink link) {
   std::pair key(link.config.name, link.interface_index);
@@ -16,6 +24,15 @@ Result<LinkId> LinkTable::set_link(OpenLink link) {
     return std::tuple(candidate.key != key, candidate.link.has_value(),
                       removal_count_ - candidate.removal_sequence);
   });
+  const auto is_stream_link = [&](const Slot& other) {
+    return other.link && other.link->get_link().config.is_relay_only && other.key != key;
+  };
+  if (link.config.is_relay_only &&
+      std::cmp_greater_equal(std::ranges::count_if(slots_, is_stream_link), kMaxStreamLinkCount)) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      fmt::format("cannot add link {:?}: the limit is {} TCP links",
+                                  link.config.name, kMaxStreamLinkCount));
+  }
   if (slot.key != key && slot.link) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("cannot add link {:?}: the limit is {} links", link.config.name,

@@ -1,6 +1,7 @@
 #include "platform/relay_service/relay_service.h"
 
 #include <array>
+#include <map>
 
 #include "base/ids.h"
 #include "platform/io/socket_group.h"
@@ -32,13 +33,23 @@ Result<void> open_sockets(const SocketAddress& address,
   });
 }
 
-/// Leaves out the addresses of a family that the relay no longer listens on.
+/// Leaves out the addresses of a family that the relay no longer listens on, and replaces a local
+/// address that it no longer has, as behind a 1:1 NAT after the machine was recreated.
 std::vector<BoundAddress> load_reachable_addresses(const RelayServiceConfig& config) {
   std::vector<BoundAddress> addresses = BindingJournal::load_addresses(config.journal_path);
   std::erase_if(addresses, [&](const BoundAddress& address) {
     return std::ranges::count(config.bind_addresses, address.flow.local.get_family(),
                               &SocketAddress::get_family) == 0;
   });
+  std::map<SocketAddress, bool> is_local;
+  for (BoundAddress& address : addresses) {
+    UdpFlow& flow = address.flow;
+    const SocketAddress& bind_address = *std::ranges::find(
+        config.bind_addresses, flow.local.get_family(), &SocketAddress::get_family);
+    const auto [entry, is_new] = is_local.try_emplace(flow.local);
+    if (is_new) entry->second = UdpSocket::open({flow.local.with_port(0)}).has_value();
+    if (!entry->second || !is_wildcard_address(bind_address)) flow.local = bind_address;
+  }
   return addresses;
 }
 

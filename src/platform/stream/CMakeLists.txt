@@ -1,1 +1,1 @@
-roamlink_add_module(platform_stream roamlink_platform_io roamlink_wire OpenSSL::SSL)
+roamlink_add_module(platform_stream roamlink_crypto roamlink_platform_io roamlink_wire OpenSSL::SSL)

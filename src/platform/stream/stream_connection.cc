@@ -7,6 +7,7 @@
 
 #include "platform/io/clock.h"
 #include "platform/stream/tcp_socket.h"
+#include "wire/datagram_type.h"
 
 namespace roamlink {
 namespace {
@@ -29,16 +30,26 @@ StreamConnection::StreamConnection(EventLoop& loop, FileDescriptor socket,
 }
 
 void StreamConnection::handle_readiness() {
-  if (read_socket()) {
+  is_deferred_ = listener_.defer_input && listener_.defer_input();
+  if (is_deferred_) {
+    watcher_.set_interest(/*is_reading=*/false, /*is_writing=*/false);
+  } else {
+    process_input(kReadSize);
+  }
+}
+
+void StreamConnection::process_input(std::size_t max_size) {
+  is_deferred_ = false;
+  if (read_socket(max_size)) {
     flush();
   } else {
     std::exchange(listener_.on_close, {})();  // The temporary outlives this object.
   }
 }
 
-bool StreamConnection::read_socket() {
+bool StreamConnection::read_socket(std::size_t max_size) {
   std::array<std::uint8_t, kReadSize> buffer;  // NOLINT(*-member-init): output.
-  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const ssize_t size = recv(socket_.get(), buffer.data(), std::min(max_size, buffer.size()), MSG_DONTWAIT);
   if (size <= 0) return size < 0 && errno == EAGAIN;
   const ByteView received = ByteView(buffer).first(size);
   if (tls_) {
@@ -58,6 +69,10 @@ bool StreamConnection::deliver_frames() {
   if (!was_established) {
     if (remaining.size() < expected_preface_.size()) return true;
     if (!std::equal(expected_preface_.begin(), expected_preface_.end(), remaining.begin())) {
+      const std::optional<std::uint8_t> version = decode_preface_version(remaining);
+      if (version && *version != kWireVersion && listener_.on_version_mismatch) {
+        listener_.on_version_mismatch(*version);
+      }
       return false;
     }
     remaining = remaining.subspan(std::exchange(expected_preface_, {}).size());
@@ -88,6 +103,7 @@ void StreamConnection::flush() {
     if (size < 0) break;  // A failed socket becomes readable, and `read_socket` reports it.
     output_.erase(output_.begin(), output_.begin() + size);
   }
+  if (is_deferred_) return;
   watcher_.set_interest(/*is_reading=*/true, /*is_writing=*/!output_.empty() || has_frames());
 }
 

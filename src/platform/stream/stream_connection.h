@@ -22,6 +22,10 @@ class StreamConnection {
     std::function<void(std::span<const StreamFrame> frames)> on_frames;
     /// Runs when the connection fails or ends. Must destroy the connection.
     Callback on_close;
+    /// Optional. Runs when the socket is ready. After true, nothing happens until `process_input`.
+    std::function<bool()> defer_input;
+    /// Optional. Runs before `on_close` if the peer's preface names another wire version.
+    std::function<void(std::uint8_t version)> on_version_mismatch;
   };
 
   /// `socket` may still be connecting. Both ends must have the same `preface`.
@@ -34,12 +38,15 @@ class StreamConnection {
   }
   /// Writes what the connection can take now, and the rest later. Never calls the listener.
   void flush();
+  /// Reads up to `max_size` bytes, calls the listener and flushes. May destroy the connection.
+  void process_input(std::size_t max_size);
 
   [[nodiscard]] bool is_established() const { return expected_preface_.empty(); }
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
  private:
   void handle_readiness();
-  [[nodiscard]] bool read_socket();
+  [[nodiscard]] bool read_socket(std::size_t max_size);
   [[nodiscard]] bool deliver_frames();
   void append_output(ByteView plaintext);
 
@@ -50,6 +57,7 @@ class StreamConnection {
   StreamQueue queue_;
   Bytes input_;   // Plaintext that is not yet a whole frame.
   Bytes output_;  // Bytes that are committed to the stream.
+  bool is_deferred_ = false;
   DescriptorWatcher watcher_;
 };
 

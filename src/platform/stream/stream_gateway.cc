@@ -1,5 +1,6 @@
 #include "platform/stream/stream_gateway.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 
 #include "base/ids.h"
@@ -7,6 +8,7 @@
 #include "platform/stream/tcp_socket.h"
 #include "roamlink/call_types.h"
 #include "wire/datagram_type.h"
+#include "wire/registry_messages.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -21,6 +23,28 @@ constexpr std::size_t kReceiveMessageCount = 4;
 constexpr int kUdpBufferSize = 1 << 20;
 // A relay forwards packets without their traffic class. Only file data is larger than this.
 constexpr std::size_t kMaxVoiceDatagramSize = kMaxFrameSize + 40;
+
+// A request with a valid tag pays for the reads of its segments.
+constexpr std::int64_t kCreditPerRequest = 4;
+constexpr std::int64_t kMaxCredit = 256;
+// A sealed reply cancels the debt of the read and of the frame that asked for it.
+constexpr std::int64_t kRefundPerReply = 2;
+// The debt of a device's handshakes stays within the first rank.
+constexpr std::int64_t kDebtPerRank = 16;
+// One deferred read holds at most this many real requests. Further unverified frames are dropped.
+constexpr std::size_t kDeferredReadSize = 4096;
+constexpr std::int64_t kMaxUnverifiedFrameCount = 64;
+// Clients with credit wait for about this long behind the others.
+constexpr Duration kDeferredSliceDuration = 1ms;
+
+constexpr Duration kTickInterval = 10ms;
+// Media must stop within 300 ms of the first that is unanswered, and above an RTT of 220 ms within
+// two more RTTs. The kernel would retransmit it for seconds to whoever now has the address.
+constexpr Duration kMediaTimeout = 300ms - 2 * kTickInterval;
+constexpr Duration kMaxShortRtt = 220ms;
+// The relay's limit for the age of media, and the uncertainty of the bound.
+constexpr Duration kMaxMediaAge = 80ms + 2 * kTickInterval;
+constexpr Duration kMismatchReportInterval = 10s;
 
 FramePriority guess_priority(ByteView datagram) {
   if (classify_datagram(datagram.front()) != DatagramProtocol::kConnection) {
@@ -64,7 +88,10 @@ Result<std::unique_ptr<StreamGateway>> StreamGateway::start(StreamGatewayConfig 
 StreamGateway::StreamGateway(StreamGatewayConfig config)
     : config_(std::move(config)),
       receive_batch_(kReceiveMessageCount),
-      sweep_timer_(loop_, [this] { remove_idle_clients(); }) {}
+      authenticator_(config_.pool_secret),
+      sweep_timer_(loop_, [this] { remove_idle_clients(); }),
+      deferred_timer_(loop_, [this] { read_deferred_clients(); }),
+      tick_timer_(loop_, [this] { run_tick(); }) {}
 
 Result<void> StreamGateway::add_acceptor(const SocketAddress& address, TlsContext tls) {
   return listen_on_tcp_address(address).map([&](FileDescriptor socket) {
@@ -109,13 +136,63 @@ void StreamGateway::accept_client(Acceptor& acceptor) {
       config_.preface,
       StreamConnection::Listener{
           .on_frames = [this, &client](auto frames) { forward_to_services(client, frames); },
-          .on_close = [this, &client] { remove_client(client); }});
+          .on_close = [this, &client] { remove_client(client); },
+          .defer_input = [this, &client] { return defer_client(client); },
+          .on_version_mismatch = [this, &client](std::uint8_t version) { report_version_mismatch(client, version); }});
   connection_count_ = clients_.size();
+  if (clients_.size() == 1) {
+    tick_time_ = read_clock();
+    run_tick();
+  }
+}
+
+bool StreamGateway::defer_client(Client& client) {
+  if (client.credit-- > 0) return false;
+  if (deferred_clients_.empty()) deferred_timer_.set_deadline(kDistantPast);
+  deferred_clients_.emplace(-client.credit / kDebtPerRank, client.id);
+  return true;
+}
+
+void StreamGateway::read_deferred_clients() {
+  const TimePoint end_time = read_clock() + kDeferredSliceDuration;
+  do {
+    const auto client = clients_.find(deferred_clients_.extract(deferred_clients_.begin()).mapped());
+    if (client != clients_.end()) client->second->connection->process_input(kDeferredReadSize);
+  } while (!deferred_clients_.empty() && read_clock() < end_time);
+  if (!deferred_clients_.empty()) deferred_timer_.set_deadline(kDistantPast);
+}
+
+void StreamGateway::report_version_mismatch(const Client& client, std::uint8_t version) {
+  const TimePoint now = read_clock();
+  if (!config_.report_version_mismatch || now - mismatch_report_time_ < kMismatchReportInterval) return;
+  mismatch_report_time_ = now;
+  config_.report_version_mismatch(fmt::format(
+      "a device at {} connects over TCP with wire version {}, and this server has version {}; "
+      "upgrade {}",
+      client.source.to_string(), version, kWireVersion,
+      version < kWireVersion ? "that device" : "this server"));
 }
 
 void StreamGateway::forward_to_services(Client& client, std::span<const StreamFrame> frames) {
-  client.expiry_time = read_clock() + kIdleTimeout;
+  const TimePoint now = read_clock();
+  client.expiry_time = now + kIdleTimeout;
+  // After a pause of this process, the relay cannot tell how long a frame has waited here.
+  const bool has_old_frames = now - previous_tick_time_ > kMaxMediaAge;
+  std::int64_t allowance = std::max<std::int64_t>(client.credit, 0) + kMaxUnverifiedFrameCount;
   for (const StreamFrame& frame : frames) {
+    const bool is_for_relay = frame.channel == StreamChannel::kRelay;
+    if (is_for_relay && authenticator_.authenticate_request(frame.payload)) {
+      client.credit = std::clamp(client.credit + kCreditPerRequest, kCreditPerRequest, kMaxCredit);
+      if (has_old_frames && carries_media(frame.payload)) continue;
+    } else {
+      --client.credit;
+      if (--allowance < 0 && is_for_relay) break;  // Each further check would derive a key.
+      if (allowance < 0) continue;
+    }
+    if (std::ranges::equal(frame.payload, kStreamPing)) {
+      client.connection->queue_frame(frame.channel, FramePriority::kControl, kStreamPing, now);
+      continue;
+    }
     send_batch_.add_datagram({client.acceptor.services.at(to_underlying(frame.channel))},
                              frame.payload);
   }
@@ -125,16 +202,58 @@ void StreamGateway::forward_to_services(Client& client, std::span<const StreamFr
 void StreamGateway::forward_to_client(Client& client) {
   const auto& services = client.acceptor.services;
   const TimePoint now = read_clock();
+  bool has_media = false;
   for (const ReceivedDatagram& datagram : client.socket.receive_batch(receive_batch_)) {
     const auto* const service = std::ranges::find(services, datagram.remote);
     if (service == services.end() || datagram.payload.empty()) continue;
     if (is_binding_proof(datagram.payload)) {
       unauthenticated_clients_.remove_connection(client.source, client.id);
     }
+    if (datagram.payload.front() == to_underlying(RegistryDatagramType::kReply) && client.credit < 0) {
+      client.credit += kRefundPerReply;
+    }
+    has_media |= carries_media(datagram.payload);
     client.connection->queue_frame(static_cast<StreamChannel>(service - services.begin()),
                                    guess_priority(datagram.payload), datagram.payload, now);
   }
+  if (has_media) watch_media(client, now);
   client.connection->flush();
+}
+
+void StreamGateway::watch_media(Client& client, TimePoint now) {
+  const int descriptor = client.connection->get_descriptor();
+  if (client.media_time == kNever) {
+    enable_abort_on_close(descriptor);
+    media_checks_.emplace(now + kMediaTimeout, client.id);
+    client.media_time = now;
+    return;
+  }
+  const TcpStatus status = read_tcp_status(descriptor);
+  if (!status.has_unacknowledged_bytes || now - status.silence > client.media_time) {
+    client.media_time = now;
+  }
+}
+
+void StreamGateway::run_tick() {
+  const TimePoint now = read_clock();
+  previous_tick_time_ = std::exchange(tick_time_, now);
+  while (!media_checks_.empty() && media_checks_.begin()->first <= now) {
+    const auto entry = clients_.find(media_checks_.extract(media_checks_.begin()).mapped());
+    if (entry == clients_.end()) continue;
+    Client& client = *entry->second;
+    const TcpStatus status = read_tcp_status(client.connection->get_descriptor());
+    const TimePoint abort_time =
+        std::max(client.media_time, now - status.silence) + kMediaTimeout +
+        (status.smoothed_rtt > kMaxShortRtt ? 2 * status.smoothed_rtt : Duration{});
+    if (!status.has_unacknowledged_bytes) {
+      client.media_time = kNever;
+    } else if (abort_time > now) {
+      media_checks_.emplace(abort_time, client.id);
+    } else {
+      remove_client(client);
+    }
+  }
+  if (!clients_.empty()) tick_timer_.set_deadline(now + kTickInterval);
 }
 
 void StreamGateway::remove_client(const Client& client) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +11,7 @@
 #include "platform/io/loop_thread.h"
 #include "platform/io/udp_socket.h"
 #include "platform/stream/eviction_order.h"
+#include "platform/stream/frame_authenticator.h"
 #include "platform/stream/stream_connection.h"
 
 namespace roamlink {
@@ -25,11 +27,17 @@ struct StreamGatewayConfig {
   /// Beyond it, a new connection replaces an unauthenticated one, or else is closed at once. Each
   /// takes two descriptors.
   std::size_t max_connection_count = 8000;
+  SymmetricKey pool_secret{};
+  /// Optional. Gets the description of a device of another wire version, at most once in 10 s.
+  std::function<void(const std::string& description)> report_version_mismatch;
 };
 
 /// Gives devices without UDP access to a server's registry and relay. Each connection gets a local
 /// UDP socket, so the services treat it like any other address. Runs on a thread of its own.
 /// A connection is authenticated once the relay has proven a binding through it.
+///
+/// A connection is read at once only while requests with a valid tag earn it credit. The others take
+/// turns in between, least debt first, so that a flood delays neither calls nor new devices.
 class StreamGateway {
  public:
   /// Raises the process's descriptor limit to its hard limit. Fails with kAlreadyExists if a port
@@ -53,6 +61,10 @@ class StreamGateway {
     SocketAddress source;
     UdpSocket socket;
     TimePoint expiry_time;
+    /// How many reads and unverified frames it may cause before it has to take turns.
+    std::int64_t credit = 0;
+    /// When the first media since the device's last segment was sent, or `kNever`.
+    TimePoint media_time = kNever;
     std::optional<DescriptorWatcher> watcher;
     std::optional<StreamConnection> connection;
   };
@@ -63,6 +75,14 @@ class StreamGateway {
   void accept_client(Acceptor& acceptor);
   void forward_to_services(Client& client, std::span<const StreamFrame> frames);
   void forward_to_client(Client& client);
+  /// Returns false if the client has credit, and else queues it for `read_deferred_clients`.
+  bool defer_client(Client& client);
+  void read_deferred_clients();
+  void report_version_mismatch(const Client& client, std::uint8_t version);
+  /// Starts the timeout of media that is about to be sent to the client.
+  void watch_media(Client& client, TimePoint now);
+  /// Aborts the connections whose media is unacknowledged, and bounds the age of unread frames.
+  void run_tick();
   void remove_client(const Client& client);
   /// Returns false if every client is authenticated.
   bool evict_client();
@@ -77,7 +97,18 @@ class StreamGateway {
   EvictionOrder::ConnectionId last_client_id_ = 0;
   EvictionOrder unauthenticated_clients_;
   std::atomic<std::size_t> connection_count_ = 0;
+  FrameAuthenticator authenticator_;
+  /// By rank of debt, and in order of arrival within a rank. A client may no longer exist.
+  std::multimap<std::int64_t, EvictionOrder::ConnectionId> deferred_clients_;
+  /// When to check each client that has a `media_time`. A client may no longer exist.
+  std::multimap<TimePoint, EvictionOrder::ConnectionId> media_checks_;
+  /// The times of the last two ticks. A frame that arrived before the earlier one has been read.
+  TimePoint tick_time_ = kDistantPast;
+  TimePoint previous_tick_time_ = kDistantPast;
+  TimePoint mismatch_report_time_ = kDistantPast;
   Timer sweep_timer_;
+  Timer deferred_timer_;
+  Timer tick_timer_;
   std::optional<LoopThread> thread_;
 };
 

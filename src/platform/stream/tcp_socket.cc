@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "platform/io/native_address.h"
 
 namespace roamlink {
@@ -33,10 +35,11 @@ bool bind_socket(int descriptor, const SocketAddress& address) {
 }  // namespace
 
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote, const SocketAddress& source,
-                                          int interface_index) {
+                                          int interface_index, int max_segment_size) {
   FileDescriptor descriptor = create_tcp_socket(remote.get_family());
   const NativeAddress native = to_native_address(remote, remote.get_family());
   if (!descriptor.is_valid() ||
+ !set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, max_segment_size) ||
       (interface_index != 0 &&
        !set_socket_option(descriptor.get(), SOL_SOCKET, SO_BINDTOIFINDEX, interface_index)) ||
       !bind_socket(descriptor.get(), source.with_port(0)) ||
@@ -64,6 +67,19 @@ Result<FileDescriptor> listen_on_tcp_address(const SocketAddress& address) {
 bool has_unsent_bytes(int descriptor) {
   int byte_count = 0;
   return ioctl(descriptor, SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0;
+}
+
+TcpStatus read_tcp_status(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {info.tcpi_unacked > 0,
+          std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
+          std::chrono::microseconds(info.tcpi_rtt)};
+}
+
+void enable_abort_on_close(int descriptor) {
+  set_socket_option(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
 }  // namespace roamlink

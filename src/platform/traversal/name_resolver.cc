@@ -12,7 +12,6 @@ namespace {
 constexpr std::string_view kCacheKey = "moved-servers";
 constexpr std::uint8_t kCacheVersion = 1;
 constexpr std::size_t kMaxEncodedAddressSize = 19;
-constexpr const char* kNat64DiscoveryName = "ipv4only.arpa";  // RFC 7050.
 
 constexpr Duration kRefreshInterval = 10min;
 constexpr Duration kMinRetryInterval = 5s;
@@ -115,14 +114,6 @@ bool needs_nat64_prefix(const NetworkSnapshot& network) {
   return std::ranges::any_of(network.links, &OpenLink::uses_nat64);
 }
 
-std::optional<Nat64Prefix> discover_nat64_prefix() {
-  for (const SocketAddress& address :
-       resolve_host_name(kNat64DiscoveryName, 0).value_or(std::vector<SocketAddress>())) {
-    if (auto prefix = Nat64Prefix::find_in_discovery_answer(address)) return prefix;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 NameResolver::NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdentity& identity,
@@ -131,6 +122,10 @@ NameResolver::NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdent
       listener_(std::move(listener)),
       moved_addresses_(decode_moved_addresses(cache.load_value(kCacheKey).value_or(Bytes()))),
       network_{std::make_shared<const DeviceIdentity>(identity)},
+      nat64_discovery_(loop, network_.identity, [this](const Nat64Prefix& prefix) {
+        network_.nat64_prefix = prefix;
+        publish_translator();
+      }),
       runner_(loop),
       timer_(loop, [this] { start_resolution(); }) {}
 
@@ -143,6 +138,7 @@ void NameResolver::set_servers(std::shared_ptr<const ServerIndex> servers) {
 void NameResolver::set_links(std::vector<OpenLink> links) {
   if (links == network_.links) return;
   network_.links = std::move(links);
+  nat64_discovery_.set_links(network_.links);
   timer_.set_deadline(kDistantPast);
 }
 
@@ -156,6 +152,7 @@ void NameResolver::start_resolution() {
                       std::ranges::none_of(servers_->get_servers(), has_host_name))) {
     return;
   }
+  nat64_discovery_.query_prefix();
   start_time_ = read_clock();
   timer_.set_deadline(start_time_ + kRefreshInterval);
   is_running_ =
@@ -169,13 +166,9 @@ void NameResolver::start_resolution() {
 
 void NameResolver::start_lookups() {
   is_running_ = runner_.start_task([this, servers = servers_, network = network_,
-                                    known = moved_addresses_]() mutable {
-    if (needs_nat64_prefix(network)) {
-      network.nat64_prefix = discover_nat64_prefix().value_or(network.nat64_prefix);
-    }
-    return [this, prefix = network.nat64_prefix, moved = follow_servers(*servers, network, known)] {
+                                    known = moved_addresses_] {
+    return [this, moved = follow_servers(*servers, network, known)] {
       is_running_ = false;
-      network_.nat64_prefix = prefix;
       set_moved_addresses(moved);
       if (is_outdated_) start_resolution();
     };
@@ -202,6 +195,7 @@ void NameResolver::publish_translator() {
       translator.add_moved_address(signed_address.with_port(port), current_address.with_port(port));
     }
   }
+  nat64_discovery_.set_servers(servers_, translator);
   listener_(std::move(translator));
 }
 

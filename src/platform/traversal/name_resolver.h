@@ -6,6 +6,7 @@
 
 #include "base/time_util.h"
 #include "platform/io/background_runner.h"
+#include "platform/traversal/nat64_discovery.h"
 #include "platform/traversal/server_authentication.h"
 #include "platform/traversal/server_index.h"
 #include "roamlink/environment.h"
@@ -47,6 +48,7 @@ class NameResolver {
   std::shared_ptr<const ServerIndex> servers_;
   MovedAddresses moved_addresses_;
   NetworkSnapshot network_;
+  Nat64Discovery nat64_discovery_;
   bool is_running_ = false;
   bool is_outdated_ = false;
   TimePoint start_time_ = kDistantPast;

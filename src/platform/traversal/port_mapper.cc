@@ -10,10 +10,12 @@
 
 #include <algorithm>
 #include <system_error>
+#include <random>
 #include <thread>
 
 #include "base/time_util.h"
 #include "platform/io/clock.h"
+#include "wire/byte_io.h"
 
 namespace roamlink {
 namespace {
@@ -26,6 +28,9 @@ constexpr Duration kNatPmpTimeout = 1500ms;
 constexpr int kNatPmpPollIntervalMs = 50;
 constexpr int kSsdpTimeoutMs = 1000;
 constexpr unsigned char kSsdpHopLimit = 1;
+constexpr int kUpnpConflictError = 718;  // ConflictInMappingEntry: another host has the port.
+constexpr int kMaxUpnpPortCount = 8;
+constexpr unsigned kFirstDynamicPort = 49152;
 
 struct Mapping {
   SocketAddress address;
@@ -80,16 +85,24 @@ bool is_url_of_host(const char* url, const SocketAddress& host) {
 std::optional<Mapping> add_upnp_mapping(const char* control_url, const char* service_type,
                                         const SocketAddress& local) {
   std::array<char, INET6_ADDRSTRLEN> public_ip{};
-  const std::string port = std::to_string(local.get_port());
+  if (UPNP_GetExternalIPAddress(control_url, service_type, public_ip.data()) != 0) return std::nullopt;
+  const std::string local_port = std::to_string(local.get_port());
   const std::string lifetime = std::to_string(kRequestedLifetime.count());
-  if (UPNP_GetExternalIPAddress(control_url, service_type, public_ip.data()) != 0 ||
-      UPNP_AddPortMapping(control_url, service_type, port.c_str(), port.c_str(),
-                          format_ip(local).c_str(), "Roamlink", "UDP", nullptr,
-                          lifetime.c_str()) != 0) {
-    return std::nullopt;
+  // The same sequence for each renewal, and another for each host of the subnet.
+  std::minstd_rand port_generator(ByteReader(local.get_ip()).read<std::uint32_t>() ^ local.get_port());
+  std::string port = local_port;
+  for (int count = 0; count < kMaxUpnpPortCount; ++count) {
+    const int status =
+        UPNP_AddPortMapping(control_url, service_type, port.c_str(), local_port.c_str(),
+                            format_ip(local).c_str(), "Roamlink", "UDP", nullptr, lifetime.c_str());
+    if (status == 0) {
+      const auto address = SocketAddress::parse(fmt::format("{}:{}", public_ip.data(), port));
+      return address ? std::optional(Mapping{*address, kRequestedLifetime}) : std::nullopt;
+    }
+    if (status != kUpnpConflictError) break;
+    port = std::to_string(kFirstDynamicPort + port_generator() % (UINT16_MAX - kFirstDynamicPort));
   }
-  const auto address = SocketAddress::parse(fmt::format("{}:{}", public_ip.data(), port));
-  return address ? std::optional(Mapping{*address, kRequestedLifetime}) : std::nullopt;
+  return std::nullopt;
 }
 
 std::optional<Mapping> request_upnp_mapping(const SocketAddress& local,

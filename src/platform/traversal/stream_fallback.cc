@@ -46,6 +46,11 @@ StreamFallback::~StreamFallback() { close_tunnel(); }
 void StreamFallback::set_link(OpenLink link) {
   link_ = std::move(link);
   if (stream_link_) handle_datagrams({});
+  replace_outdated_connections();
+}
+
+void StreamFallback::replace_outdated_connections() {
+  if (tunnel_) tunnel_->replace_outdated_connections();
 }
 
 void StreamFallback::handle_udp_request(const SocketAddress& remote, TimePoint send_time) {
@@ -60,6 +65,8 @@ void StreamFallback::handle_udp_request(const SocketAddress& remote, TimePoint s
     detector_.record_registry_request(send_time);
   }
   update_state();
+  // If the home servers of an old pool map are gone, the requests go to the other servers.
+  if (tunnel_ && !stream_link_) tunnel_->connect_to_server(servers[service->server_index]);
 }
 
 void StreamFallback::handle_udp_response(TimePoint now) {
@@ -90,16 +97,12 @@ void StreamFallback::connect_to_home_servers() {
                     std::bind_front(&StreamFallback::handle_datagrams, this));
   }
   for (const ServerInfo& server : host_.get_servers().get_servers()) {
-    if (!host_.get_servers().is_home_server(server.id)) continue;
-    for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
-      const std::optional<SocketAddress> ip = server.find_address(family, ServerPort::kRegistry);
-      if (ip) tunnel_->connect_to_server(server, *ip);
-    }
+    if (host_.get_servers().is_home_server(server.id)) tunnel_->connect_to_server(server);
   }
 }
 
 void StreamFallback::handle_datagrams(std::span<const ReceivedDatagram> datagrams) {
-  // After a new connection, repeating the link makes the core retry its unanswered requests.
+  // After a new connection, repeating the link makes the core prove its bindings again.
   if (!stream_link_ || datagrams.empty()) {
     const Result<LinkId> id = host_.add_stream_link(make_stream_link(link_));
     if (!id) return;

@@ -42,8 +42,10 @@ class StreamFallback {
   StreamFallback& operator=(const StreamFallback&) = delete;
   ~StreamFallback();
 
-  /// Applies a change of the UDP link. Established connections stay.
+  /// Applies a change of the UDP link. Connections from its remaining addresses stay.
   void set_link(OpenLink link);
+  /// Applies a change of the host's translator.
+  void replace_outdated_connections();
   /// Records a registry request or a bind request that left on the UDP link at `send_time`.
   void handle_udp_request(const SocketAddress& remote, TimePoint send_time);
   /// Records a response of the registry or relay protocol on the UDP link.
