@@ -7,7 +7,7 @@ from ipaddress import IPv4Address, ip_network
 
 import pytest
 from call_checks import assert_call_continues
-from network_checks import add_remote_peer, assert_file_arrives, create_named_fleet
+from network_checks import add_remote_peer, assert_file_arrives, create_named_fleet, get_link_names
 
 from lab import Fleet, wait_until
 from lab.fleet import SERVER_PORT
@@ -67,21 +67,10 @@ def test_proof_requests_do_not_hide_a_block_of_outgoing_udp(lab, fleet):
     alice = fleet.add_phone("alice", wifi=network)
     call = alice.start_call(bob)
     call.wait_for_audio()
-    # One datagram in 250 ms, as the relays send while they hold a peer's media.
-    sender = f"""
-import socket, struct, time
-sender = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
-source, destination = map(socket.inet_aton, ["{fleet.servers[0].wired.ipv4}", "{alice.wifi.ipv4}"])
-header = struct.pack("!BBHIBBH", 0x45, 0, 0, 0, 64, socket.IPPROTO_UDP, 0) + source + destination
-port = {alice.run_script("ss -Huan 'sport != :47474'").split()[3].rpartition(":")[2]}
-datagram = struct.pack("!HHHH", {SERVER_PORT + 1}, port, 15, 0) + b"\\x6a" + bytes(6)
-while True:
-    sender.sendto(header + datagram, ("{alice.wifi.ipv4}", 0))
-    time.sleep(0.25)
-"""
-    network.router.start_process(sys.executable, "-c", sender)
+    time.sleep(2)
     insert_forward_rule(network, "iifname lan meta l4proto udp drop")
-    alice.wait_for_path(bob, link="wlan0/tcp", role="active")
+    # The relays ask for proofs, which are lost, for 13 s.
+    wait_until(lambda: "wlan0/tcp" in get_link_names(alice), "the TCP link", timeout_s=8)
     assert_call_continues(call)
 
 
@@ -137,13 +126,13 @@ def test_connection_that_stalls_behind_a_proxy_is_replaced(lab, fleet):
 
 def test_idle_phone_reconnects_to_restarted_servers_before_its_next_burst(lab, fleet):
     alice = start_blocked_phone(fleet, lab.add_wifi())
-    time.sleep(3)
+    time.sleep(10)
     # The second round cannot coincide with a burst if the first did.
     for _ in range(2):
         for server in fleet.servers:
             server.process.terminate()
             server.start()
-        wait_until(lambda: len(list_connections(alice)) == 3, "three connections", timeout_s=8)
+        wait_until(lambda: len(list_connections(alice)) == 3, "three connections", timeout_s=6)
     assert_call_continues(add_remote_peer(fleet).start_call(alice))
 
 
@@ -179,7 +168,7 @@ def test_connections_from_a_removed_address_are_closed_at_once(lab, fleet):
         route replace default via {network.gateways[0]} dev wlan0\nEND""")
 
     def has_only_new_connections():
-        sources = [local.rpartition(":")[0] for local, _ in list_connections(alice)]
+        sources = [local.partition("%")[0] for local, _ in list_connections(alice)]
         return sources == [str(new_address)] * 3
 
     # The first stalled request would end the old connections after 3 s.
@@ -207,9 +196,17 @@ def test_paused_server_drops_the_media_that_waited_in_its_tcp_buffer(lab, fleet)
 def test_phone_connects_to_other_servers_if_no_home_server_answers(lab):
     fleet = Fleet(lab, 4)
     fleet.start_servers()
-    alice = start_blocked_phone(fleet, lab.add_wifi())
-    wait_until(lambda: len(list_connections(alice)) == 3, "connections to the home servers")
-    home_ips = {remote.rpartition(":")[0] for _, remote in list_connections(alice)}
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(), start=False)
+    alice.wifi.start_capture()
+    alice.start()
+
+    def find_home_ips():
+        destinations = {packet.destination for packet in alice.wifi.read_capture()}
+        ips = {ip for ip, port in destinations if port == SERVER_PORT + 1}
+        return ips if len(ips) == 3 else None
+
+    home_ips = wait_until(find_home_ips, "bind requests to the home servers")
+    alice.wifi.block_udp()
     alice.process.terminate()
     for server in fleet.servers:
         if server.wired.ipv4 in home_ips:

@@ -112,11 +112,12 @@ TEST_F(LinkTableTest, RefusesLinksBeyondLimit) {
 
 TEST_F(LinkTableTest, TcpLinksLeaveASlotForEachOfEightInterfaces) {
   for (int index = 0; index < 7; ++index) {
-    const auto id =
-        table_.set_link({.config = {.name = fmt::format("eth{}/tcp", index), .is_relay_only = true}});
+    const auto id = table_.set_link(
+        {.config = {.name = fmt::format("eth{}/tcp", index), .is_relay_only = true}});
     EXPECT_EQ(id.has_value(), index < 5);
   }
-  for (int index = 2; index < 8; ++index) EXPECT_THAT(add_link(fmt::format("eth{}", index)), IsOk());
+  for (int index = 2; index < 8; ++index)
+    EXPECT_THAT(add_link(fmt::format("eth{}", index)), IsOk());
 }
 
 TEST(OpenApplicationLinkTest, RejectsInvalidArguments) {

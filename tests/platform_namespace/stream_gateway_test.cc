@@ -210,14 +210,16 @@ TEST_P(StreamGatewayTest, DropsUnverifiedAndReplayedFramesButNoAuthenticOne) {
 
 TEST_P(StreamGatewayTest, ReportsClientOfAnotherWireVersion) {
   std::promise<std::string> report;
-  const auto gateway =
-      StreamGateway::start({.bind_addresses = {parse_address("0.0.0.0:0")},
-                            .registry_port = kRegistryPort,
-                            .tls_port = kTlsPort,
-                            .host = "a.test",
-                            .preface = make_preface(),
-                            .report_version_mismatch = [&](const std::string& description) { report.set_value(description); }})
-          .value();
+  const auto gateway = StreamGateway::start({.bind_addresses = {parse_address("0.0.0.0:0")},
+                                             .registry_port = kRegistryPort,
+                                             .tls_port = kTlsPort,
+                                             .host = "a.test",
+                                             .preface = make_preface(),
+                                             .report_version_mismatch =
+                                                 [&](const std::string& description) {
+                                                   report.set_value(description);
+                                                 }})
+                           .value();
   Bytes preface = make_preface();
   preface.at(std::string_view("roamlink").size()) = 1;
   EXPECT_FALSE(Client(GetParam(), preface).wait_for_outcome());

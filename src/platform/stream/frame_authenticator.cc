@@ -27,21 +27,21 @@ FrameAuthenticator::FrameAuthenticator(const SymmetricKey& pool_secret)
 bool FrameAuthenticator::authenticate_request(ByteView datagram) {
   datagram = remove_envelope(datagram);
   const std::optional<RelayMessage> message = decode_relay_message(datagram);
-  const auto verify_tag = Overloaded{
-      [&](const BindRequest& request) {
-        return verify_relay_tag(datagram,
-                                derive_binding_key(pool_secret_, request.serial, request.device));
-      },
-      [&](const auto& request) {
-        if constexpr (requires { request.sender_serial; }) {
-          return verify_relay_tag(datagram,
-                                  derive_forwarding_key(pool_secret_, request.sender_serial));
-        }
-        return false;
-      }};
+  const auto verify_tag =
+      Overloaded{[&](const BindRequest& request) {
+                   return verify_relay_tag(
+                       datagram, derive_binding_key(pool_secret_, request.serial, request.device));
+                 },
+                 [&](const auto& request) {
+                   if constexpr (requires { request.sender_serial; }) {
+                     return verify_relay_tag(
+                         datagram, derive_forwarding_key(pool_secret_, request.sender_serial));
+                   }
+                   return false;
+                 }};
   if (!message || !std::visit(verify_tag, *message)) return false;
-  const std::size_t hash = absl::HashOf(ByteReader(datagram.last(kRelayTagSize))
-                                            .read<std::uint64_t>(kRelayTagSize));
+  const std::size_t hash =
+      absl::HashOf(ByteReader(datagram.last(kRelayTagSize)).read<std::uint64_t>(kRelayTagSize));
   return std::exchange(tag_hashes_[hash % kTagHashCount], hash) != hash;
 }
 

@@ -11,7 +11,8 @@ class FrameAuthenticator {
  public:
   explicit FrameAuthenticator(const SymmetricKey& pool_secret);
 
-  /// Returns whether `datagram` is a request to a relay with a valid tag that was not seen recently.
+  /// Returns whether `datagram` is a request to a relay with a valid tag that was not seen
+  /// recently.
   [[nodiscard]] bool authenticate_request(ByteView datagram);
 
  private:

@@ -49,7 +49,8 @@ void StreamConnection::process_input(std::size_t max_size) {
 
 bool StreamConnection::read_socket(std::size_t max_size) {
   std::array<std::uint8_t, kReadSize> buffer;  // NOLINT(*-member-init): output.
-  const ssize_t size = recv(socket_.get(), buffer.data(), std::min(max_size, buffer.size()), MSG_DONTWAIT);
+  const ssize_t size =
+      recv(socket_.get(), buffer.data(), std::min(max_size, buffer.size()), MSG_DONTWAIT);
   if (size <= 0) return size < 0 && errno == EAGAIN;
   const ByteView received = ByteView(buffer).first(size);
   if (tls_) {

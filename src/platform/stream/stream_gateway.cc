@@ -1,6 +1,7 @@
 #include "platform/stream/stream_gateway.h"
 
 #include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/ids.h"
@@ -138,7 +139,8 @@ void StreamGateway::accept_client(Acceptor& acceptor) {
           .on_frames = [this, &client](auto frames) { forward_to_services(client, frames); },
           .on_close = [this, &client] { remove_client(client); },
           .defer_input = [this, &client] { return defer_client(client); },
-          .on_version_mismatch = [this, &client](std::uint8_t version) { report_version_mismatch(client, version); }});
+          .on_version_mismatch =
+              [this, &client](std::uint8_t version) { report_version_mismatch(client, version); }});
   connection_count_ = clients_.size();
   if (clients_.size() == 1) {
     tick_time_ = read_clock();
@@ -156,7 +158,8 @@ bool StreamGateway::defer_client(Client& client) {
 void StreamGateway::read_deferred_clients() {
   const TimePoint end_time = read_clock() + kDeferredSliceDuration;
   do {
-    const auto client = clients_.find(deferred_clients_.extract(deferred_clients_.begin()).mapped());
+    const auto client =
+        clients_.find(deferred_clients_.extract(deferred_clients_.begin()).mapped());
     if (client != clients_.end()) client->second->connection->process_input(kDeferredReadSize);
   } while (!deferred_clients_.empty() && read_clock() < end_time);
   if (!deferred_clients_.empty()) deferred_timer_.set_deadline(kDistantPast);
@@ -164,7 +167,8 @@ void StreamGateway::read_deferred_clients() {
 
 void StreamGateway::report_version_mismatch(const Client& client, std::uint8_t version) {
   const TimePoint now = read_clock();
-  if (!config_.report_version_mismatch || now - mismatch_report_time_ < kMismatchReportInterval) return;
+  if (!config_.report_version_mismatch || now - mismatch_report_time_ < kMismatchReportInterval)
+    return;
   mismatch_report_time_ = now;
   config_.report_version_mismatch(fmt::format(
       "a device at {} connects over TCP with wire version {}, and this server has version {}; "
@@ -209,7 +213,8 @@ void StreamGateway::forward_to_client(Client& client) {
     if (is_binding_proof(datagram.payload)) {
       unauthenticated_clients_.remove_connection(client.source, client.id);
     }
-    if (datagram.payload.front() == to_underlying(RegistryDatagramType::kReply) && client.credit < 0) {
+    if (datagram.payload.front() == to_underlying(RegistryDatagramType::kReply) &&
+        client.credit < 0) {
       client.credit += kRefundPerReply;
     }
     has_media |= carries_media(datagram.payload);

@@ -36,8 +36,8 @@ struct StreamGatewayConfig {
 /// UDP socket, so the services treat it like any other address. Runs on a thread of its own.
 /// A connection is authenticated once the relay has proven a binding through it.
 ///
-/// A connection is read at once only while requests with a valid tag earn it credit. The others take
-/// turns in between, least debt first, so that a flood delays neither calls nor new devices.
+/// A connection is read at once only while requests with a valid tag earn it credit. The others
+/// take turns in between, least debt first, so that a flood delays neither calls nor new devices.
 class StreamGateway {
  public:
   /// Raises the process's descriptor limit to its hard limit. Fails with kAlreadyExists if a port

@@ -39,7 +39,7 @@ Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote, const Soc
   FileDescriptor descriptor = create_tcp_socket(remote.get_family());
   const NativeAddress native = to_native_address(remote, remote.get_family());
   if (!descriptor.is_valid() ||
- !set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, max_segment_size) ||
+      !set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, max_segment_size) ||
       (interface_index != 0 &&
        !set_socket_option(descriptor.get(), SOL_SOCKET, SO_BINDTOIFINDEX, interface_index)) ||
       !bind_socket(descriptor.get(), source.with_port(0)) ||

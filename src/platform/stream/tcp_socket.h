@@ -17,7 +17,8 @@ inline constexpr int kMinSegmentSize = 516;
 /// `interface_index` may be 0. `max_segment_size` applies to both directions.
 [[nodiscard]] Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote,
                                                         const SocketAddress& source,
-                                                        int interface_index, int max_segment_size = kDefaultSegmentSize);
+                                                        int interface_index,
+                                                        int max_segment_size = kDefaultSegmentSize);
 /// Accepted sockets inherit the options.
 [[nodiscard]] Result<FileDescriptor> listen_on_tcp_address(const SocketAddress& address);
 

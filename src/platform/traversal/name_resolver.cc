@@ -122,10 +122,11 @@ NameResolver::NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdent
       listener_(std::move(listener)),
       moved_addresses_(decode_moved_addresses(cache.load_value(kCacheKey).value_or(Bytes()))),
       network_{std::make_shared<const DeviceIdentity>(identity)},
-      nat64_discovery_(loop, network_.identity, [this](const Nat64Prefix& prefix) {
-        network_.nat64_prefix = prefix;
-        publish_translator();
-      }),
+      nat64_discovery_(loop, network_.identity,
+                       [this](const Nat64Prefix& prefix) {
+                         network_.nat64_prefix = prefix;
+                         publish_translator();
+                       }),
       runner_(loop),
       timer_(loop, [this] { start_resolution(); }) {}
 
@@ -165,14 +166,14 @@ void NameResolver::start_resolution() {
 }
 
 void NameResolver::start_lookups() {
-  is_running_ = runner_.start_task([this, servers = servers_, network = network_,
-                                    known = moved_addresses_] {
-    return [this, moved = follow_servers(*servers, network, known)] {
-      is_running_ = false;
-      set_moved_addresses(moved);
-      if (is_outdated_) start_resolution();
-    };
-  });
+  is_running_ =
+      runner_.start_task([this, servers = servers_, network = network_, known = moved_addresses_] {
+        return [this, moved = follow_servers(*servers, network, known)] {
+          is_running_ = false;
+          set_moved_addresses(moved);
+          if (is_outdated_) start_resolution();
+        };
+      });
 }
 
 void NameResolver::set_moved_addresses(const MovedAddresses& moved) {

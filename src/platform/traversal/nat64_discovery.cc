@@ -76,6 +76,7 @@ void Nat64Discovery::query_prefix() {
 
 void Nat64Discovery::handle_answer(const Nat64Prefix& prefix) {
   retry_timer_.set_deadline(kNever);
+  if (comparison_ && prefix != comparison_->candidate) comparison_->next_candidate = prefix;
   if (prefix == network_.nat64_prefix || comparison_) return;
   std::vector<std::pair<const ServerInfo*, SocketAddress>> targets;
   for (const ServerInfo& server : servers_->get_servers()) {
@@ -118,12 +119,15 @@ void Nat64Discovery::handle_handshake(const Nat64Prefix& prefix, bool is_authent
                                 !comparison.has_previous_answered &&
                                 (is_complete || comparison.is_network_new);
   const Nat64Prefix selected = adopts_candidate ? comparison.candidate : comparison.previous;
-  if (is_complete) {
-    const bool has_answer = comparison.has_candidate_answered || comparison.has_previous_answered;
-    if (!has_answer) server_offset_ += kHomeServerCount;
-    comparison_.reset();
-  }
   if (std::exchange(network_.nat64_prefix, selected) != selected) listener_(selected);
+  if (!is_complete) return;
+  const bool has_answer = comparison.has_candidate_answered || comparison.has_previous_answered;
+  if (!has_answer) server_offset_ += kHomeServerCount;
+  // A prefix that has answered on this network is no longer that of another one.
+  if (has_answer) attach_time_ = kDistantPast;
+  const std::optional<Nat64Prefix> next_candidate = comparison.next_candidate;
+  comparison_.reset();
+  if (next_candidate) handle_answer(*next_candidate);
 }
 
 }  // namespace roamlink

@@ -11,7 +11,8 @@
 
 namespace roamlink {
 
-/// Finds the NAT64 prefix through DNS (RFC 7050), in the background. Used only on its loop's thread.
+/// Finds the NAT64 prefix through DNS (RFC 7050), in the background. Used only on its loop's
+/// thread.
 ///
 /// DNS is not trusted. A prefix is adopted only if a server authenticates through it, and none does
 /// through the current one.
@@ -19,7 +20,8 @@ class Nat64Discovery {
  public:
   using Listener = std::function<void(const Nat64Prefix& prefix)>;
 
-  Nat64Discovery(EventLoop& loop, std::shared_ptr<const DeviceIdentity> identity, Listener listener);
+  Nat64Discovery(EventLoop& loop, std::shared_ptr<const DeviceIdentity> identity,
+                 Listener listener);
 
   /// `translator` gives the current addresses of the servers that have moved.
   void set_servers(std::shared_ptr<const ServerIndex> servers, AddressTranslator translator);
@@ -38,6 +40,8 @@ class Nat64Discovery {
     bool has_previous_answered = false;
     bool has_candidate_answered = false;
     std::size_t pending_count = 0;
+    /// Another answer of DNS that has arrived meanwhile.
+    std::optional<Nat64Prefix> next_candidate;
   };
 
   void retry_query();

@@ -9,8 +9,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 #include <random>
+#include <system_error>
 #include <thread>
 
 #include "base/time_util.h"
@@ -85,11 +85,13 @@ bool is_url_of_host(const char* url, const SocketAddress& host) {
 std::optional<Mapping> add_upnp_mapping(const char* control_url, const char* service_type,
                                         const SocketAddress& local) {
   std::array<char, INET6_ADDRSTRLEN> public_ip{};
-  if (UPNP_GetExternalIPAddress(control_url, service_type, public_ip.data()) != 0) return std::nullopt;
+  if (UPNP_GetExternalIPAddress(control_url, service_type, public_ip.data()) != 0)
+    return std::nullopt;
   const std::string local_port = std::to_string(local.get_port());
   const std::string lifetime = std::to_string(kRequestedLifetime.count());
   // The same sequence for each renewal, and another for each host of the subnet.
-  std::minstd_rand port_generator(ByteReader(local.get_ip()).read<std::uint32_t>() ^ local.get_port());
+  std::minstd_rand port_generator(ByteReader(local.get_ip()).read<std::uint32_t>() ^
+                                  local.get_port());
   std::string port = local_port;
   for (int count = 0; count < kMaxUpnpPortCount; ++count) {
     const int status =

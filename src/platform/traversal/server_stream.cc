@@ -84,8 +84,8 @@ void ServerStream::start_attempt(const SocketAddress& ip, bool uses_tls, TimePoi
 void ServerStream::select_attempt(Attempt& selected) {
   std::map<Transport, unsigned>& failure_counts = context_.failure_counts;
   attempts_.remove_if([&](const Attempt& each) {
-    return &each != &selected &&
-           (&each == active_ || failure_counts[each.transport] >= failure_counts[selected.transport]);
+    return &each != &selected && (&each == active_ || failure_counts[each.transport] >=
+                                                          failure_counts[selected.transport]);
   });
   active_ = &selected;
   reconnect_time_ = kNever;
