@@ -70,7 +70,9 @@ def test_proof_requests_do_not_hide_a_block_of_outgoing_udp(lab, fleet):
     time.sleep(2)
     insert_forward_rule(network, "iifname lan meta l4proto udp drop")
     # The relays ask for proofs, which are lost, for 13 s.
-    wait_until(lambda: "wlan0/tcp" in get_link_names(alice), "the TCP link", timeout_s=8)
+    time.sleep(4)
+    call.wait_for_audio(timeout_s=5)
+    assert "wlan0/tcp" in get_link_names(alice)
     assert_call_continues(call)
 
 
