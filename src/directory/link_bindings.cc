@@ -105,6 +105,8 @@ void LinkBindings::set_config(const LinkConfig& config, TimePoint now) {
     handle_pool_change(now);
   } else if (!has_answering_relay()) {
     handle_pool_change(now);  // The driver repeats a configuration when a route appears.
+  } else if (config_.is_relay_only && !is_virtual_link(link_)) {
+    refresh_bindings(now);  // It has a new TCP connection, which a relay sees as a new address.
   }
 }
 
@@ -416,8 +418,8 @@ void LinkBindings::update_delays() {
   const Slot& nearest = *std::ranges::min_element(slots_, {}, [](const Slot& slot) {
     return std::pair(!slot.state.is_answering(), slot.state.get_min_rtt());
   });
-  // The first samples of a new link may all have met a queue.
-  if (nearest.state.get_min_rtt() < reachability_.min_server_rtt) {
+  // The first samples of a new link may all have met a queue, and its route may become slower.
+  if (reachability_.server_rtt && nearest.state.get_min_rtt() != reachability_.min_server_rtt) {
     context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
   reachability_.server_rtt = nearest.state.get_smoothed_rtt();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "path/pair_rules.h"
+#include "path/relay_detour.h"
 
 namespace roamlink {
 namespace {
@@ -182,12 +183,14 @@ void PathTable::update_pairs() {
 
 void PathTable::set_initial_delay(Path& path) const {
   const std::optional<Duration> local_delay = get_pool_delay(&path.local->candidates);
-  const std::optional<Duration> remote_delay =
-      get_pool_delay(remote_set_.find_link(path.remote->link));
-  path.estimate.set_initial_delay(local_delay.value_or(kDefaultPoolDelay) +
-                                      remote_delay.value_or(kDefaultPoolDelay) +
-                                      2 * path.remote->binding.extra_delay,
-                                  local_delay && remote_delay);
+  const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
+  const std::optional<Duration> remote_delay = get_pool_delay(remote);
+  const Duration detour = path.is_relayed()
+                              ? get_relay_detour(path.local->candidates, path.remote->binding)
+                              : get_shortest_detour(path.local->candidates, remote);
+  path.estimate.set_initial_delay(
+      local_delay.value_or(kDefaultPoolDelay) + remote_delay.value_or(kDefaultPoolDelay) + detour,
+      local_delay && remote_delay);
 }
 
 void PathTable::pair_candidate(LocalLink& link, RemoteCandidate& candidate) {
