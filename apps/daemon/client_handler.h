@@ -5,6 +5,7 @@
 
 #include "daemon/call_manager.h"
 #include "daemon/send_tracker.h"
+#include "daemon/stop_signal_guard.h"
 #include "platform/driver/inspection_handler.h"
 
 namespace roamlink {
@@ -20,6 +21,9 @@ class ClientHandler final : public InspectionHandler {
   ClientHandler(const ClientHandler&) = delete;
   ClientHandler& operator=(const ClientHandler&) = delete;
 
+  /// For a client of an Endpoint that runs in another command's process. During its call, Ctrl-Z
+  /// does not pause that process.
+  void enable_stop_signal_guard() { guards_stop_signal_ = true; }
   [[nodiscard]] bool follows_transfer(TransferId id) const {
     return sends_.follows_transfer(*this, id) || cancelled_ids_.contains(id);
   }
@@ -39,6 +43,8 @@ class ClientHandler final : public InspectionHandler {
   SendTracker& sends_;
   std::weak_ptr<Conversation> conversation_;
   std::set<TransferId> cancelled_ids_;
+  bool guards_stop_signal_ = false;
+  std::shared_ptr<StopSignalGuard> stop_signal_guard_;
 };
 
 }  // namespace roamlink

@@ -158,7 +158,10 @@ void Daemon::accept_clients() {
       }
       return;
     }
-    add_client(std::move(socket));
+    const std::shared_ptr<ClientHandler> client = add_client(std::move(socket));
+    if (options_.role == DaemonRole::kShared) {
+      client->enable_stop_signal_guard();
+    }
   }
 }
 

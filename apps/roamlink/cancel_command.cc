@@ -103,6 +103,15 @@ Result<void> cancel_transfers(DeviceSession& session, const CancelOptions& optio
       record_failure(options, reply.error().message, failures);
     }
   }
+  if (!pending_ids.empty()) {
+    const Result<Json> reply =
+        session.execute_request({{"command", "sync_transfers"}}, OnSignal::kQueueEvent);
+    if (!reply) {
+      return make_error(
+          ErrorCode::kIo,
+          "the cancellations may not outlast the Endpoint's process: " + reply.error().message);
+    }
+  }
   return wait_for_cancellations(session, options, std::move(pending_ids), std::move(failures));
 }
 

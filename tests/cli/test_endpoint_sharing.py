@@ -153,3 +153,31 @@ def test_endpoint_runs_without_its_control_socket(alice, bob):
     (alice.state_directory / "control.sock").mkdir()
     call = alice.run_command("call", "bob", "--silent", "--duration=0.1")
     assert "cannot listen" in call.read_stderr()
+    watch = alice.start_command("status", "--watch")
+    wait_until(lambda: watch.events, "the first status")
+
+
+def test_paused_watch_stops_no_other_command(alice, bob):
+    bob.start_up()
+    watch = alice.start_command("status", "--watch", "--no-port-mapping", is_json=False)
+    wait_until(lambda: "is not running" in watch.read_stdout(), "the first status")
+    watch.pause()
+    alice.start_call("bob", "--silent", "--duration=0.1").wait_for_success()
+    assert watch.read_stderr() == ""
+    watch.kill()
+    wait_until(lambda: not (alice.state_directory / "control.sock").exists(), "the Endpoint's end")
+    alice.start_up()
+
+
+def test_ctrl_z_is_ignored_only_during_the_call_of_another_command(alice, bob):
+    bob.start_up()
+    first = alice.start_call("bob", "--silent")
+    second = alice.start_call("bob", "--silent")
+    first.send_signal(signal.SIGTSTP)
+    assert second.terminate() == 0
+
+    def is_paused():
+        first.send_signal(signal.SIGTSTP)
+        return first.get_system_process().status() == "stopped"
+
+    wait_until(is_paused, "the pause")
