@@ -102,6 +102,44 @@ TEST_F(FanOutTest, RevokedMemberDecryptsNoLaterFrame) {
   });
 }
 
+TEST_F(FanOutTest, KeyChangeDoesNotGiveEachListenerItsOwnPackets) {
+  network.segments[0].delay = 40ms;
+  speak(200);
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  bob.deliveries.clear();
+  speak(20);
+  EXPECT_EQ(bob.deliveries.size(), 20);
+  for (const LocalNetwork::Transit& transit : network.history) {
+    const Bytes& payload = transit.datagram.payload;
+    const std::optional<PacketHeader> header = decode_packet_header(payload);
+    if (classify_datagram(payload.front()) != DatagramProtocol::kConnection || !header) continue;
+    EXPECT_TRUE(header->is_shared || !header->has_media);
+  }
+}
+
+TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
+  speak(50);
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  bob.deliveries.clear();
+  bob.can_receive = false;
+  for (int index = 0; index < 50; ++index) {
+    network.talk(alice, call, 1);
+    bob.can_receive = true;
+  }
+  network.run_for(200ms);
+  EXPECT_GE(bob.deliveries.size(), 35);
+}
+
+TEST_F(FanOutTest, FailedInvitationsKeepTheKey) {
+  Phone& erin = network.add_phone("erin");
+  network.run_for(3s);
+  erin.set_connectivity(false);
+  ASSERT_TRUE(alice.core->add_member(call, "erin", network.now));
+  network.run_for(1s);
+  const std::vector<Bytes> bodies = speak(1500);
+  EXPECT_EQ(bodies.front().front(), bodies.back().front()) << "the epochs differ";
+}
+
 TEST_F(FanOutTest, LateMemberCountsFramesFromZeroAndDecryptsNoEarlierOne) {
   const std::vector<Bytes> earlier_bodies = speak(11);
   Phone& erin = network.add_phone("erin");

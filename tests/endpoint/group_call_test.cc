@@ -170,5 +170,21 @@ TEST_F(GroupCallTest, TwoDevicesShareAsManyGroupsAsCalls) {
     EXPECT_THAT(describe_members(alice, each), ElementsAre("dave connected"));
 }
 
+TEST(EmergencyGroupTest, MemberWithoutThePermissionIsNeverRefused) {
+  LocalNetwork network;
+  Phone& owner = network.add_phone("owner", {.allows_emergency = true});
+  network.add_phone("bob");
+  Phone& carol = network.add_phone("carol");
+  ASSERT_TRUE(owner.core->open_group_call(std::array<std::string, 2>{"bob", "carol"},
+                                          {.priority = CallPriority::kEmergency}, network.now));
+  network.run_for(5s);
+  // A queue grows for 6 s.
+  for (int index = 0; index < 300; ++index) {
+    network.segments[0].delay += 1ms;
+    network.talk(carol, get_invitation(carol), 1);
+  }
+  EXPECT_EQ(carol.core->get_call_stats(get_invitation(carol))->refused_frame_count, 0);
+}
+
 }  // namespace
 }  // namespace roamlink::test

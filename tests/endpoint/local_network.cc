@@ -11,9 +11,9 @@ SocketAddress get_address(const Phone& phone, LinkId link) {
 
 }  // namespace
 
-Phone& LocalNetwork::add_phone(const std::string& name) {
+Phone& LocalNetwork::add_phone(const std::string& name, DevicePermissions permissions) {
   Phone& phone = phones_.emplace_back();
-  phone.identity = std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_));
+  phone.identity = std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_, permissions));
   phone.host_number = static_cast<std::uint8_t>(phones_.size());
   restart_phone(phone);
   return phone;
@@ -25,12 +25,15 @@ void LocalNetwork::restart_phone(Phone& phone) {
   phone.core = std::make_unique<EndpointCore>(
       phone.identity, EndpointEnvironment{phone.sink, random_, phone.cache, phone.storage},
       EndpointSettings{.tuning = tuning_}, now);
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    const auto link = static_cast<LinkId>(index);
-    const LinkConfig config{
-        fmt::format("link{}", index), segments[index].kind, {get_address(phone, link)}};
-    ASSERT_TRUE(phone.core->add_link(link, config, now));
-  }
+  for (std::size_t index = 0; index < segments.size(); ++index)
+    add_link(phone, static_cast<LinkId>(index));
+}
+
+void LocalNetwork::add_link(Phone& phone, LinkId link) {
+  const std::size_t index = to_underlying(link);
+  const LinkConfig config{
+      fmt::format("link{}", index), segments.at(index).kind, {get_address(phone, link)}};
+  ASSERT_TRUE(phone.core->add_link(link, config, now));
 }
 
 void LocalNetwork::revoke_phone(const Phone& phone) {
@@ -52,6 +55,7 @@ void LocalNetwork::start_pool() {
 void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& datagram) {
   const auto& [link, destination] = datagram.route;
   const Segment& segment = segments.at(to_underlying(link));
+  if (!sender.can_send || datagram.payload.size() > segment.max_datagram_size) return;
   if (pool_) {
     if (segment.is_up)
       pool_->handle_datagram(get_address(sender, link), destination, datagram.payload, now);
@@ -68,6 +72,8 @@ void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& d
 }
 
 void LocalNetwork::advance_phone(Phone& phone) {
+  for (auto& [arrival_time, datagram] : std::exchange(phone.socket_backlog, {}))
+    phone.core->handle_datagram(datagram.route, datagram.payload, arrival_time, now);
   phone.core->advance(now);
   while (std::optional<Event> event = phone.core->poll_event()) {
     const auto* ready = std::get_if<FrameReadyEvent>(&*event);
@@ -80,8 +86,10 @@ void LocalNetwork::advance_phone(Phone& phone) {
           {ready->call, frame->sequence, now, frame->is_fallback, std::string(frame->speaker)});
     }
   }
-  for (const RecordedDatagram& datagram : phone.sink.take_datagrams())
+  for (const RecordedDatagram& datagram : phone.sink.take_datagrams()) {
+    phone.sent_datagrams.emplace_back(now, datagram);
     route_datagram(phone, datagram);
+  }
 }
 
 void LocalNetwork::run_for(Duration duration) {
@@ -91,6 +99,11 @@ void LocalNetwork::run_for(Duration duration) {
     for (; !transits_.empty() && transits_.begin()->first <= now;
          transits_.erase(transits_.begin())) {
       Transit& transit = transits_.begin()->second;
+      if (!transit.receiver->can_receive) continue;
+      if (transit.receiver->is_paused) {
+        transit.receiver->socket_backlog.emplace_back(now, transit.datagram);
+        continue;
+      }
       modify_transit(transit);
       history.push_back(transit);
       transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload,
@@ -98,6 +111,7 @@ void LocalNetwork::run_for(Duration duration) {
     }
     TimePoint next_time = end_time;
     for (Phone& phone : phones_) {
+      if (phone.is_paused) continue;
       advance_phone(phone);
       next_time = std::min(next_time, phone.core->get_next_timeout());
     }

@@ -22,6 +22,7 @@ struct Segment {
   LinkKind kind = LinkKind::kMesh;
   Duration delay = 5ms;
   bool is_up = true;
+  std::size_t max_datagram_size = kMaxDatagramSize;  ///< Larger UDP payloads are dropped.
 };
 
 struct Delivery {
@@ -41,6 +42,14 @@ struct Phone {
   std::unique_ptr<EndpointCore> core;
   std::vector<Event> events;  ///< Except FrameReadyEvent.
   std::vector<Delivery> deliveries;
+  bool can_send = true;     ///< If false, the network drops the phone's datagrams.
+  bool can_receive = true;  ///< If false, the network drops datagrams for the phone.
+  /// The process does not run, and datagrams wait in `socket_backlog` with their arrival times.
+  bool is_paused = false;
+  std::vector<std::pair<TimePoint, RecordedDatagram>> socket_backlog;
+  std::vector<std::pair<TimePoint, RecordedDatagram>> sent_datagrams;
+
+  void set_connectivity(bool is_connected) { can_send = can_receive = is_connected; }
 
   template <typename EventType>
   [[nodiscard]] std::vector<EventType> get_events() const {
@@ -64,7 +73,7 @@ class LocalNetwork {
                         const Tuning& tuning = {})
       : segments(std::move(initial_segments)), tuning_(tuning) {}
 
-  Phone& add_phone(const std::string& name);
+  Phone& add_phone(const std::string& name, DevicePermissions permissions = {});
   /// Replaces the phone's Endpoint, as after a crash.
   void restart_phone(Phone& phone);
   /// From now on, phones reach the servers and no longer each other. The way to a server takes no
@@ -72,6 +81,8 @@ class LocalNetwork {
   void start_pool();
   /// Without a pool, only phones that are added later get the pool map that revokes `phone`.
   void revoke_phone(const Phone& phone);
+  /// Adds or replaces the phone's link on the segment `link`.
+  void add_link(Phone& phone, LinkId link);
   void run_for(Duration duration);
   /// Submits one frame on `call` every 20 ms.
   void talk(Phone& phone, CallId call, int frame_count);

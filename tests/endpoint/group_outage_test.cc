@@ -1,0 +1,232 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+#include "wire/datagram_type.h"
+
+// The state of a group call that must outlive the call between two of its members.
+
+namespace roamlink::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+CallId get_group_call(const Phone& phone) {
+  return phone.get_events<IncomingCallEvent>().back().call;
+}
+
+auto IsClosedWith(CloseReason reason) {
+  return ElementsAre(Field(&CallClosedEvent::reason, reason));
+}
+
+/// alice owns the group. bob opens the call between him and carol.
+class GroupOutageTest : public testing::Test {
+ protected:
+  GroupOutageTest() { network.run_for(5s); }
+
+  /// Returns the number of frames that `listener` receives of 10 that `speaker` sends.
+  std::size_t count_heard_frames(Phone& speaker, Phone& listener) {
+    listener.deliveries.clear();
+    network.talk(speaker, get_group_call(speaker), 10);
+    network.run_for(1s);
+    return listener.deliveries.size();
+  }
+
+  void disconnect_for(Phone& phone, Duration duration) {
+    phone.set_connectivity(false);
+    network.run_for(duration);
+  }
+
+  LocalNetwork network;
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  Phone& carol = network.add_phone("carol");
+  CallId call =
+      alice.core->open_group_call(std::array<std::string, 2>{"bob", "carol"}, {}, network.now)
+          .value();
+};
+
+TEST_F(GroupOutageTest, MemberThatLeftGetsNoFrameWhileTheOwnerIsUnreachable) {
+  alice.set_connectivity(false);
+  carol.core->close_call(get_group_call(carol), network.now);
+  network.run_for(100ms);
+  network.history.clear();
+  network.talk(bob, get_group_call(bob), 1000);
+  EXPECT_EQ(std::ranges::count_if(network.history,
+                                  [&](const LocalNetwork::Transit& transit) {
+                                    return transit.receiver == &carol &&
+                                           transit.datagram.traffic_class == TrafficClass::kVoice;
+                                  }),
+            0);
+}
+
+TEST_F(GroupOutageTest, SequenceKeepsRisingWhenTheSpeakerIsAddedAgain) {
+  network.talk(carol, get_group_call(carol), 10);
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  network.run_for(2s);
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  network.talk(carol, get_group_call(carol), 10);
+  EXPECT_EQ(alice.deliveries.back().sequence, 19);
+  EXPECT_EQ(bob.deliveries.back().sequence, 19);
+}
+
+TEST_F(GroupOutageTest, DeadlineOutlivesTheRestartOfAnotherMember) {
+  ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 500ms, network.now));
+  network.segments[0].delay = 150ms;
+  network.restart_phone(bob);
+  network.run_for(30s);
+  EXPECT_EQ(count_heard_frames(carol, bob), 10);
+}
+
+TEST_F(GroupOutageTest, LatestDeadlineOfAPairOutlivesItsCall) {
+  ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 500ms, network.now));
+  network.run_for(1s);
+  ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 50ms, network.now));
+  ASSERT_TRUE(bob.core->remove_member(get_group_call(bob), "carol", network.now));
+  network.run_for(1s);
+  ASSERT_TRUE(bob.core->add_member(get_group_call(bob), "carol", network.now));
+  network.run_for(1s);
+  ASSERT_EQ(count_heard_frames(carol, bob), 10);
+  network.segments[0].delay = 70ms;
+  network.run_for(10s);
+  EXPECT_EQ(count_heard_frames(carol, bob), 0);
+}
+
+TEST_F(GroupOutageTest, CallEndsWhenTheOwnerClosedItBeyondTheHold) {
+  alice.core->close_call(call, network.now);
+  disconnect_for(alice, 45s);
+  ASSERT_THAT(bob.get_events<CallClosedEvent>(), IsEmpty());
+  alice.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsClosedWith(CloseReason::kPeerClose));
+  EXPECT_THAT(carol.get_events<CallClosedEvent>(), IsClosedWith(CloseReason::kPeerClose));
+}
+
+TEST_F(GroupOutageTest, CallEndsWhenTheOwnerRestartedBeyondTheHold) {
+  disconnect_for(alice, 45s);
+  network.restart_phone(alice);
+  alice.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsClosedWith(CloseReason::kPeerRestarted));
+}
+
+TEST_F(GroupOutageTest, CallEndsWhenTheOwnerIsRevokedBeyondTheHold) {
+  disconnect_for(alice, 45s);
+  network.revoke_phone(alice);
+  network.add_phone("informed");
+  network.run_for(2s);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsClosedWith(CloseReason::kRevoked));
+  alice.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), IsClosedWith(CloseReason::kRevoked));
+}
+
+TEST_F(GroupOutageTest, CallContinuesWhenTheOwnerReturnsBeyondTheHold) {
+  disconnect_for(alice, 100s);
+  alice.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsEmpty());
+  EXPECT_EQ(count_heard_frames(bob, alice), 10);
+  EXPECT_THAT(bob.core->get_peer_status("alice", network.now)->calls, SizeIs(1));
+}
+
+TEST_F(GroupOutageTest, ResetFromAnOwnerThatDidNotRestartKeepsTheCall) {
+  network.talk(bob, get_group_call(bob), 150);
+  alice.set_connectivity(false);
+  while (alice.core->list_members(call)->front().state != MemberState::kDisconnected)
+    network.talk(bob, get_group_call(bob), 1);
+  ASSERT_EQ(bob.core->list_members(get_group_call(bob))->front().state, MemberState::kHeld);
+  // Only the owner's resets arrive.
+  constexpr std::uint8_t kResetType = 0x42;
+  network.modify_transit = [&](LocalNetwork::Transit& transit) {
+    Bytes& payload = transit.datagram.payload;
+    if (transit.datagram.route.remote.get_ip()[3] == alice.host_number && payload[0] != kResetType)
+      payload.clear();
+  };
+  alice.set_connectivity(true);
+  network.talk(bob, get_group_call(bob), 250);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsEmpty());
+}
+
+TEST_F(GroupOutageTest, MemberThatLeftBeyondTheHoldReturnsOnlyWhenAdded) {
+  carol.core->close_call(get_group_call(carol), network.now);
+  disconnect_for(carol, 45s);
+  carol.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_EQ(alice.core->list_members(call)->back().state, MemberState::kLeft);
+
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  EXPECT_EQ(count_heard_frames(bob, carol), 10);
+}
+
+TEST_F(GroupOutageTest, MemberThatLeftReturnsIfAddedDuringItsOutage) {
+  carol.core->close_call(get_group_call(carol), network.now);
+  disconnect_for(carol, 45s);
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  carol.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
+}
+
+TEST(GroupInvitationTest, HandshakeJustBeforeTheConnectTimeoutKeepsTheInvitation) {
+  for (Duration offline_duration = 8s; offline_duration < 10s; offline_duration += 100ms) {
+    SCOPED_TRACE(to_milliseconds(offline_duration));
+    LocalNetwork network({{.delay = 300ms}});
+    Phone& alice = network.add_phone("alice");
+    Phone& bob = network.add_phone("bob");
+    bob.set_connectivity(false);
+    ASSERT_TRUE(alice.core->open_group_call(std::array<std::string, 1>{"bob"}, {}, network.now));
+    network.run_for(offline_duration - 1s);
+    bob.set_connectivity(true);
+    network.run_for(20s);
+    EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+    EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsEmpty());
+  }
+}
+
+TEST_F(GroupOutageTest, MemberReachesAReplacementWhoseAdditionPrecedesThePoolMap) {
+  bool drops_beacons = true;
+  network.modify_transit = [&](LocalNetwork::Transit& transit) {
+    Bytes& payload = transit.datagram.payload;
+    if (drops_beacons && transit.receiver == &bob &&
+        classify_datagram(payload.front()) == DatagramProtocol::kLocal) {
+      payload.clear();
+    }
+  };
+  carol.set_connectivity(false);
+  network.revoke_phone(carol);
+  Phone& replacement = network.add_phone("carol");
+  network.run_for(2s);
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  ASSERT_FALSE(bob.core->get_pool_map().is_revoked(carol.identity->certificate));
+  drops_beacons = false;
+  network.add_phone("informed");
+  network.run_for(15s);
+  EXPECT_EQ(count_heard_frames(bob, replacement), 10);
+}
+
+TEST_F(GroupOutageTest, NoEventFollowsTheCloseInsideSendFrame) {
+  disconnect_for(alice, 45s);
+  const CallId bob_call = get_group_call(bob);
+  ASSERT_TRUE(bob.core->remove_member(bob_call, "carol", network.now));
+  EXPECT_FALSE(bob.core->send_frame(bob_call, Bytes(80), {}, network.now));
+  network.run_for(1s);
+  EXPECT_TRUE(std::holds_alternative<CallClosedEvent>(bob.events.back()));
+}
+
+TEST_F(GroupOutageTest, MembersThatLeftDoNotCountTowardsTheLimit) {
+  carol.core->close_call(get_group_call(carol), network.now);
+  network.run_for(1s);
+  for (std::size_t count = 2; count < kMaxGroupSize; ++count)
+    ASSERT_TRUE(alice.core->add_member(call, fmt::format("phone{}", count), network.now));
+  EXPECT_FALSE(alice.core->add_member(call, "carol", network.now));
+}
+
+}  // namespace
+}  // namespace roamlink::test
