@@ -2,6 +2,8 @@
 
 #include "crypto/shared_packet_protection.h"
 #include "endpoint/local_network.h"
+#include "wire/datagram_type.h"
+#include "wire/packet_header.h"
 
 namespace roamlink::test {
 namespace {
