@@ -130,7 +130,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
 
 void Channel::announce_calls(TimePoint now) {
   if (const std::optional<CallList> list = calls_.poll_changed_list()) {
-    paths_.get_announcer().set_call_list(list->version, encode_call_list(*list), now);
+    paths_.get_announcer().set_call_list(*list, now);
   }
 }
 

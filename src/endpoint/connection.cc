@@ -32,7 +32,8 @@ Connection::Connection(const ConnectionContext& context, std::uint32_t serial,
       serial_(serial),
       peer_name_(std::move(peer_name)),
       peer_(compute_device_id(peer_name_)),
-      calls_(serial, peer_name_, context.paths.own_id < peer_, context.events) {}
+      calls_(serial, peer_name_, context.paths.own_id < peer_, context.events, context.paths.random,
+             context.paths.links.get_input_clock()) {}
 
 Connection::~Connection() = default;
 
@@ -108,7 +109,7 @@ void Connection::drop_keys() {
   }
   initiator_.reset();
   channel_.reset();
-  is_confirmed_ = false;
+  is_confirmed_ = are_keys_suspect_ = false;
   hold_time_ = peer_close_time_ = kNever;
 }
 
@@ -126,8 +127,8 @@ void Connection::close(CloseReason reason, TimePoint now) {
 void Connection::handle_revocation(TimePoint now) {
   if (channel_) {
     context_.table.add_revoked_id(channel_->get_local_id());
-    close(CloseReason::kRevoked, now);
-    return;
+    handle_reset(CloseReason::kRevoked, now);
+    if (!has_sessions()) return;
   }
   drop_keys();
   start_handshake(now);
@@ -135,7 +136,7 @@ void Connection::handle_revocation(TimePoint now) {
 }
 
 void Connection::handle_reset(CloseReason reason, TimePoint now) {
-  calls_.restart_table(reason);
+  calls_.restart_table(reason, now);
   release_transfers(reason, now);
   drop_keys();
 }
@@ -146,7 +147,7 @@ void Connection::start_handshake(TimePoint now) {
   initiator_ =
       std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
   connect_time_ = now;
-  is_peer_revoked_ = is_peer_unregistered_ = is_pool_impaired_ = false;
+  is_peer_revoked_ = is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
     initiator_->set_certificate(*certificate, now);
   }
@@ -164,7 +165,11 @@ void Connection::add_address(const SocketAddress& address, std::optional<LinkId>
 }
 
 void Connection::handle_certificate(const Certificate& certificate, TimePoint now) {
-  if (initiator_ && certificate.name == peer_name_) initiator_->set_certificate(certificate, now);
+  if (!initiator_ || certificate.name != peer_name_) return;
+  // The replacement of a revoked phone may stay offline, so no handshake stores its certificate.
+  if (!initiator_->get_peer_serial() && context_.peers.is_revoked(peer_))
+    context_.peers.store_certificate(peer_, certificate);
+  initiator_->set_certificate(certificate, now);
 }
 
 void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint now) {
@@ -172,6 +177,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
   is_pool_impaired_ |=
       record ? record->is_stale : !is_peer_unregistered_ && context_.paths.links.has_reached_pool();
   std::optional<CandidateSet> set = record ? decode_candidate_set(record->content) : std::nullopt;
+  if (record) has_version_1_record_ = is_from_wire_version_1(record->content);
   if (!set) return;
   if (channel_ && context_.paths.defects.waits_for_registry) {
     channel_->get_paths().set_peer_candidates(std::move(*set), now);
@@ -195,17 +201,19 @@ void Connection::handle_link_event(const LocalLink& link, TimePoint now) {
   if (initiator_) initiator_->restart_attempts(now);
 }
 
+void Connection::handle_version_mismatch(VersionRange peer_versions, TimePoint now) {
+  context_.version_error = describe_version_mismatch("device", peer_name_, peer_versions);
+  calls_.close_calls(CloseReason::kUnsupportedVersion);
+  release_transfers(CloseReason::kPeerUnreachable, now);
+  drop_keys();
+}
+
 bool Connection::handle_response(ByteView noise_message, std::optional<Route> direct_route,
                                  TimePoint now) {
   std::optional<CompletedHandshake> handshake =
       initiator_ ? initiator_->handle_response(noise_message) : std::nullopt;
   if (initiator_ && initiator_->get_unsupported_versions()) {
-    context_.version_error =
-        describe_version_mismatch("device", peer_name_, *initiator_->get_unsupported_versions());
-    calls_.close_calls(CloseReason::kUnsupportedVersion);
-    // Transfers stay queued for the upgrade.
-    release_transfers(CloseReason::kPeerUnreachable, now);
-    drop_keys();
+    handle_version_mismatch(*initiator_->get_unsupported_versions(), now);
     return true;
   }
   if (!handshake) return false;
@@ -217,7 +225,9 @@ bool Connection::handle_response(ByteView noise_message, std::optional<Route> di
 
 void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) {
   context_.peers.store_certificate(peer_, handshake.peer_certificate);
-  if (channel_) calls_.restart_table(CloseReason::kPeerRestarted);
+  if (channel_) calls_.restart_table(get_reset_reason(handshake.peer_instance), now);
+  peer_instance_ = handshake.peer_instance;
+  receive_time_ = now;
   // The transfers may use the old channel until they learn of the new one.
   const Channel::Sessions sessions{peer_name_, calls_, frames_, context_.events, *this};
   auto channel =
@@ -239,6 +249,8 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
   // After a long suspend, packets that waited in a socket must not revive the connection.
   if (now >= get_expiry_time()) return;
   if (!std::exchange(is_confirmed_, true)) ++handshake_count_;
+  receive_time_ = now;
+  are_keys_suspect_ = false;
   bool is_valid = false;
   if (packet.header.space == PacketSpace::kRealtime) {
     const Channel::PacketResult result = channel_->handle_packet(packet, now);
@@ -301,10 +313,17 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     calls_.extend_connect_timeouts(failure_time);
     initiator_->use_all_homes();
   }
+  if (now >= failure_time && has_version_1_record_ && !is_unknown) {
+    // That version answers no initiation of a later one.
+    handle_version_mismatch({1, 1}, now);
+    return now;
+  }
   if (now >= failure_time) {
     const CloseReason reason = is_revoked ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
     if (is_unknown) calls_.close_calls(reason);
-    release_transfers(is_unknown ? reason : CloseReason::kPeerUnreachable, now);
+    // Only the pool knows whether the peer has a replacement, for which a transfer must wait.
+    const bool is_final = is_unknown && is_peer_unregistered_;
+    release_transfers(is_final ? reason : CloseReason::kPeerUnreachable, now);
     // A call that was opened later has its own timeout, and gets a new handshake.
     drop_keys();
     return now;
@@ -321,6 +340,8 @@ TimePoint Connection::advance_channel(TimePoint now) {
     return now;
   }
   if (channel_->advance(now)) context_.transfers.handle_paths_changed(peer_, now);
+  // A member that has the call would take its timeout for a hang-up.
+  calls_.extend_member_timeouts(get_expiry_time());
   // The reported state does not flap with the RTT of the paths that a recovery tries.
   if (!is_held(now) || channel_->has_confirmed_path()) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
@@ -338,6 +359,11 @@ TimePoint Connection::advance(TimePoint now) {
   if (context_.paths.directory.is_revoked() && (channel_ || has_sessions())) {
     close(CloseReason::kRevoked, now);
   }
+  // The peer may have lost these keys without being able to say so. Until its hold has expired,
+  // they are still needed to tell it which calls have closed.
+  if (are_keys_suspect_ && now - receive_time_ >= kHoldDuration &&
+      !channel_->get_paths().has_sessions())
+    handle_reset(CloseReason::kHoldExpired, now);
   if (!channel_ && !initiator_ && has_sessions()) start_handshake(now);
   TimePoint timeout = kNever;
   if (channel_) {
@@ -354,9 +380,7 @@ TimePoint Connection::advance(TimePoint now) {
   // A call that closes here changes the call list, which the next advance announces.
   const bool has_confirmed_path = channel_ && channel_->has_confirmed_path();
   if (calls_.advance(has_confirmed_path, is_held(now), now)) {
-    // Keys over which a call could not even connect may be unknown to the peer by now.
-    if (channel_ && !has_confirmed_path && !has_sessions())
-      handle_reset(CloseReason::kPeerUnreachable, now);
+    are_keys_suspect_ |= channel_ && !has_confirmed_path && !has_sessions();
     return now;
   }
   return std::min(timeout, calls_.get_next_timeout());

@@ -49,8 +49,11 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] bool needs_path(TimePoint now) const {
     return has_sessions() && (!channel_ || now >= hold_time_ || channel_->has_lost_mesh_path(now));
   }
+  [[nodiscard]] bool is_in_use() const { return channel_ || initiator_ || has_sessions(); }
   /// Returns whether the connection has no state left, so that it can be deleted.
-  [[nodiscard]] bool is_finished() const { return !channel_ && !initiator_ && !has_sessions(); }
+  [[nodiscard]] bool is_finished() const {
+    return !is_in_use() && !calls_.has_unacknowledged_closures();
+  }
   /// Returns whether this end has keys from its own initiation that the peer has not used yet.
   /// Without a session it sends nothing, so the peer would never use them.
   [[nodiscard]] bool awaits_confirmation() const {
@@ -58,6 +61,12 @@ class Connection final : private FileChannel::Owner {
   }
   /// Returns the serial of the peer's certificate, if that is known.
   [[nodiscard]] std::optional<std::uint32_t> get_peer_serial() const;
+  /// Returns the instance of the peer with which the last handshake completed.
+  [[nodiscard]] InstanceId get_peer_instance() const { return peer_instance_; }
+  /// Returns why the sessions end if the peer's `instance` no longer has the channel's keys.
+  [[nodiscard]] CloseReason get_reset_reason(InstanceId instance) const {
+    return instance == peer_instance_ ? CloseReason::kHoldExpired : CloseReason::kPeerRestarted;
+  }
   [[nodiscard]] PeerStatus get_status(TimePoint now) const;
 
   [[nodiscard]] Result<CallId> open_call(const CallOptions& options, TimePoint now);
@@ -71,7 +80,7 @@ class Connection final : private FileChannel::Owner {
   /// Sets whether transfers use the connection.
   void set_retained(bool is_retained);
   void close(CloseReason reason, TimePoint now);
-  /// Closes an established connection. A handshake first looks for a replacement of the peer.
+  /// Closes the sessions that the peer knew. Other calls first look for a replacement of the peer.
   void handle_revocation(TimePoint now);
 
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
@@ -98,6 +107,8 @@ class Connection final : private FileChannel::Owner {
   void start_handshake(TimePoint now);
   void drop_keys();
   void release_transfers(CloseReason reason, TimePoint now);
+  /// Closes the calls with kUnsupportedVersion. Transfers stay queued for the upgrade.
+  void handle_version_mismatch(VersionRange peer_versions, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
   [[nodiscard]] bool is_held(TimePoint now) const;
@@ -113,8 +124,13 @@ class Connection final : private FileChannel::Owner {
   bool is_confirmed_ = false;
   bool is_peer_revoked_ = false;
   bool is_peer_unregistered_ = false;
+  bool has_version_1_record_ = false;  ///< The peer last registered with wire version 1.
+  /// A call has failed to connect, and the peer has not been heard since.
+  bool are_keys_suspect_ = false;
   bool is_pool_impaired_ = false;  ///< There are signs that the peer's bindings may be lost.
   std::uint32_t handshake_count_ = 0;
+  InstanceId peer_instance_{};
+  TimePoint receive_time_;        ///< Of the last packet of the channel, or of its handshake.
   TimePoint connect_time_;        ///< When the current handshake started.
   TimePoint hold_time_ = kNever;  ///< From when the connection counts as held.
   /// When the channel that the peer has closed is dropped: once its last frames have expired.

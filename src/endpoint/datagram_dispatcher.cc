@@ -96,7 +96,7 @@ void DatagramDispatcher::handle_reset(const StatelessReset& reset, TimePoint now
     ++context_.drops.unauthenticated_count;
     return;
   }
-  connection->handle_reset(CloseReason::kPeerRestarted, now);
+  connection->handle_reset(connection->get_reset_reason(reset.instance), now);
   context_.table.request_advance(*connection);
 }
 
@@ -162,8 +162,8 @@ void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimeP
   // A peer that has not yet received the revocation would report a reset as a restart.
   if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
   if ((source.relay && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
-  const Bytes reset =
-      encode_peer_datagram(StatelessReset{id, context_.keys.compute_reset_token(id)});
+  const Bytes reset = encode_peer_datagram(
+      StatelessReset{id, context_.keys.compute_reset_token(id), context_.keys.get_instance()});
   if (source.relay) {
     const auto home_index = generate_random<std::uint8_t>(context_.paths.random);
     context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender, home_index,

@@ -6,6 +6,7 @@
 #include <cassert>
 
 #include "base/overloaded.h"
+#include "base/random.h"
 
 namespace roamlink {
 namespace {
@@ -27,7 +28,7 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                TimePoint now)
     : tuning_(settings.tuning),
       defects_(settings.defects != nullptr ? *settings.defects : InjectedDefects{}),
-      keys_(identity),
+      keys_(identity, generate_random<InstanceId>(environment.random)),
       gateway_({*identity, settings.gateway, environment.sink, environment.random, drops_,
                 directory_, links_, *this},
                now),
@@ -149,9 +150,13 @@ bool Device::process_directory_events(TimePoint now) {
                              gateway_.handle_beacon(event, now);
                              handle_certificate(event.certificate, event.local_route, now);
                            },
-                           [&](const DeviceRevoked&) { update_connections([](Connection&) {}); },
+                           [&](const DeviceRevoked&) {
+                             update_connections([](Connection&) {});
+                             groups_.close_revoked_groups(now);
+                           },
                            [&](const PoolMapChanged&) {
                              close_revoked_connections(now);
+                             groups_.close_revoked_groups(now);
                              gateway_.request_review();
                            }};
   bool has_event = false;
@@ -244,7 +249,7 @@ EndpointStatus Device::get_status(TimePoint now) const {
   }
   std::ranges::sort(status.links, {}, &LinkStatus::id);
   for (const Connection* connection : connections_.list_connections()) {
-    status.peers.push_back(connection->get_status(now));
+    if (connection->is_in_use()) status.peers.push_back(connection->get_status(now));
   }
   return status;
 }

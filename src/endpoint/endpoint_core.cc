@@ -275,7 +275,8 @@ std::optional<PeerStatus> EndpointCore::get_peer_status(std::string_view peer,
                                                         TimePoint now) const {
   const Connection* connection =
       implementation_->get_connections().find_by_peer(compute_device_id(peer));
-  return connection == nullptr ? std::nullopt : std::optional(connection->get_status(now));
+  if (connection == nullptr || !connection->is_in_use()) return std::nullopt;
+  return connection->get_status(now);
 }
 
 void EndpointCore::close_connections(TimePoint now) {

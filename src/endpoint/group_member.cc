@@ -41,12 +41,37 @@ void GroupMember::add_stats(CallStats& stats) const {
   add_counts(open ? open->call.stats : exchange_.stats, stats);
 }
 
-void GroupMember::attach_call(CallId id, std::uint64_t sequence) {
+void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_join) {
   call_id_ = id;
   sequence_base_ = sequence_limit_;
   has_frames_ = true;
-  if (const std::optional<OpenCall> open = find_call())
-    open->call.member->sequence_offset = sequence;
+  exchange_.awaits_join = awaits_join;
+  const std::optional<OpenCall> open = find_call();
+  if (!open) return;
+  open->call.member->sequence_offset = sequence;
+  if (deadline_change_.revision == 0) return;
+  open->connection.get_calls().restore_deadline(open->call, deadline_change_.revision,
+                                                deadline_change_.deadline);
+  connections_.request_advance(open->connection);
+}
+
+void GroupMember::set_deadline(Duration deadline) {
+  deadline_change_ = {deadline_change_.revision + 1, deadline};
+  const std::optional<OpenCall> open = find_call();
+  if (!open) return;
+  open->connection.get_calls().set_deadline(open->call, deadline);
+  deadline_change_.revision = open->call.entry.revision;
+  connections_.request_advance(open->connection);
+}
+
+void GroupMember::set_state(MemberState state, std::optional<CloseReason> reason) {
+  has_new_status_ |= status_.state != state || status_.reason != reason;
+  status_ = {status_.name, state, reason};
+}
+
+void GroupMember::handle_connect_timeout() {
+  if (status_.state == MemberState::kConnecting)
+    set_state(MemberState::kDisconnected, CloseReason::kPeerUnreachable);
 }
 
 void GroupMember::detach_call(MemberState state, std::optional<CloseReason> reason) {
@@ -54,8 +79,7 @@ void GroupMember::detach_call(MemberState state, std::optional<CloseReason> reas
   if (call_id_) connections_.close_call(*call_id_);
   call_id_.reset();
   add_counts(std::exchange(exchange_, {}).stats, earlier_stats_);
-  has_new_status_ |= status_.state != state || status_.reason != reason;
-  status_ = {status_.name, state, reason};
+  set_state(state, reason);
 }
 
 Duration GroupMember::draw_redial_delay() {
@@ -75,6 +99,7 @@ std::optional<GroupUpdate> GroupMember::poll_update() {
     member.peer_keys = {update->key, member.peer_keys.front()};
     member.peer_sequence_offset = update->sequence_offset;
   }
+  exchange_.awaits_join = false;
   ++fields.acknowledged_number;
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));
   connections_.request_advance(open->connection);
@@ -102,17 +127,18 @@ bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
 
 void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names) {
   const std::optional<OpenCall> open = find_call();
-  if (!open) return;
+  if (!open || exchange_.awaits_join) return;
   MemberCall& member = *open->call.member;
   GroupFields fields = *open->call.entry.group;
   const bool has_key = exchange_.sent_epoch == cipher->key.epoch;
   if (!has_key) member.cipher = nullptr;
   if (member.peer_fields.acknowledged_number != fields.update_number) return;
 
+  exchange_.awaits_key_acknowledgement = !has_key;
   GroupUpdate update{.sequence_offset = static_cast<std::uint16_t>(member.sequence_offset)};
-  if (has_key) {
-    member.cipher = cipher;
-  } else {
+  // If every listener got its own packets until it has answered, they would fill the uplink.
+  if (exchange_.sent_epoch > 0) member.cipher = cipher;
+  if (!has_key) {
     update.key = cipher->key;
     exchange_.sent_epoch = cipher->key.epoch;
   }
@@ -130,6 +156,14 @@ bool GroupMember::send_frame(ByteView payload, const FrameOptions& options, std:
   const std::optional<OpenCall> open = find_call();
   if (!open) return false;
   CallState& call = open->call;
+  if (exchange_.awaits_join) {
+    ++call.member->sequence_offset;
+    return false;
+  }
+  // The listener may have missed the key.
+  const Channel* channel = open->connection.get_channel();
+  if (channel != nullptr && !channel->has_confirmed_path() && exchange_.awaits_key_acknowledgement)
+    call.member->cipher = nullptr;
   const std::uint64_t refused_count = call.stats.refused_frame_count;
   ConstantRandom rank_source(rank_seed);
   if (!open->connection.send_frame(call, payload, options, now, &rank_source)) {
@@ -159,6 +193,8 @@ std::optional<ReceivedFrame> GroupMember::receive_frame(FramePayload& storage, T
 
 bool GroupMember::update_status() {
   const std::optional<OpenCall> open = find_call();
+  if (open && open->call.entry.revision > 0)
+    deadline_change_ = {open->call.entry.revision, open->call.entry.options.deadline};
   // A device that has not joined the group sends no update.
   if (open && open->call.entry.group->acknowledged_number > 0 && !open->call.is_connecting()) {
     const MemberState state = open->call.is_held ? MemberState::kHeld : MemberState::kConnected;

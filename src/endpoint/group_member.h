@@ -16,8 +16,9 @@ using NameSet = std::set<std::string, std::less<>>;
 /// Another member of a group call, and the call that connects this device to it.
 class GroupMember {
  public:
-  GroupMember(ConnectionTable& connections, std::string name)
-      : connections_(connections), status_{std::move(name)} {}
+  /// The member's frames are numbered from `first_sequence`.
+  GroupMember(ConnectionTable& connections, std::string name, std::uint64_t first_sequence)
+      : connections_(connections), status_{std::move(name)}, sequence_limit_(first_sequence) {}
 
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] std::optional<CallId> get_call_id() const { return call_id_; }
@@ -29,11 +30,22 @@ class GroupMember {
   [[nodiscard]] bool is_present() const {
     return status_.state == MemberState::kConnected || status_.state == MemberState::kHeld;
   }
+  /// Returns whether the key of `epoch` may have reached the member on its current call.
+  [[nodiscard]] bool may_have_key(std::uint32_t epoch) const {
+    return exchange_.sent_epoch == epoch;
+  }
+  /// Returns a number above the `sequence` of every frame that `receive_frame` has returned.
+  [[nodiscard]] std::uint64_t get_sequence_limit() const { return sequence_limit_; }
   /// Adds the counts of all its calls so far to `stats`.
   void add_stats(CallStats& stats) const;
 
-  /// `sequence` is the group's number of the next frame. Precondition: the member has no call.
-  void attach_call(CallId id, std::uint64_t sequence);
+  /// `sequence` is the group's number of the next frame. With `awaits_join`, the member gets no key
+  /// and no frame before its first update, because it may have left. Precondition: it has no call.
+  void attach_call(CallId id, std::uint64_t sequence, bool awaits_join);
+  /// Enters kDisconnected, if the member has not answered yet, and keeps the call.
+  void handle_connect_timeout();
+  /// Sets the deadline of this and later calls, until the member sets another.
+  void set_deadline(Duration deadline);
   /// Closes the call if it is still open, and enters `state`.
   void detach_call(MemberState state, std::optional<CloseReason> reason);
   /// Returns the next delay before the call is opened again. Each is longer than the last.
@@ -43,6 +55,7 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupUpdate> poll_update();
   /// Sends what the member lacks of `cipher` and of `names`, which is null unless this device is
   /// the owner. Does nothing but withdraw an old key while an update is unacknowledged.
+  /// A key that replaces an acknowledged one is used at once: it leaves before the next frame.
   void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names);
 
   /// Members with the same `rank_seed` refuse and pair the same talkspurts at the same share.
@@ -61,6 +74,8 @@ class GroupMember {
   /// The state that lasts as long as one call.
   struct Exchange {
     NameSet sent_names;
+    bool awaits_join = false;
+    bool awaits_key_acknowledgement = false;
     bool has_sent_list = false;
     std::uint32_t sent_epoch = 0;
     double on_time_ratio = 1;
@@ -68,6 +83,12 @@ class GroupMember {
     CallStats stats;  ///< As last seen, because a call that the peer closes is gone at once.
   };
 
+  struct DeadlineChange {
+    std::uint32_t revision = 0;
+    Duration deadline{};
+  };
+
+  void set_state(MemberState state, std::optional<CloseReason> reason);
   /// Adds the changes that fit, and returns whether the member then has all of `names`.
   bool add_changes(const NameSet& names, GroupUpdate& update);
 
@@ -78,9 +99,11 @@ class GroupMember {
   Exchange exchange_;
   CallStats earlier_stats_;
   Duration redial_delay_{};
+  /// The latest change by either end, which outlives the call. Revision 0 stands for none.
+  DeadlineChange deadline_change_;
   bool has_frames_ = false;
   std::uint64_t sequence_base_ = 0;
-  std::uint64_t sequence_limit_ = 0;  ///< Above every `sequence` that was returned.
+  std::uint64_t sequence_limit_;
 };
 
 }  // namespace roamlink

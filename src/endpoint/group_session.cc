@@ -13,8 +13,8 @@
 namespace roamlink {
 namespace {
 
-// A new handshake closes the owner's old call just before its next invitation arrives.
-constexpr Duration kReinvitationDelay = 1s;
+// The pause before each query. An owner that has the group sends its next invitation meanwhile.
+constexpr Duration kQueryDelay = 8s;
 // The nonce has 24 bits. The rest is for the packets that are still to be sent under the old key.
 constexpr std::uint32_t kMaxPacketCountPerKey = 1 << 23;
 
@@ -34,6 +34,11 @@ std::vector<MemberStatus> GroupSession::list_members() const {
   statuses.reserve(slots_.size());
   for (const auto& [name, slot] : slots_) statuses.push_back(slot.member.get_status());
   return statuses;
+}
+
+bool GroupSession::has_member(std::string_view name) const {
+  const auto entry = slots_.find(name);
+  return entry != slots_.end() && entry->second.member.get_status().state != MemberState::kLeft;
 }
 
 CallStats GroupSession::get_stats() const {
@@ -69,11 +74,13 @@ bool GroupSession::opens_call_to(const std::string& name) const {
 
 void GroupSession::insert_member(std::string_view name) {
   const std::string key(name);
-  const auto [entry, is_new] =
-      slots_.try_emplace(key, Slot{GroupMember(context_.connections.table, key)});
+  if (has_member(key)) return;
+  const auto limit = sequence_limits_.extract(key);
+  const auto [entry, is_new] = slots_.try_emplace(
+      key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0)});
   Slot& slot = entry->second;
-  if (!is_new && slot.member.get_status().state != MemberState::kLeft) return;
-  slot.member.detach_call(MemberState::kConnecting, {});
+  detach_call(slot, MemberState::kConnecting, {});
+  if (is_new && own_deadline_) slot.member.set_deadline(*own_deadline_);
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
   if (cipher_->packet_count > 0) replace_key();
@@ -87,6 +94,7 @@ void GroupSession::erase_member(std::string_view name) {
   detach_call(entry->second, MemberState::kLeft, CloseReason::kLocalClose);
   report_status(member);
   member.add_stats(stats_);
+  if (member.get_sequence_limit() > 0) sequence_limits_[entry->first] = member.get_sequence_limit();
   slots_.erase(entry);
 }
 
@@ -96,7 +104,9 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
         ErrorCode::kPermissionDenied,
         fmt::format("only {}, the owner of the group call, can add {}", *definition_.owner, name));
   }
-  if (!slots_.contains(name) && slots_.size() + 1 >= kMaxGroupSize) {
+  const std::size_t member_count = std::ranges::count_if(
+      std::views::keys(slots_), [this](const std::string& each) { return has_member(each); });
+  if (!has_member(name) && member_count + 1 >= kMaxGroupSize) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("the group call has {} members, which is the limit; remove one "
                                   "before adding {}",
@@ -104,7 +114,11 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   }
   blocked_names_.erase(std::string(name));
   insert_member(name);
-  if (Slot& slot = slots_.find(name)->second; slot.dial_time != kNever) slot.dial_time = now;
+  Slot& slot = slots_.find(name)->second;
+  if (slot.dial_time != kNever) slot.dial_time = now;
+  // A member that has left during an outage refuses the redials of its last invitation.
+  if (is_owner() && slot.member.get_status().state != MemberState::kConnected)
+    slot.invitation_number = ++invitation_number_;
   timeout_ = kDistantPast;
   return {};
 }
@@ -125,20 +139,18 @@ Result<void> GroupSession::remove_member(std::string_view name) {
 }
 
 void GroupSession::set_deadline(Duration deadline) {
-  definition_.options.deadline = deadline;
-  for (const auto& [name, slot] : slots_) {
-    if (const std::optional<OpenCall> open = slot.member.find_call()) {
-      open->connection.get_calls().set_deadline(open->call, deadline);
-      context_.connections.table.request_advance(open->connection);
-    }
-  }
+  own_deadline_ = deadline;
+  // An invitation tells the application its deadline.
+  if (is_owner()) definition_.options.deadline = deadline;
+  for (auto& [name, slot] : slots_) slot.member.set_deadline(deadline);
 }
 
 Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& options,
                                       TimePoint now) {
+  if (cipher_->packet_count >= kMaxPacketCountPerKey) replace_key();
+  if (timeout_ <= now) advance(now);
+  if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {
-    if (cipher_->packet_count >= kMaxPacketCountPerKey) replace_key();
-    if (timeout_ <= now) advance(now);
     // This only reports the bitrate. Each member's own share decides about a refusal.
     std::ignore = rate_.admit_frame(
         {definition_.call, definition_.options, context_.events, context_.connections.paths.random},
@@ -169,6 +181,9 @@ std::optional<ReceivedFrame> GroupSession::receive_frame(FramePayload& storage, 
 
 void GroupSession::close(CloseReason reason, TimePoint now) {
   if (std::exchange(is_closed_, true)) return;
+  if (!is_owner() && (reason == CloseReason::kLocalClose || reason == CloseReason::kDeclined))
+    departure_ = {invitation_number_, reason == CloseReason::kDeclined};
+  cancel_query();
   for (auto& [name, slot] : slots_) {
     const std::optional<OpenCall> open = slot.member.find_call();
     if (!open) continue;
@@ -182,22 +197,35 @@ void GroupSession::close(CloseReason reason, TimePoint now) {
   timeout_ = kDistantPast;
 }
 
-void GroupSession::attach_call(Slot& slot, CallId call) {
-  slot.member.attach_call(call, stats_.submitted_frame_count);
+void GroupSession::check_revocation(TimePoint now) {
+  const DirectoryClient& directory = context_.connections.paths.directory;
+  if (directory.is_revoked() ||
+      (owner_serial_ && directory.get_pool_map().is_revoked(*owner_serial_))) {
+    close(CloseReason::kRevoked, now);
+  }
+}
+
+void GroupSession::attach_call(Slot& slot, CallId call, bool awaits_join) {
+  slot.member.attach_call(call, stats_.submitted_frame_count, awaits_join);
+  // The certificate of the member that opens the call need not allow the owner's priority.
+  if (const std::optional<OpenCall> open = slot.member.find_call())
+    open->call.entry.options.priority = definition_.options.priority;
   slot.dial_time = kNever;
   context_.member_calls[call] = definition_.call;
   timeout_ = kDistantPast;
 }
 
-void GroupSession::detach_call(Slot& slot, MemberState state, CloseReason reason) {
-  const bool may_have_key = slot.member.get_call_id().has_value();
+void GroupSession::detach_call(Slot& slot, MemberState state, std::optional<CloseReason> reason) {
+  const bool may_have_key = slot.member.may_have_key(cipher_->key.epoch);
   slot.member.detach_call(state, reason);
-  slot.dial_time = kNever;
+  slot.dial_time = slot.connect_timeout = kNever;
   if (may_have_key) replace_key();
   timeout_ = kDistantPast;
 }
 
-bool GroupSession::accept_call(CallId call, const std::string& peer, bool is_invitation) {
+bool GroupSession::accept_call(const OpenCall& open, const std::string& peer) {
+  const GroupFields& fields = *open.call.entry.group;
+  const bool is_invitation = fields.kind == GroupCallKind::kInvitation;
   const auto entry = slots_.find(peer);
   if (is_closed_ || entry == slots_.end() || opens_call_to(peer) ||
       is_invitation != (peer == definition_.owner)) {
@@ -205,44 +233,91 @@ bool GroupSession::accept_call(CallId call, const std::string& peer, bool is_inv
   }
   if (entry->second.member.get_call_id())
     detach_call(entry->second, MemberState::kDisconnected, CloseReason::kPeerClose);
-  attach_call(entry->second, call);
+  attach_call(entry->second, open.call.id, /*awaits_join=*/false);
   if (is_invitation) {
     listed_names_.clear();
     owner_failure_.reset();
-    close_time_ = kNever;
+    has_ended_ = false;
+    cancel_query();
+    invitation_number_ = fields.invitation_number;
+    owner_serial_ = open.connection.get_peer_serial();
+    owner_instance_ = open.connection.get_peer_instance();
   }
   if (!std::exchange(has_frame_event_, true))
     context_.events.emplace_back(FrameReadyEvent{definition_.call});
   return true;
 }
 
-void GroupSession::open_call(Slot& slot, TimePoint now) {
+Result<CallId> GroupSession::dial_peer(std::string_view name, GroupFields fields, TimePoint now) {
   const ConnectionContext& connections = context_.connections;
-  const Result<CallId> call =
-      connections.table.ensure_connection(connections, slot.member.get_status().name)
-          .and_then([&](Connection* connection) {
-            return connection->get_calls().open_call(definition_.options, now,
-                                                     GroupFields{definition_.group, is_owner()});
-          });
-  if (call) return attach_call(slot, *call);
-  handle_closure(slot, CloseReason::kPeerUnreachable, now);
+  return connections.table.ensure_connection(connections, name)
+      .and_then([&](Connection* connection) {
+        return connection->get_calls().open_call(definition_.options, now, std::move(fields));
+      });
+}
+
+void GroupSession::open_call(Slot& slot, TimePoint now) {
+  const GroupCallKind kind = is_owner() ? GroupCallKind::kInvitation : GroupCallKind::kMember;
+  const Result<CallId> call = dial_peer(slot.member.get_status().name,
+                                        {definition_.group, kind, slot.invitation_number}, now);
+  if (!call) return handle_closure(slot, CloseReason::kPeerUnreachable, now);
+  // Only a device that the owner has just added cannot have left.
+  const bool is_first_invitation =
+      std::exchange(slot.dialed_number, slot.invitation_number) != slot.invitation_number;
+  attach_call(slot, *call, /*awaits_join=*/!is_first_invitation);
+  slot.connect_timeout = now + kConnectTimeout;
 }
 
 void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now) {
   const std::string& name = slot.member.get_status().name;
+  const bool is_revoked = reason == CloseReason::kRevoked;
   const bool is_deliberate = reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined;
-  // Among the other members, only the owner's list says that one has left.
-  const bool is_final = reason == CloseReason::kRevoked ||
-                        (is_deliberate && (is_owner() || name == definition_.owner));
-  detach_call(slot, is_final ? MemberState::kLeft : MemberState::kDisconnected, reason);
+  const bool was_added_again = slot.dialed_number != slot.invitation_number;
+  // Among the other members, only the owner's list says that one has left. Even a revoked member
+  // may have a replacement that the owner has added.
+  const bool is_final = (is_revoked || is_deliberate) && !was_added_again &&
+                        (is_owner() || name == definition_.owner);
+  const bool has_left = is_final || (is_revoked && !is_owner());
+  detach_call(slot, has_left ? MemberState::kLeft : MemberState::kDisconnected, reason);
   if (!is_final && opens_call_to(name)) slot.dial_time = now + slot.member.draw_redial_delay();
   if (name != definition_.owner) return;
   owner_failure_ = reason;
-  if (is_final) close_time_ = now;
-  if (reason == CloseReason::kPeerRestarted) close_time_ = now + kReinvitationDelay;
+  has_ended_ = is_final || reason == CloseReason::kPeerRestarted;
+  query_time_ = now + kQueryDelay;
+}
+
+void GroupSession::query_owner(TimePoint now) {
+  const Result<CallId> call =
+      dial_peer(*definition_.owner, {definition_.group, GroupCallKind::kQuery}, now);
+  query_time_ = call ? kNever : now + kQueryDelay;
+  if (!call) return;
+  query_call_ = *call;
+  context_.member_calls[*call] = definition_.call;
+}
+
+void GroupSession::cancel_query() {
+  if (const std::optional<CallId> call = std::exchange(query_call_, std::nullopt))
+    context_.connections.table.close_call(*call);
+  query_time_ = kNever;
+}
+
+void GroupSession::handle_query_closure(CloseReason reason, TimePoint now) {
+  query_call_.reset();
+  query_time_ = now + kQueryDelay;
+  timeout_ = kDistantPast;
+  if (reason != CloseReason::kDeclined) return;
+  const Connection* connection =
+      context_.connections.table.find_by_peer(compute_device_id(*definition_.owner));
+  const bool has_restarted =
+      connection != nullptr && connection->get_peer_instance() != owner_instance_;
+  owner_failure_ = has_restarted ? CloseReason::kPeerRestarted : CloseReason::kPeerClose;
+  has_ended_ = true;
 }
 
 void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) {
+  if (const auto* closed = std::get_if<CallClosedEvent>(&event);
+      closed != nullptr && call == query_call_)
+    return handle_query_closure(closed->reason, now);
   const auto entry = std::ranges::find(slots_, std::optional(call), [](const auto& each) {
     return each.second.member.get_call_id();
   });
@@ -328,8 +403,7 @@ void GroupSession::report_call_state(TimePoint now) {
   };
   const bool is_connected = has_state(MemberState::kConnected);
   const bool is_alone = !is_connected && !has_state(MemberState::kHeld);
-  if (owner_failure_ && (close_time_ == kNever ? is_alone : now >= close_time_))
-    return close(*owner_failure_, now);
+  if (owner_failure_ && (has_ended_ || is_alone)) return close(*owner_failure_, now);
   if (is_connected && !std::exchange(has_connected_, true))
     context_.events.emplace_back(CallConnectedEvent{definition_.call});
   if (is_alone || std::exchange(is_held_, !is_connected) == !is_connected) return;
@@ -345,12 +419,23 @@ void GroupSession::advance(TimePoint now) {
   }
   for (auto& [name, slot] : slots_) {
     if (now >= slot.dial_time) open_call(slot, now);
+    if (now >= slot.connect_timeout) {
+      slot.connect_timeout = kNever;
+      // A handshake ends by itself, and with the exact reason.
+      const std::optional<OpenCall> open = slot.member.find_call();
+      if (open && open->connection.get_channel() != nullptr) slot.member.handle_connect_timeout();
+    }
     if (name != definition_.owner) std::ignore = slot.member.poll_update();
     report_status(slot.member);
+    // The member has not left, so `add_member` had nothing to do.
+    if (slot.member.get_status().state == MemberState::kConnected)
+      slot.invitation_number = slot.dialed_number;
   }
   send_updates();
-  timeout_ = close_time_;
-  for (const auto& [name, slot] : slots_) timeout_ = std::min(timeout_, slot.dial_time);
+  if (now >= query_time_) query_owner(now);
+  timeout_ = query_time_;
+  for (const auto& [name, slot] : slots_)
+    timeout_ = std::min({timeout_, slot.dial_time, slot.connect_timeout});
   report_call_state(now);
 }
 

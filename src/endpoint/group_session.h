@@ -26,7 +26,8 @@ struct GroupContext {
 /// feedback and retransmissions. The application sees only the events of the whole.
 ///
 /// The owner opens its calls as invitations and sends the member list over them. Of two other
-/// members, the one with the lower name opens their call.
+/// members, the one with the lower name opens their call. A member without a call to the owner
+/// queries it, to learn whether the group has ended.
 class GroupSession {
  public:
   struct Definition {
@@ -36,10 +37,20 @@ class GroupSession {
     CallOptions options;
   };
 
+  /// A member's own hang-up or decline.
+  struct Departure {
+    std::uint32_t invitation_number = 0;
+    bool is_declined = false;
+  };
+
   GroupSession(GroupContext& context, Definition definition);
 
   [[nodiscard]] const Definition& get_definition() const { return definition_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  /// Returns the closure that the owner's redials must get, if this device has left the group.
+  [[nodiscard]] std::optional<Departure> get_departure() const { return departure_; }
+  /// Returns whether `name` is a member that has not left.
+  [[nodiscard]] bool has_member(std::string_view name) const;
   [[nodiscard]] std::vector<MemberStatus> list_members() const;
   [[nodiscard]] CallStats get_stats() const;
   [[nodiscard]] std::uint32_t get_target_bitrate(TimePoint now) const;
@@ -54,8 +65,11 @@ class GroupSession {
   void clear_frame_event() { has_frame_event_ = false; }
   void close(CloseReason reason, TimePoint now);
 
-  /// Takes the incoming `call` if `peer` is the member that should open it.
-  bool accept_call(CallId call, const std::string& peer, bool is_invitation);
+  /// Closes the call if its owner or this device is revoked.
+  void check_revocation(TimePoint now);
+
+  /// Takes the incoming call `open` if `peer` is the member that should open it.
+  bool accept_call(const OpenCall& open, const std::string& peer);
   /// Takes an event of the member call `call`.
   void handle_event(CallId call, const Event& event, TimePoint now);
   /// Opens the calls that are due, exchanges updates and reports changes.
@@ -67,6 +81,10 @@ class GroupSession {
   struct Slot {
     GroupMember member;
     TimePoint dial_time = kNever;
+    TimePoint connect_timeout = kNever;  ///< When a member that has not answered is disconnected.
+    /// At the owner: the number from the last `add_member`, and that of the last call.
+    std::uint32_t invitation_number = 0;
+    std::uint32_t dialed_number = 0;
   };
 
   [[nodiscard]] bool is_owner() const { return !definition_.owner; }
@@ -75,9 +93,13 @@ class GroupSession {
   [[nodiscard]] float get_share(TimePoint now) const;
   void insert_member(std::string_view name);
   void erase_member(std::string_view name);
-  void attach_call(Slot& slot, CallId call);
-  void detach_call(Slot& slot, MemberState state, CloseReason reason);
+  void attach_call(Slot& slot, CallId call, bool awaits_join);
+  void detach_call(Slot& slot, MemberState state, std::optional<CloseReason> reason);
+  [[nodiscard]] Result<CallId> dial_peer(std::string_view name, GroupFields fields, TimePoint now);
   void open_call(Slot& slot, TimePoint now);
+  void query_owner(TimePoint now);
+  void cancel_query();
+  void handle_query_closure(CloseReason reason, TimePoint now);
   void handle_closure(Slot& slot, CloseReason reason, TimePoint now);
   void apply_member_list(const GroupUpdate& update);
   void replace_key();
@@ -90,14 +112,24 @@ class GroupSession {
   std::map<std::string, Slot, std::less<>> slots_;
   NameSet listed_names_;   ///< What the owner has sent on its current call.
   NameSet blocked_names_;  ///< Removed by this device, which is not the owner.
+  /// Of the members that were erased, so that their frames keep rising if they return.
+  std::map<std::string, std::uint64_t, std::less<>> sequence_limits_;
+  std::optional<Duration> own_deadline_;  ///< From the last `set_deadline`.
+  /// The last one that the owner has assigned, or that a member has accepted.
+  std::uint32_t invitation_number_ = 0;
+  std::optional<Departure> departure_;
   std::shared_ptr<GroupCipher> cipher_;
   CallRate rate_;
   CallStats stats_;  ///< Of this device's frames, and of the members that were removed.
   std::uint64_t rank_seed_;
   TimePoint timeout_ = kDistantPast;
-  /// Why the owner's call has failed, and until when the group waits for a new invitation.
+  std::optional<std::uint32_t> owner_serial_;
+  InstanceId owner_instance_{};
+  /// Why the owner's call has failed, and whether that ends the group.
   std::optional<CloseReason> owner_failure_;
-  TimePoint close_time_ = kNever;
+  bool has_ended_ = false;
+  std::optional<CallId> query_call_;
+  TimePoint query_time_ = kNever;
   bool has_connected_ = false;
   bool is_held_ = false;
   bool is_refused_ = false;

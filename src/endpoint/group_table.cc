@@ -9,6 +9,9 @@
 namespace roamlink {
 namespace {
 
+// An owner redials until it gets an answer, so no time limits how long a departure is needed.
+constexpr std::size_t kMaxLeftGroupCount = 1024;
+
 std::optional<CallId> get_call_id(const Event& event) {
   return std::visit(
       [](const auto& specific) -> std::optional<CallId> {
@@ -52,21 +55,54 @@ void GroupTable::close_groups(TimePoint now) {
   for (auto& [call, session] : groups_) session.close(CloseReason::kLocalClose, now);
 }
 
+void GroupTable::close_revoked_groups(TimePoint now) {
+  for (auto& [call, session] : groups_) session.check_revocation(now);
+}
+
+void GroupTable::erase_closed_groups() {
+  std::erase_if(groups_, [this](const auto& entry) {
+    const GroupSession& session = entry.second;
+    if (const std::optional<GroupSession::Departure> departure = session.get_departure()) {
+      if (left_groups_.size() == kMaxLeftGroupCount) left_groups_.pop_front();
+      left_groups_.push_back({session.get_definition().group, *departure});
+    }
+    return session.is_closed();
+  });
+}
+
+void GroupTable::reject_call(const OpenCall& open, bool is_declined) {
+  open.connection.get_calls().close_call(
+      open.call.id, is_declined ? CloseReason::kDeclined : CloseReason::kLocalClose);
+  context_.connections.table.request_advance(open.connection);
+}
+
 bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
   const std::optional<OpenCall> open = context_.connections.table.find_call(incoming.call);
   if (!open) return true;
   const GroupFields& fields = *open->call.entry.group;
-  for (auto& [call, session] : groups_) {
-    if (session.get_definition().group == fields.id &&
-        session.accept_call(incoming.call, incoming.peer, fields.is_invitation)) {
-      return true;
-    }
+  if (fields.kind == GroupCallKind::kQuery) {
+    const bool is_member = std::ranges::any_of(groups_, [&](const auto& entry) {
+      const GroupSession::Definition& definition = entry.second.get_definition();
+      return definition.group == fields.id && !definition.owner &&
+             entry.second.has_member(incoming.peer);
+    });
+    reject_call(*open, /*is_declined=*/!is_member);
+    return true;
   }
-  if (!fields.is_invitation) return false;
+  for (auto& [call, session] : groups_) {
+    if (session.get_definition().group == fields.id && session.accept_call(*open, incoming.peer))
+      return true;
+  }
+  if (fields.kind != GroupCallKind::kInvitation) return false;
+  for (const auto& [group, departure] : left_groups_) {
+    if (group != fields.id || departure.invitation_number != fields.invitation_number) continue;
+    reject_call(*open, departure.is_declined);
+    return true;
+  }
   GroupSession& session = add_group(fields.id, incoming.peer, incoming.options);
   context_.events.emplace_back(
       IncomingCallEvent{session.get_definition().call, incoming.peer, incoming.options, true});
-  return session.accept_call(incoming.call, incoming.peer, true);
+  return session.accept_call(*open, incoming.peer);
 }
 
 bool GroupTable::assign_pending_calls(TimePoint now) {
@@ -100,6 +136,7 @@ void GroupTable::route_event(Event event, TimePoint now) {
 void GroupTable::advance(TimePoint now) {
   EventQueue& input = context_.connections.events;
   do {
+    erase_closed_groups();
     while (!input.empty()) {
       Event event = std::move(input.front());
       input.pop_front();
@@ -108,7 +145,7 @@ void GroupTable::advance(TimePoint now) {
     for (auto& [call, session] : groups_) {
       if (now >= session.get_next_timeout()) session.advance(now);
     }
-    std::erase_if(groups_, [](const auto& entry) { return entry.second.is_closed(); });
+    erase_closed_groups();
   } while (assign_pending_calls(now) || !input.empty());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -23,6 +24,8 @@ class GroupTable {
   [[nodiscard]] Result<CallId> open_group(std::span<const std::string> members,
                                           const CallOptions& options, TimePoint now);
   void close_groups(TimePoint now);
+  /// Closes the groups whose owner is revoked, or all if this device is.
+  void close_revoked_groups(TimePoint now);
 
   /// Processes the connections' events. Follows everything that can close a call, so that a key is
   /// replaced before the next frame.
@@ -36,6 +39,15 @@ class GroupTable {
     TimePoint expiry_time;
   };
 
+  struct LeftGroup {
+    GroupId group{};
+    GroupSession::Departure departure;
+  };
+
+  /// Closes the incoming call `open`, or declines it.
+  void reject_call(const OpenCall& open, bool is_declined);
+  /// Deletes the closed groups, and remembers those that this device has left.
+  void erase_closed_groups();
   GroupSession& add_group(GroupId group, std::optional<std::string> owner,
                           const CallOptions& options);
   void route_event(Event event, TimePoint now);
@@ -47,7 +59,8 @@ class GroupTable {
   GroupContext context_;
   std::map<CallId, GroupSession> groups_;
   std::vector<PendingCall> pending_calls_;
-  std::uint32_t last_call_id_ = 0;  ///< No connection has the serial 0, so these ids are free.
+  std::deque<LeftGroup> left_groups_;  ///< Oldest first.
+  std::uint32_t last_call_id_ = 0;     ///< No connection has the serial 0, so these ids are free.
 };
 
 }  // namespace roamlink

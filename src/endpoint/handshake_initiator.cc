@@ -44,7 +44,7 @@ void HandshakeInitiator::create_initiation(TimePoint now) {
   const CandidateSet& candidates = context_.links.get_candidate_set();
   const Bytes payload = encode_handshake_payload(
       {kSupportedVersions, local_id_, encode_certificate(identity.certificate),
-       keys_.compute_reset_token(local_id_), candidates});
+       keys_.compute_reset_token(local_id_), candidates, keys_.get_instance()});
   noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
                                            kPeerPrologue, payload, context_.random);
   if (!noise_) return;
@@ -108,6 +108,7 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
       .protector = PacketProtector(completion->keys, payload->connection_id),
       .route_secret = derive_route_secret(completion->keys.receive_key),
       .peer_reset_token = payload->reset_token,
+      .peer_instance = payload->instance,
       .paths = {std::move(payload->candidates), announced_version_, first_send_time_}};
 }
 

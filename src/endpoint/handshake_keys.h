@@ -19,12 +19,14 @@ inline constexpr std::array<std::uint8_t, 5> kPeerPrologue{'p', 'e', 'e', 'r', k
 /// The secrets with which a device handshakes and resets.
 class HandshakeKeys {
  public:
-  explicit HandshakeKeys(std::shared_ptr<const DeviceIdentity> identity)
+  explicit HandshakeKeys(std::shared_ptr<const DeviceIdentity> identity, InstanceId instance = {})
       : identity_(std::move(identity)),
+        instance_(instance),
         fleet_tag_key_(derive_key(identity_->beacon_key, "handshake tag")),
         reset_key_(derive_key(identity_->private_key, "stateless reset")) {}
 
   [[nodiscard]] const DeviceIdentity& get_identity() const { return *identity_; }
+  [[nodiscard]] InstanceId get_instance() const { return instance_; }
 
   [[nodiscard]] std::uint64_t compute_fleet_tag(ByteView noise_message) const {
     return compute_short_mac(fleet_tag_key_, noise_message);
@@ -40,6 +42,7 @@ class HandshakeKeys {
 
  private:
   std::shared_ptr<const DeviceIdentity> identity_;
+  InstanceId instance_;
   SymmetricKey fleet_tag_key_;
   SymmetricKey reset_key_;
 };
@@ -51,6 +54,7 @@ struct CompletedHandshake {
   PacketProtector protector;
   RouteSecret route_secret{};  ///< Of the route that `local_id` names.
   ResetToken peer_reset_token{};
+  InstanceId peer_instance{};
   PathManager::Handshake paths;
   /// The route of the peer's handshake message, unless it came through a relay.
   std::optional<Route> direct_route;

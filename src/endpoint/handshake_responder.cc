@@ -67,10 +67,14 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   const HomeOrder home_order = rank_home_servers(homes, payload->candidates);
   const ConnectionId local_id = services.allocate_connection_id();
   const CandidateSet& candidates = context_.links.get_candidate_set();
-  const NoiseResponder::Completion completion = noise->write_response(
-      encode_handshake_payload(
-          {kSupportedVersions, local_id, {}, keys_.compute_reset_token(local_id), candidates}),
-      context_.random);
+  const NoiseResponder::Completion completion =
+      noise->write_response(encode_handshake_payload({kSupportedVersions,
+                                                      local_id,
+                                                      {},
+                                                      keys_.compute_reset_token(local_id),
+                                                      candidates,
+                                                      keys_.get_instance()}),
+                            context_.random);
   if (entries_.size() == kMaxEntryCount) remove_oldest_entry();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{
       .ephemeral_key = noise->get_remote_ephemeral_key(),
@@ -83,6 +87,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
                              .protector = PacketProtector(completion.keys, payload->connection_id),
                              .route_secret = derive_route_secret(completion.keys.receive_key),
                              .peer_reset_token = payload->reset_token,
+                             .peer_instance = payload->instance,
                              .paths = {std::move(payload->candidates), candidates.version, now}}),
       .response =
           encode_peer_datagram(HandshakeResponse{payload->connection_id, completion.response})}));

@@ -16,6 +16,8 @@ constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
 // With no session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
+// With the largest headers, a payload of this size fits an MTU of 576 bytes.
+constexpr std::size_t kMinMtuPayloadSize = 476;
 
 }  // namespace
 
@@ -52,9 +54,13 @@ void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint n
   reachable_version_ = context_.links.get_candidate_set().version;
 }
 
-void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoint now) {
-  call_version_ = version;
-  call_list_ = std::move(encoded);
+void StateAnnouncer::set_call_list(const CallList& list, TimePoint now) {
+  call_version_ = list.version;
+  call_list_ = encode_call_list(list);
+  offered_numbers_.clear();
+  for (const CallEntry& entry : list.calls) {
+    if (entry.is_offer) offered_numbers_.push_back(entry.number);
+  }
   schedule_announcement(now);
 }
 
@@ -75,6 +81,21 @@ void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowle
   has_deferred_addition_ = has_new_candidates();
 }
 
+void StateAnnouncer::send_call_list(Path& path, RealtimePayload& payload, TimePoint now) {
+  if (!has_new_calls()) return;
+  const bool is_required = std::ranges::any_of(payload.frames, [this](const VoiceFrame& frame) {
+    return std::ranges::count(offered_numbers_, frame.call) > 0;
+  });
+  // A packet with a list cannot be shared with other listeners.
+  if (prefers_fan_out_ && !is_required) return;
+  if (estimate_encoded_size(payload) + call_list_.size() <= kMinMtuPayloadSize) {
+    payload.call_list = call_list_;
+  } else if (is_required) {
+    RealtimePayload announcement{.call_list = call_list_};
+    sender_.send_realtime(path, announcement, now);
+  }
+}
+
 void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
   if (has_new_calls() &&
       estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize) {
@@ -86,6 +107,12 @@ void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
   attach_call_list(payload);
   if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval) return;
   const ByteView candidate_set = encode_candidate_update();
+  if (!payload.call_list.empty() &&
+      estimate_encoded_size(payload) + candidate_set.size() > kMinMtuPayloadSize) {
+    omits_call_list_ = !omits_call_list_;
+    if (!omits_call_list_) return;
+    payload.call_list = {};
+  }
   if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
     payload.candidate_set = candidate_set;
     candidate_send_time_ = now;
@@ -112,6 +139,7 @@ bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
 
 void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
                              TimePoint now) {
+  prefers_fan_out_ = demand.prefers_fan_out && !selector.is_recovering();
   if (has_deferred_addition_ && demand.has_media()) {
     has_deferred_addition_ = false;
     const TimePoint move_time = selector.is_recovering() ? now : selector.get_move_time();

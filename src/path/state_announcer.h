@@ -2,9 +2,11 @@
 
 #include <bitset>
 #include <cstdint>
+#include <vector>
 
 #include "path/packet_sender.h"
 #include "path/path_selector.h"
+#include "wire/call_list.h"
 
 namespace roamlink {
 
@@ -18,10 +20,13 @@ class StateAnnouncer {
   }
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
-  void set_call_list(std::uint32_t version, Bytes encoded, TimePoint now);
+  void set_call_list(const CallList& list, TimePoint now);
   void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
 
-  /// Adds the unacknowledged call list to `payload`, if it fits.
+  /// Makes the unacknowledged call list reach the peer no later than the frames of `payload`, which
+  /// the caller sends on `path` next: in the same packet if both fit every MTU, else in its own.
+  void send_call_list(Path& path, RealtimePayload& payload, TimePoint now);
+  /// Adds the unacknowledged call list to `payload`, which has no frames, if it fits.
   void attach_call_list(RealtimePayload& payload) const;
   /// Also adds the unacknowledged candidate set, unless it was sent a moment ago.
   void attach_state(RealtimePayload& payload, TimePoint now);
@@ -52,6 +57,10 @@ class StateAnnouncer {
   std::uint32_t reachable_version_ = 0;  ///< The newest version with a new address.
   std::uint32_t call_version_ = 0;
   Bytes call_list_;
+  std::vector<CallNumber> offered_numbers_;  ///< The calls that `call_list_` opens.
+  bool prefers_fan_out_ = false;
+  /// Alternates while the call list and the candidate set do not fit every MTU together.
+  bool omits_call_list_ = false;
   TimePoint candidate_send_time_ = kDistantPast;
   TimePoint announce_time_ = kNever;
   std::uint32_t attempt_count_ = 0;

@@ -5,8 +5,27 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/random.h"
+
 namespace roamlink {
 namespace {
+
+// Longer than any call stays connecting.
+constexpr Duration kClosureMemory = 60s;
+constexpr std::size_t kMaxClosureCount = 4 * kMaxCallsPerPeer;
+// A list that has waited longer in a socket opens no call. A caller that still waits repeats it.
+constexpr Duration kMaxOfferWait = 1s;
+// Own, incoming and closing calls.
+constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
+
+/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends.
+bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
+  if (std::tie(revision, deadline) <= std::tie(entry.revision, entry.options.deadline))
+    return false;
+  entry.revision = revision;
+  entry.options.deadline = deadline;
+  return true;
+}
 
 /// Keeps `call` open while its last frames may be in flight or waiting for the application.
 void schedule_peer_close(CallState& call, CloseReason reason, TimePoint now) {
@@ -19,9 +38,12 @@ void schedule_peer_close(CallState& call, CloseReason reason, TimePoint now) {
 }  // namespace
 
 CallTable::CallTable(std::uint32_t table_serial, const std::string& peer_name,
-                     bool opens_even_numbers, EventQueue& events)
+                     bool opens_even_numbers, EventQueue& events, RandomSource& random,
+                     const InputClock& input_clock)
     : peer_name_(peer_name),
       events_(events),
+      random_(random),
+      input_clock_(input_clock),
       last_call_id_(std::uint64_t{table_serial} << 32),
       opens_even_numbers_(opens_even_numbers) {}
 
@@ -52,7 +74,8 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   call.id = CallId{++last_call_id_};
   call.entry = entry;
   if (entry.group) {
-    call.entry.group = GroupFields{entry.group->id, entry.group->is_invitation};
+    call.entry.group =
+        GroupFields{entry.group->id, entry.group->kind, entry.group->invitation_number};
     call.member = std::make_unique<MemberCall>(MemberCall{*entry.group});
   }
   return call;
@@ -65,8 +88,10 @@ Result<CallId> CallTable::open_call(const CallOptions& options, TimePoint now,
                       fmt::format("{} calls with {} are open, which is the limit; close one first",
                                   calls_.size(), peer_name_));
   }
-  CallState& call =
-      add_call({.number = allocate_number(), .options = options, .group = std::move(group)});
+  CallState& call = add_call({.number = allocate_number(),
+                              .options = options,
+                              .group = std::move(group),
+                              .token = generate_random<CallToken>(random_)});
   call.is_outgoing = true;
   call.close_time = now + kConnectTimeout;
   call.close_reason = CloseReason::kPeerUnreachable;
@@ -77,6 +102,16 @@ void CallTable::extend_connect_timeouts(TimePoint time) {
   for (CallState& call : get_calls()) {
     if (call.is_connecting()) call.close_time = std::max(call.close_time, time);
   }
+}
+
+void CallTable::extend_member_timeouts(TimePoint time) {
+  for (CallState& call : get_calls()) {
+    if (call.member && call.is_connecting()) call.close_time = std::max(call.close_time, time);
+  }
+}
+
+void CallTable::restore_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
+  has_changed_ |= merge_deadline(call.entry, revision, deadline);
 }
 
 void CallTable::set_deadline(CallState& call, Duration deadline) {
@@ -97,30 +132,30 @@ void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) 
   GroupFields& own_fields = *call.entry.group;
   if (fields.acknowledged_number != own_fields.update_number || own_fields.update.empty()) return;
   own_fields.update.clear();
-  // The last list may have had no room for the update of another group.
-  has_changed_ |= std::ranges::any_of(get_calls(), [](const CallState& other) {
-    return other.entry.group && !other.entry.group->update.empty();
-  });
+  has_changed_ |= is_list_trimmed_;
 }
 
 void CallTable::close_call(CallId id, CloseReason reason) {
-  if (std::erase_if(calls_, [id](const auto& call) { return call->id == id; }) == 0) return;
+  const CallState* call = find_call(id);
+  if (call == nullptr) return;
+  const bool is_declined = reason == CloseReason::kDeclined;
+  if (!call->is_outgoing && !call->is_closing() &&
+      (is_declined || reason == CloseReason::kLocalClose)) {
+    closures_.push_back({call->entry.token, is_declined, call->entry.number});
+  }
+  std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
   has_changed_ = true;
 }
 
-void CallTable::decline_call(const CallState& call) {
-  if (!call.is_closing()) declined_numbers_.push_back(call.entry.number);
-  close_call(call.id, CloseReason::kDeclined);
-}
+void CallTable::decline_call(const CallState& call) { close_call(call.id, CloseReason::kDeclined); }
 
 void CallTable::close_calls(CloseReason reason) {
   while (!calls_.empty()) close_call(calls_.front()->id, reason);
 }
 
-void CallTable::restart_table(CloseReason reason) {
-  own_version_ = peer_version_ = own_number_limit_ = peer_number_limit_ = 0;
-  declined_numbers_.clear();
+void CallTable::restart_table(CloseReason reason, TimePoint now) {
+  own_version_ = peer_version_ = own_number_limit_ = peer_number_limit_ = seen_number_limit_ = 0;
   for (std::size_t index = 0; index < calls_.size();) {
     CallState& call = *calls_[index];
     if (call.is_accepted) {
@@ -130,6 +165,12 @@ void CallTable::restart_table(CloseReason reason) {
       ++index;
     }
   }
+  for (Closure& closure : closures_) {
+    closure.number.reset();
+    closure.expiry_time = std::min(closure.expiry_time, now + kClosureMemory);
+  }
+  if (closures_.size() > kMaxClosureCount)
+    closures_.erase(closures_.begin(), closures_.end() - kMaxClosureCount);
 }
 
 TimePoint CallTable::handle_peer_close(TimePoint now) {
@@ -142,11 +183,38 @@ TimePoint CallTable::handle_peer_close(TimePoint now) {
   return close_time;
 }
 
+bool CallTable::is_new_call(const CallEntry& entry) const {
+  return entry.is_offer && !is_own_number(entry.number) && find_call(entry.number) == nullptr &&
+         to_underlying(entry.number) >= peer_number_limit_;
+}
+
+void CallTable::handle_offer(const CallEntry& entry) {
+  const auto closure = std::ranges::find_if(
+      closures_, [&](const Closure& each) { return !each.number && each.token == entry.token; });
+  if (closure != closures_.end()) {
+    *closure = {entry.token, closure->is_declined, entry.number};
+    return;
+  }
+  // The caller counted neither the calls that it has closed nor those that this end just opened.
+  const std::size_t incoming_count = std::ranges::count_if(
+      get_calls(), [](const CallState& call) { return !call.is_outgoing && !call.is_closing(); });
+  if (incoming_count >= kMaxCallsPerPeer || calls_.size() >= kMaxStoredCallCount) return;
+  CallState& call = add_call(entry);
+  call.is_accepted = true;
+  events_.emplace_back(
+      IncomingCallEvent{call.id, peer_name_, entry.options, entry.group.has_value()});
+}
+
 void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
   if (list.version <= peer_version_) return;
+  if (now - input_clock_.get_arrival_time(now) > kMaxOfferWait &&
+      std::ranges::any_of(list.calls,
+                          [this](const CallEntry& entry) { return is_new_call(entry); }))
+    return;
   peer_version_ = list.version;
-  std::erase_if(declined_numbers_, [&](CallNumber number) {
-    return std::ranges::count(list.calls, number, &CallEntry::number) == 0;
+  std::erase_if(closures_, [&](const Closure& closure) {
+    return closure.number &&
+           std::ranges::count(list.calls, *closure.number, &CallEntry::number) == 0;
   });
   for (CallState& call : get_calls()) {
     const auto entry = std::ranges::find(list.calls, call.entry.number, &CallEntry::number);
@@ -154,12 +222,7 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
     if (entry != list.calls.end()) {
       call.is_accepted = true;
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
-      // Of two concurrent changes, the longer deadline wins at both ends.
-      if (std::tie(entry->revision, entry->options.deadline) >
-          std::tie(call.entry.revision, call.entry.options.deadline)) {
-        call.entry.revision = entry->revision;
-        call.entry.options.deadline = entry->options.deadline;
-      }
+      merge_deadline(call.entry, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
       const bool is_declined = std::ranges::count(list.declined_numbers, call.entry.number) > 0;
       schedule_peer_close(call, is_declined ? CloseReason::kDeclined : CloseReason::kPeerClose,
@@ -167,13 +230,11 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
     }
   }
   for (const CallEntry& entry : list.calls) {
-    const bool is_new = !is_own_number(entry.number) && find_call(entry.number) == nullptr &&
-                        to_underlying(entry.number) >= peer_number_limit_;
-    if (!is_new || calls_.size() >= kMaxCallsPerPeer) continue;
-    CallState& call = add_call(entry);
-    call.is_accepted = true;
-    events_.emplace_back(
-        IncomingCallEvent{call.id, peer_name_, entry.options, entry.group.has_value()});
+    if (is_new_call(entry)) handle_offer(entry);
+  }
+  if (list.peer_number_limit > seen_number_limit_) {
+    seen_number_limit_ = list.peer_number_limit;
+    has_changed_ |= is_list_trimmed_;
   }
   if (list.own_number_limit > peer_number_limit_) {
     peer_number_limit_ = list.own_number_limit;
@@ -184,12 +245,44 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
 std::optional<CallList> CallTable::poll_changed_list() {
   if (!has_changed_) return std::nullopt;
   has_changed_ = false;
-  CallList list{++own_version_, own_number_limit_, peer_number_limit_, {}, declined_numbers_};
-  for (const CallState& call : get_calls()) list.calls.push_back(call.entry);
+  CallList list{++own_version_, own_number_limit_, peer_number_limit_};
+  for (const Closure& closure : closures_) {
+    if (closure.is_declined && closure.number) list.declined_numbers.push_back(*closure.number);
+  }
+  for (const CallState& call : get_calls()) {
+    if (call.is_closing()) continue;
+    list.calls.push_back(call.entry);
+    list.calls.back().is_offer = !call.is_accepted;
+  }
+  trim_list(list);
   return list;
 }
 
+void CallTable::trim_list(CallList& list) {
+  const auto has_update = [](const CallEntry& entry) {
+    return entry.group && !entry.group->update.empty();
+  };
+  const auto is_optional = [&](const CallEntry& entry) {
+    return entry.is_offer || has_update(entry);
+  };
+  is_list_trimmed_ = false;
+  // One always stays, so that the exchange progresses.
+  while (std::ranges::count_if(list.calls, is_optional) > 1 &&
+         encode_call_list(list).size() > kMaxCallListSize) {
+    is_list_trimmed_ = true;
+    const auto last =
+        std::prev(std::ranges::find_if(list.calls.rbegin(), list.calls.rend(), is_optional).base());
+    if (last->is_offer) {
+      list.own_number_limit = to_underlying(last->number);
+      list.calls.erase(last);
+    } else {
+      last->group->update.clear();
+    }
+  }
+}
+
 bool CallTable::advance(bool has_confirmed_path, bool is_held, TimePoint now) {
+  std::erase_if(closures_, [now](const Closure& closure) { return now >= closure.expiry_time; });
   const std::size_t call_count = calls_.size();
   for (std::size_t index = 0; index < calls_.size();) {
     CallState& call = *calls_[index];
@@ -217,6 +310,7 @@ bool CallTable::advance(bool has_confirmed_path, bool is_held, TimePoint now) {
 TimePoint CallTable::get_next_timeout() const {
   TimePoint timeout = kNever;
   for (const CallState& call : get_calls()) timeout = std::min(timeout, call.close_time);
+  for (const Closure& closure : closures_) timeout = std::min(timeout, closure.expiry_time);
   return timeout;
 }
 

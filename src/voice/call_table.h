@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "path/input_clock.h"
+#include "roamlink/environment.h"
 #include "voice/cadence.h"
 #include "voice/call_rate.h"
 #include "voice/event_queue.h"
@@ -57,7 +60,7 @@ class CallTable {
  public:
   /// The high 32 bits of every CallId are `table_serial`.
   CallTable(std::uint32_t table_serial, const std::string& peer_name, bool opens_even_numbers,
-            EventQueue& events);
+            EventQueue& events, RandomSource& random, const InputClock& input_clock);
 
   [[nodiscard]] static std::uint32_t get_table_serial(CallId id) {
     return static_cast<std::uint32_t>(to_underlying(id) >> 32);
@@ -67,6 +70,8 @@ class CallTable {
     return calls_ | std::views::transform([](const auto& call) -> CallState& { return *call; });
   }
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
+  /// Returns whether the peer may still offer a call that this end has closed.
+  [[nodiscard]] bool has_unacknowledged_closures() const { return !closures_.empty(); }
   [[nodiscard]] CallState* find_call(CallId id) const;
   [[nodiscard]] CallState* find_call(CallNumber number) const;
 
@@ -75,21 +80,26 @@ class CallTable {
                                          std::optional<GroupFields> group = {});
   /// Lets the calls that are connecting wait until `time`.
   void extend_connect_timeouts(TimePoint time);
+  /// Likewise for the calls of groups only.
+  void extend_member_timeouts(TimePoint time);
   void set_deadline(CallState& call, Duration deadline);
+  /// Applies a change of the deadline with the number `revision`, unless a later one is known.
+  void restore_deadline(CallState& call, std::uint32_t revision, Duration deadline);
   void set_group_fields(CallState& call, GroupFields fields);
   void close_call(CallId id, CloseReason reason);
   /// Closes `call` with kDeclined at both ends. Precondition: the peer opened `call`.
   void decline_call(const CallState& call);
   void close_calls(CloseReason reason);
   /// Closes the calls that the peer knew, and numbers the others anew for a new connection.
-  void restart_table(CloseReason reason);
+  void restart_table(CloseReason reason, TimePoint now);
 
   /// Schedules the end of every call that the peer knew, and returns when the last one ends.
   [[nodiscard]] TimePoint handle_peer_close(TimePoint now);
-  /// Applies `list` unless a newer one is known.
+  /// Applies `list` unless a newer one is known, or its new calls may have timed out meanwhile.
   void handle_peer_list(const CallList& list, TimePoint now);
   [[nodiscard]] std::uint32_t get_peer_version() const { return peer_version_; }
-  /// Returns this end's list if it has changed since the last call.
+  /// Returns this end's list if it has changed since the last call. Offers and group updates beyond
+  /// `kMaxCallListSize` follow in later lists.
   [[nodiscard]] std::optional<CallList> poll_changed_list();
 
   /// Reports calls as connected, held or resumed, and closes those whose time has come.
@@ -98,6 +108,18 @@ class CallTable {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  /// An incoming call that this end has closed, and that the peer may still have.
+  struct Closure {
+    CallToken token{};
+    bool is_declined = false;
+    std::optional<CallNumber> number;  ///< Absent after `restart_table`.
+    TimePoint expiry_time = kNever;    ///< Set only without a `number`.
+  };
+
+  [[nodiscard]] bool is_new_call(const CallEntry& entry) const;
+  void handle_offer(const CallEntry& entry);
+  /// Removes offers and group updates from `list` until it fits `kMaxCallListSize`.
+  void trim_list(CallList& list);
   CallState& add_call(const CallEntry& entry);
   /// Stores `fields`, and raises a GroupMemberEvent with the id of `call` for its group.
   void handle_group_fields(CallState& call, const GroupFields& fields);
@@ -108,15 +130,19 @@ class CallTable {
 
   const std::string& peer_name_;
   EventQueue& events_;
+  RandomSource& random_;
+  const InputClock& input_clock_;
   std::vector<std::unique_ptr<CallState>> calls_;
-  std::vector<CallNumber> declined_numbers_;  ///< A subset of the peer's newest list.
+  std::vector<Closure> closures_;  ///< Those with a number are in the peer's newest list.
   std::uint64_t last_call_id_;
   bool opens_even_numbers_;
   bool has_changed_ = false;
+  bool is_list_trimmed_ = false;
   std::uint32_t own_version_ = 0;
   std::uint32_t peer_version_ = 0;
   std::uint32_t own_number_limit_ = 0;
   std::uint32_t peer_number_limit_ = 0;
+  std::uint32_t seen_number_limit_ = 0;  ///< Above every own number that the peer has seen.
 };
 
 }  // namespace roamlink

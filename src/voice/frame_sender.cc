@@ -262,7 +262,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   if (payload.frames.empty()) return;
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.attach_renewal(path, payload, now, copy.is_urgent);
-  paths_.get_announcer().attach_call_list(payload);
+  paths_.get_announcer().send_call_list(path, payload, now);
   const std::optional<std::uint64_t> number = send_payload(path, payload, now);
   if (!number) return;
 

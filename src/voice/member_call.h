@@ -15,7 +15,7 @@ struct MemberCall {
 
   /// The group has several listeners, so a packet through the pool may serve more than one.
   bool prefers_fan_out = false;
-  /// Null until the peer has acknowledged the current key.
+  /// Null while the peer probably lacks the current key.
   std::shared_ptr<GroupCipher> cipher;
   /// The group's sequence number of the frame that is number 0 in this call.
   std::uint64_t sequence_offset = 0;

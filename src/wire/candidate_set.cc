@@ -137,6 +137,8 @@ Bytes encode_candidate_set(const CandidateSet& set) {
   return {buffer.begin(), buffer.begin() + size};
 }
 
+bool is_from_wire_version_1(ByteView encoded) { return !encoded.empty() && encoded.front() == 1; }
+
 std::optional<CandidateSet> decode_candidate_set(ByteView encoded) {
   ByteReader reader(encoded);
   const auto format = reader.read<std::uint8_t>();

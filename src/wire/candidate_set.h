@@ -62,5 +62,7 @@ struct CandidateSet {
 /// Omits the links that do not fit in `kMaxCandidateSetSize`, from the end.
 [[nodiscard]] Bytes encode_candidate_set(const CandidateSet& set);
 [[nodiscard]] std::optional<CandidateSet> decode_candidate_set(ByteView encoded);
+/// Returns whether `encoded` has format 1, which only devices with wire version 1 write.
+[[nodiscard]] bool is_from_wire_version_1(ByteView encoded);
 
 }  // namespace roamlink

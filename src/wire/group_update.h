@@ -14,13 +14,24 @@ namespace roamlink {
 /// Chosen at random by the owner of a group call.
 enum class GroupId : std::uint64_t {};
 
-/// With it, the call list of `kMaxCallsPerPeer` calls has room for at least one update.
+/// With it, a call list has room for at least one update.
 inline constexpr std::size_t kMaxGroupUpdateSize = 128;
+
+enum class GroupCallKind : std::uint8_t {
+  kMember,      ///< Between two members, neither of which is the owner.
+  kInvitation,  ///< From the owner.
+  /// From a member that has no call with the owner. The owner declines it if the group has ended
+  /// for that member, and otherwise closes it.
+  kQuery,
+};
 
 /// What a call list says about a call that connects two members of a group call.
 struct GroupFields {
+  /// These three are only in an offer; see CallEntry.
   GroupId id{};
-  bool is_invitation = false;  ///< The owner of the group opened the call.
+  GroupCallKind kind{};
+  /// Of an invitation. It rises when the owner adds the member, and a redial repeats it.
+  std::uint32_t invitation_number = 0;
   /// Counts the sender's updates. The next one waits for the acknowledgement of the last.
   std::uint32_t update_number = 0;
   std::uint32_t acknowledged_number = 0;  ///< The peer's last update that the sender has applied.

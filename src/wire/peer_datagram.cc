@@ -25,7 +25,8 @@ std::optional<PeerDatagram> decode_fields(ByteReader& reader) {
     case PeerType::kResponse:
       return HandshakeResponse{reader.read<ConnectionId>(), reader.read_remaining()};
     case PeerType::kReset:
-      return StatelessReset{reader.read<ConnectionId>(), reader.read_array<sizeof(ResetToken)>()};
+      return StatelessReset{reader.read<ConnectionId>(), reader.read_array<sizeof(ResetToken)>(),
+                            reader.read<InstanceId>()};
     case PeerType::kAddressed:
       return AddressedPacket{reader.read<DeviceId>(), reader.read_remaining()};
     case PeerType::kMtuProbe:
@@ -53,6 +54,7 @@ Bytes encode_peer_datagram(const PeerDatagram& datagram) {
                             writer.write(PeerType::kReset);
                             writer.write(reset.connection_id);
                             writer.write_bytes(reset.token);
+                            writer.write(reset.instance);
                           },
                           [&](const AddressedPacket& addressed) {
                             writer.write(PeerType::kAddressed);
@@ -80,6 +82,7 @@ Bytes encode_handshake_payload(const HandshakePayload& payload) {
     writer.write(payload.connection_id);
     writer.write_sized_bytes(payload.certificate);
     writer.write_bytes(payload.reset_token);
+    writer.write(payload.instance);
     writer.write_sized_bytes(encode_candidate_set(payload.candidates));
   });
 }
@@ -91,6 +94,7 @@ std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
   payload.certificate.assign(certificate.begin(), certificate.end());
   if (reader.is_valid() && !payload.versions.overlaps(kSupportedVersions)) return payload;
   payload.reset_token = reader.read_array<sizeof(ResetToken)>();
+  payload.instance = reader.read<InstanceId>();
   std::optional<CandidateSet> candidates =
       decode_candidate_set(reader.read_sized_bytes(kMaxCandidateSetSize));
   skip_extension_fields(reader);

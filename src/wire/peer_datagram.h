@@ -18,6 +18,9 @@ namespace roamlink {
 /// Proves that a reset comes from the device that chose the connection id.
 using ResetToken = std::array<std::uint8_t, 12>;
 
+/// Chosen at random when an Endpoint starts. It tells a restart from the loss of one connection.
+enum class InstanceId : std::uint32_t {};
+
 /// The layout of an initiation and of its Noise prologue. It stays when the wire version changes,
 /// so that devices without a common version can still name each other.
 inline constexpr std::uint8_t kHandshakeFormat = 2;
@@ -37,6 +40,7 @@ struct HandshakeResponse {
 struct StatelessReset {
   ConnectionId connection_id{};
   ResetToken token{};
+  InstanceId instance{};
 };
 
 /// A packet that a relay copies to all bindings of a device. It names its sender so that a
@@ -67,6 +71,7 @@ struct HandshakePayload {
   Bytes certificate;             ///< Encoded. Empty in a response.
   ResetToken reset_token{};
   CandidateSet candidates;
+  InstanceId instance{};
 };
 
 [[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);

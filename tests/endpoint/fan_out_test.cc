@@ -137,7 +137,8 @@ TEST_F(FanOutTest, FailedInvitationsKeepTheKey) {
   network.run_for(3s);
   erin.set_connectivity(false);
   ASSERT_TRUE(alice.core->add_member(call, "erin", network.now));
-  network.run_for(1s);
+  // Only the first invitation carries the key.
+  network.run_for(11s);
   const std::vector<Bytes> bodies = speak(1500);
   EXPECT_EQ(bodies.front().front(), bodies.back().front()) << "the epochs differ";
 }
