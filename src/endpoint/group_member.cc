@@ -90,15 +90,11 @@ Duration GroupMember::draw_redial_delay() {
 std::optional<GroupUpdate> GroupMember::poll_update() {
   const std::optional<OpenCall> open = find_call();
   if (!open) return std::nullopt;
-  MemberCall& member = *open->call.member;
+  const MemberCall& member = *open->call.member;
   GroupFields fields = *open->call.entry.group;
   if (member.peer_fields.update_number != fields.acknowledged_number + 1) return std::nullopt;
   std::optional<GroupUpdate> update = decode_group_update(member.peer_fields.update);
   if (!update) return std::nullopt;
-  if (update->key) {
-    member.peer_keys = {update->key, member.peer_keys.front()};
-    member.peer_sequence_offset = update->sequence_offset;
-  }
   exchange_.awaits_join = false;
   ++fields.acknowledged_number;
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));

@@ -51,7 +51,7 @@ class GroupMember {
   /// Returns the next delay before the call is opened again. Each is longer than the last.
   [[nodiscard]] Duration draw_redial_delay();
 
-  /// Stores the key of the member's newest update, acknowledges that update and returns it, once.
+  /// Acknowledges the member's newest update and returns it, once.
   [[nodiscard]] std::optional<GroupUpdate> poll_update();
   /// Sends what the member lacks of `cipher` and of `names`, which is null unless this device is
   /// the owner. Does nothing but withdraw an old key while an update is unacknowledged.

@@ -22,7 +22,8 @@ void ControlPacer::set_connection_count(std::size_t connection_count, TimePoint 
 TimePoint ControlPacer::reserve_packet(ControlClass control_class, const LinkBudget& budget,
                                        TimePoint now) {
   if (control_class == ControlClass::kUrgent) return now;
-  if (now < budget.get_settled_time()) return budget.get_settled_time();
+  if (control_class != ControlClass::kOverdue && now < budget.get_settled_time())
+    return budget.get_settled_time();
   const double reserve =
       control_class == ControlClass::kExploration ? bucket_.get_capacity() / 2 : 0;
   const TimePoint time = bucket_.get_available_time(1 + reserve, now);

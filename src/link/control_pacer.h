@@ -11,6 +11,7 @@ namespace roamlink {
 /// A packet that is neither media nor an answer, in descending order of priority.
 enum class ControlClass : std::uint8_t {
   kUrgent,       ///< Voice waits for it, or it keeps a lease. Never paced.
+  kOverdue,      ///< Upkeep of a connection that would close if it waited for the link to settle.
   kUpkeep,       ///< A silent connection needs it.
   kExploration,  ///< Looks for a better path.
 };

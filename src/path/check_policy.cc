@@ -121,15 +121,18 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_exploration(path, plan_retry(path, demand_)) : kNever};
-  // The search challenges suspended leases, one per link and round.
-  if (selector_.is_recovering()) return {};
+  // The search for voice challenges suspended leases, one per link and round. The slower search of
+  // other connections is too late for a transfer, whose lease every lost packet may suspend.
+  if (selector_.is_recovering() && (demand_.needs_path || !demand_.has_transfers)) return {};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.remote->link == binding.link &&
            (other.has_lease(now_) || other.challenge_timeout != kNever);
   });
   const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
-  const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
+  const TimePoint time = binding.challenge_time +
+                         (demand_.needs_path || selector_.is_recovering() ? backoff : 4 * backoff);
+  if (is_spare && selector_.is_recovering()) return {};
   if (is_spare)
     return {demand_.is_talking ? time : defer_exploration(path, time),
             escalate_purpose(CheckPurpose::kExploration)};

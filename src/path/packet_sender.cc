@@ -98,7 +98,8 @@ void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
 
 TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class,
                                         TimePoint now) {
-  const bool is_limited = is_overloaded(link, now);
+  // The limit would leave a connection only two attempts before its hold expires.
+  const bool is_limited = control_class != ControlClass::kOverdue && is_overloaded(link, now);
   const TimePoint limit_time =
       control_time_ + (has_voice_ ? kVoiceControlSpacing : kSilentControlSpacing);
   if (is_limited && now < limit_time) return std::min(limit_time, now + kVoiceControlSpacing);

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/random.h"
+
 namespace roamlink {
 namespace {
 
@@ -32,7 +34,11 @@ constexpr Duration kBackgroundSearchInterval = 480ms;
 constexpr Duration kBackgroundSearchDelay = 2500ms;
 // A new link carries only its proofs and voice for this long, while other phones move onto it.
 constexpr Duration kSettlingTime = 2500ms;
+// New links postpone the search of one recovery for at most this long, so a flapping link is used.
+constexpr Duration kMaxSearchPostponement = 4s;
 constexpr Duration kFinalSearchAge = 22s;
+// A link that was heard this recently has its NAT mappings.
+constexpr Duration kMaxUnprobedSilence = 2s;
 constexpr std::uint32_t kRoundsPerProbe = 3;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
@@ -54,7 +60,20 @@ bool may_have_lost_answer(const Path& path) {
 
 void PathChecker::handle_new_link(TimePoint now) {
   restart_search();
-  background_search_time_ = now + kSettlingTime;
+  if (selector_.is_recovering() && new_link_time_ < selector_.get_recovery_time())
+    new_link_time_ = now;
+  background_search_time_ =
+      now + (now >= get_overdue_time() ? generate_jitter(context_.random, kBackgroundSearchInterval)
+                                       : kSettlingTime);
+}
+
+TimePoint PathChecker::get_overdue_time() const {
+  const TimePoint recovery_time = selector_.get_recovery_time();
+  if (recovery_time == kNever) return kNever;
+  const TimePoint final_time = recovery_time + kFinalSearchAge;
+  return new_link_time_ < recovery_time
+             ? final_time
+             : std::min(final_time, new_link_time_ + kMaxSearchPostponement);
 }
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
@@ -151,7 +170,7 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   const TimePoint start_time = get_search_start_time(demand);
   if (start_time == kNever ||
       std::exchange(is_voice_search_, demand.needs_path) != demand.needs_path) {
-    search_round_count_ = 0;
+    search_round_count_ = background_round_count_ = 0;
   }
   if (search_round_count_ == 0)
     search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
@@ -178,7 +197,10 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
                        search_round_count_, kVoiceSearchIntervals.size() - 1));
   } else {
     search_in_background(now);
-    search_time_ = background_search_time_ = now + kBackgroundSearchInterval;
+    // Without jitter, the same connections would get the link's tokens in every round.
+    search_time_ = background_search_time_ =
+        now + kBackgroundSearchInterval * 3 / 4 +
+        generate_jitter(context_.random, kBackgroundSearchInterval / 2);
   }
   ++search_round_count_;
 }
@@ -214,20 +236,29 @@ void PathChecker::search_for_voice(TimePoint now) {
 }
 
 void PathChecker::search_in_background(TimePoint now) {
-  // Late in the hold, every route must be tried before the connection closes.
+  const ControlClass control_class =
+      now >= get_overdue_time() ? ControlClass::kOverdue : ControlClass::kUpkeep;
   const bool is_final = now - selector_.get_recovery_time() > kFinalSearchAge;
-  const bool prefers_direct = search_round_count_ % 2 == 1;
-  // The NAT mappings of a link that returns this late have expired, and its proofs have backed off.
-  if (is_final && prefers_direct) probe_links(/*has_voice=*/false, now);
+  const bool prefers_direct = background_round_count_ % 2 == 1;
+  bool has_sent = false;
   for (LocalLink* link : context_.links.get_links()) {
+    // The NAT mappings of a link that returns this late have expired, and its proofs have backed
+    // off.
+    if (is_final && now - link->receive_time > kMaxUnprobedSilence &&
+        now - link->probe_time > kMaxUnprobedSilence / 2 && selector_.is_suspect_link(*link))
+      context_.links.probe_link(*link, now);
     Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
-        (!is_final && sender_.reserve_control(*link, ControlClass::kUpkeep, now) > now))
+        sender_.reserve_control(*link, control_class, now) > now)
       continue;
+    has_sent = true;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, /*is_urgent=*/false, now);
-    if (!is_direct || is_final) request_challenge(*link, now);
+    if (is_direct) send_challenge(*path, /*is_urgent=*/false, now);
+    // Late in the hold, every relay must be tried before the connection closes.
+    if (!is_direct || (is_final && sender_.reserve_control(*link, control_class, now) <= now))
+      request_challenge(*link, now);
   }
+  background_round_count_ += has_sent ? 1 : 0;
 }
 
 void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {

@@ -44,6 +44,8 @@ class PathChecker {
 
   void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
+  /// Returns from when the search of a silent connection no longer waits for links to settle.
+  [[nodiscard]] TimePoint get_overdue_time() const;
   void probe_links(bool has_voice, TimePoint now);
   void search_for_voice(TimePoint now);
   void search_in_background(TimePoint now);
@@ -63,6 +65,8 @@ class PathChecker {
   bool is_voice_search_ = false;
   std::uint32_t challenge_count_ = 0;
   std::uint32_t search_round_count_ = 0;
+  std::uint32_t background_round_count_ = 0;  ///< Counts the rounds that the pacer admitted.
+  TimePoint new_link_time_ = kDistantPast;    ///< Of the first new link during a recovery.
   TimePoint probed_recovery_time_ = kNever;
   TimePoint background_search_time_ = kDistantPast;
   TimePoint relay_challenge_time_ = kDistantPast;

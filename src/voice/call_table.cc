@@ -76,7 +76,7 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   if (entry.group) {
     call.entry.group =
         GroupFields{entry.group->id, entry.group->kind, entry.group->invitation_number};
-    call.member = std::make_unique<MemberCall>(MemberCall{*entry.group});
+    call.member = std::make_unique<MemberCall>();
   }
   return call;
 }
@@ -127,7 +127,15 @@ void CallTable::set_group_fields(CallState& call, GroupFields fields) {
 }
 
 void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) {
-  call.member->peer_fields = fields;
+  MemberCall& member = *call.member;
+  member.peer_fields = fields;
+  // The next packet may already use the key.
+  const std::optional<GroupUpdate> update = decode_group_update(fields.update);
+  const std::optional<SenderKey>& known_key = member.peer_keys.front();
+  if (update && update->key && (!known_key || known_key->epoch < update->key->epoch)) {
+    member.peer_keys = {update->key, known_key};
+    member.peer_sequence_offset = update->sequence_offset;
+  }
   events_.emplace_back(GroupMemberEvent{call.id});
   GroupFields& own_fields = *call.entry.group;
   if (fields.acknowledged_number != own_fields.update_number || own_fields.update.empty()) return;
@@ -203,6 +211,7 @@ void CallTable::handle_offer(const CallEntry& entry) {
   call.is_accepted = true;
   events_.emplace_back(
       IncomingCallEvent{call.id, peer_name_, entry.options, entry.group.has_value()});
+  if (entry.group) handle_group_fields(call, *entry.group);
 }
 
 void CallTable::handle_peer_list(const CallList& list, TimePoint now) {

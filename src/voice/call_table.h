@@ -121,7 +121,8 @@ class CallTable {
   /// Removes offers and group updates from `list` until it fits `kMaxCallListSize`.
   void trim_list(CallList& list);
   CallState& add_call(const CallEntry& entry);
-  /// Stores `fields`, and raises a GroupMemberEvent with the id of `call` for its group.
+  /// Stores `fields` and their key, and raises a GroupMemberEvent with the id of `call` for its
+  /// group.
   void handle_group_fields(CallState& call, const GroupFields& fields);
   [[nodiscard]] CallNumber allocate_number();
   [[nodiscard]] bool is_own_number(CallNumber number) const {

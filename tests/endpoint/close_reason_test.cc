@@ -121,7 +121,7 @@ TEST_F(CloseReasonTest, CallAfterALongOutageGetsNewKeys) {
   network.segments[0].is_up = true;
   network.connect(alice, bob);
   EXPECT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
-  EXPECT_EQ(alice.core->get_peer_status("bob", network.now)->handshake_count, 2);
+  EXPECT_EQ(bob.core->get_peer_status("alice", network.now)->handshake_count, 2);
 }
 
 TEST_F(CloseReasonTest, FailedCallLeavesNoEventOnAPausedCallee) {
