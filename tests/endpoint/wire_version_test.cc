@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "crypto/noise.h"
+#include "directory/directory_client.h"
 #include "endpoint/handshake_keys.h"
 #include "local_network.h"
 
@@ -82,6 +83,33 @@ TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
   const auto completion = noise->read_response(find_message<HandshakeResponse>().noise_message);
   EXPECT_EQ(decode_handshake_payload(completion.value().payload).value().versions,
             kSupportedVersions);
+}
+
+TEST_F(WireVersionTest, CalleeThatRegisteredWithVersion1IsNamed) {
+  // Only a directory client runs for bob. Like version 1, it answers no initiation.
+  bob_.core->remove_link(LinkId{0}, network_.now);
+  network_.start_pool();
+  DropCounters drops;
+  const InjectedDefects defects;
+  DirectoryClient client(bob_.identity, bob_.sink, random_, bob_.cache, defects, drops,
+                         network_.now);
+  client.add_link(LinkId{0}, {"link0", LinkKind::kWifi, {parse_address("10.0.0.2:4000")}},
+                  network_.now);
+  client.publish_record(Bytes{1, 1}, /*has_path=*/true, network_.now);
+  network_.modify_transit = [&](LocalNetwork::Transit& transit) {
+    if (transit.receiver == &bob_)
+      client.handle_datagram(transit.datagram.route, transit.datagram.payload, network_.now);
+  };
+  for (int step = 0; step < 300; ++step) {
+    client.advance(network_.now);
+    network_.run_for(10ms);
+  }
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  network_.run_for(11s);
+
+  EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
+  EXPECT_THAT(std::string(alice_.core->get_peer_version_error()),
+              AllOf(HasSubstr("device 'bob'"), HasSubstr("versions 1 to 1")));
 }
 
 }  // namespace
