@@ -185,8 +185,8 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
   implementation_->finish_input(now);
 }
 
-void DirectoryClient::start_lookup(DeviceId peer, TimePoint now) {
-  implementation_->registry_.start_lookup(peer, now);
+void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
+  implementation_->registry_.start_lookup(peer, now, is_background);
   implementation_->finish_input(now);
 }
 

@@ -111,7 +111,8 @@ class DirectoryClient {
   void publish_record(ByteView content, bool has_path, TimePoint now);
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
-  void start_lookup(DeviceId peer, TimePoint now);
+  /// With `is_background`, retries only back off.
+  void start_lookup(DeviceId peer, TimePoint now, bool is_background = false);
   /// Asks the peer's home relays and the local links for its certificate, once, on every link;
   /// on those of crew gateways only if `uses_gateways`. Needs no registry quorum. The caller
   /// repeats the request.

@@ -25,11 +25,11 @@ bool has_request(const RetryState& retry, const LookupQueue::Waiter& waiter) {
 
 }  // namespace
 
-void LookupQueue::start_lookup(DeviceId peer, TimePoint now) {
+void LookupQueue::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   Lookup* lookup = find_lookup(active_lookups_, peer);
   if (lookup == nullptr) lookup = find_lookup(waiting_lookups_, peer);
   if (lookup == nullptr) lookup = &waiting_lookups_.emplace_back(Lookup{.peer = peer});
-  lookup->waiters.push_back({now, channel_.nonces.get_next_counter()});
+  lookup->waiters.push_back({now, channel_.nonces.get_next_counter(), is_background});
   activate_lookups();
 }
 
@@ -99,6 +99,7 @@ void LookupQueue::advance(TimePoint now) {
 
 void LookupQueue::send_requests(Lookup& lookup, TimePoint now) {
   RetryState& retry = lookup.retry;
+  retry.is_background = std::ranges::all_of(lookup.waiters, &Waiter::is_background);
   if (now >= retry.timeout) {
     channel_.send_request(retry, channel_.get_home_servers(lookup.peer),
                           {.kind = RegistryRequestKind::kLookup, .peer = lookup.peer},

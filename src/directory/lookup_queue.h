@@ -17,6 +17,7 @@ class LookupQueue {
     TimePoint start_time;
     /// Replies to earlier requests may have been read before `start_time`, and do not count.
     std::uint64_t first_request_id = 0;
+    bool is_background = false;
     bool was_refused = false;
   };
   struct Lookup {
@@ -30,7 +31,7 @@ class LookupQueue {
 
   explicit LookupQueue(RegistryChannel& channel) : channel_(channel) {}
 
-  void start_lookup(DeviceId peer, TimePoint now);
+  void start_lookup(DeviceId peer, TimePoint now, bool is_background);
   [[nodiscard]] std::vector<Lookup>& get_active_lookups() { return active_lookups_; }
   /// Precondition: `reply` answers `attempt` of the active `lookup`.
   void handle_reply(Lookup& lookup, const RegistryReply& reply, RequestAttempt attempt,

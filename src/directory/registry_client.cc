@@ -99,8 +99,8 @@ class RegistryClient::Implementation {
     run_requests(now);
   }
 
-  void start_lookup(DeviceId peer, TimePoint now) {
-    lookups_.start_lookup(peer, now);
+  void start_lookup(DeviceId peer, TimePoint now, bool is_background) {
+    lookups_.start_lookup(peer, now, is_background);
     run_requests(now);
   }
 
@@ -358,8 +358,8 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
   implementation_->publish_record(content, has_path, now);
 }
 
-void RegistryClient::start_lookup(DeviceId peer, TimePoint now) {
-  implementation_->start_lookup(peer, now);
+void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
+  implementation_->start_lookup(peer, now, is_background);
 }
 
 bool RegistryClient::is_revoked() const { return implementation_->is_revoked(); }

@@ -56,7 +56,7 @@ class RegistryClient {
 
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
-  void start_lookup(DeviceId peer, TimePoint now);
+  void start_lookup(DeviceId peer, TimePoint now, bool is_background = false);
   [[nodiscard]] bool is_revoked() const;
   [[nodiscard]] std::string_view get_pool_error() const;
 

@@ -35,6 +35,11 @@ constexpr double kFastLookupRetriesPerSecond = kLookupBudget / 6;
 /// An RTT estimate that exceeds the minimum by more than this comes from a server that was paused
 /// or waited for a quorum, or from a queue that a retry on another link avoids.
 constexpr Duration kMaxQueueingDelay = 200ms;
+/// Above a geostationary round trip. Even the lowest RTT may be that of a paused server, and a
+/// lookup must be retried within its lifetime.
+constexpr Duration kMaxReplyTimeout = 1s;
+/// Longer than the usual queue of a full link.
+constexpr Duration kMinBackgroundTimeout = 500ms;
 constexpr Duration kAvoidanceDuration = 10s;
 /// How many attempts before the latest ones may still be answered.
 constexpr std::ptrdiff_t kMaxEarlierAttemptCount = kMaxLinkCount;
@@ -112,7 +117,7 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
     state.attempts.erase(state.attempts.begin(), state.attempts.begin() + excess);
   }
   const std::size_t first_index = state.attempts.size();
-  Duration reply_timeout{};
+  Duration reply_timeout = state.is_background ? kMinBackgroundTimeout : Duration{};
   for (std::size_t index = 0; index < attempt_count; ++index) {
     const std::optional<RequestAttempt> attempt = select_attempt(state, servers, now);
     if (!attempt) break;
@@ -128,7 +133,7 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
 
 std::size_t RetryScheduler::take_fast_retries(const RetryState& state, TimePoint now) {
   // A request that has failed for long would take every token from the new ones.
-  if (state.backoff_count > 0 ||
+  if (state.is_background || state.backoff_count > 0 ||
       state.datagram_count > (state.is_lookup ? kFastLookupRetryCount : kFastRetryCount)) {
     return 0;
   }
@@ -212,7 +217,7 @@ Duration RetryScheduler::compute_reply_timeout(LinkId link) {
   const Link& known = *find_link(link);
   const Duration rtt =
       known.rtt ? std::min(*known.rtt, known.min_rtt + kMaxQueueingDelay) : kInitialRtt;
-  return rtt * 9 / 8 + kServerTime;
+  return std::min(rtt * 9 / 8 + kServerTime, kMaxReplyTimeout);
 }
 
 Duration RetryScheduler::generate_backoff(RetryState& state) {

@@ -27,6 +27,8 @@ struct RetryState {
   enum class Step : std::uint8_t { kSend, kAwaitReply };
 
   bool is_lookup = false;
+  /// No application waits for the request, so it gets no fast retries and a longer timeout.
+  bool is_background = false;
   TimePoint timeout = kDistantPast;
   Step step = Step::kSend;
   bool is_deferred = false;  ///< A server asked the device to wait until `timeout`.

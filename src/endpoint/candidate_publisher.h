@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/random.h"
 #include "base/time_util.h"
 #include "directory/directory_client.h"
 #include "path/local_links.h"
@@ -9,16 +10,20 @@ namespace roamlink {
 /// Keeps the device's record in the registry equal to its candidate set.
 class CandidatePublisher {
  public:
-  CandidatePublisher(DirectoryClient& directory, const LocalLinks& links)
-      : directory_(directory), links_(links) {}
+  CandidatePublisher(DirectoryClient& directory, const LocalLinks& links, RandomSource& random)
+      : directory_(directory), links_(links), random_(random) {}
 
-  /// `has_new_address` is true if the application or the system changed a link.
+  /// `has_new_address` is true if the application or the system gave a link an address.
   void handle_candidate_change(bool has_new_address, TimePoint now) {
     // What the pool reports about a new link follows within a few round trips. Waiting for it saves
     // updates, and does not displace the update with the new address before it is acknowledged.
-    constexpr Duration kCoalescingDelay = 4s;
+    // The jitter spreads the updates of a crew that has lost one network.
+    constexpr Duration kMinCoalescingDelay = 2s;
+    constexpr Duration kMaxJitter = 4s;
     const bool is_urgent = has_new_address || !is_registered_;
-    publish_time_ = std::min(publish_time_, is_urgent ? now : now + kCoalescingDelay);
+    if (is_urgent) publish_time_ = now;
+    if (publish_time_ == kNever)
+      publish_time_ = now + kMinCoalescingDelay + generate_jitter(random_, kMaxJitter);
   }
 
   void handle_acknowledgement() { is_registered_ = true; }
@@ -37,6 +42,7 @@ class CandidatePublisher {
  private:
   DirectoryClient& directory_;
   const LocalLinks& links_;
+  RandomSource& random_;
   TimePoint publish_time_ = kNever;
   bool is_registered_ = false;
 };

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kHoldDuration = 39s;
 // A connection without sessions keeps its keys this long. Timestamps wrap after twice this time.
 constexpr Duration kIdleDuration = 120s;
+// A connection whose peer has answered this recently does not become held.
+constexpr Duration kMinUnansweredHold = 1s;
 // Lookups start when a handshake or a hold has lasted this long, and then back off.
 constexpr Duration kFirstLookupDelay = 500ms;
 // A hold counts for lookups only after this long, because a peer that has moved announces itself.
@@ -286,6 +288,14 @@ TimePoint Connection::get_expiry_time() const {
   return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
 }
 
+bool Connection::admit_lookup(TimePoint now) {
+  const auto& links = context_.paths.links.get_links();
+  const auto link = std::ranges::find_if(
+      links, [](const LocalLink* each) { return each->reaches_pool() && !each->is_silent(); });
+  return link != links.end() && channel_->get_paths().get_sender().reserve_control(
+                                    **link, ControlClass::kExploration, now) <= now;
+}
+
 TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
   if (start_time == kNever) return kNever;
   const auto get_due_time = [&] {
@@ -294,8 +304,10 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
     return std::max(start_time, lookup_time_) + std::max(kFirstLookupDelay, backoff);
   };
   if (now >= get_due_time()) {
-    context_.peers.start_lookup(peer_, now);
     lookup_time_ = now;
+    const bool is_naive = context_.paths.defects.waits_for_registry;
+    if (is_naive || !channel_ || admit_lookup(now))
+      context_.peers.start_lookup(peer_, !is_naive, now);
   }
   return get_due_time();
 }
@@ -345,6 +357,9 @@ TimePoint Connection::advance_channel(TimePoint now) {
   // The reported state does not flap with the RTT of the paths that a recovery tries.
   if (!is_held(now) || channel_->has_confirmed_path()) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
+    // Behind a long queue, the peer answers although no path is confirmed in time.
+    hold_time_ = std::max(
+        hold_time_, channel_->get_paths().get_selector().get_answer_time() + kMinUnansweredHold);
   }
   const TimePoint lookup_start_time =
       context_.paths.defects.waits_for_registry

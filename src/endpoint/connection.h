@@ -113,6 +113,9 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
   [[nodiscard]] bool is_held(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time() const;
+  /// Returns whether a link has room for the lookup of a held peer. The search through the peer's
+  /// home relays finds it too, so this ranks as exploration. Precondition: there is a channel.
+  [[nodiscard]] bool admit_lookup(TimePoint now);
   [[nodiscard]] TimePoint repeat_lookup(TimePoint start_time, TimePoint now);
 
   const ConnectionContext& context_;

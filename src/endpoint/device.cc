@@ -33,6 +33,7 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                 directory_, links_, *this},
                now),
       directory_(identity, gateway_, environment.random, environment.cache, defects_, drops_, now),
+      publisher_(directory_, links_, environment.random),
       fan_out_(identity->device_id, directory_, environment.random),
       path_context_{identity->device_id, tuning_,    defects_, gateway_,
                     environment.random,  directory_, links_,   fan_out_},
@@ -118,7 +119,6 @@ void Device::remove_link(LinkId id, TimePoint now) {
     if (Channel* channel = connection.get_channel()) channel->get_paths().remove_local_link(*link);
   });
   links_.remove_link(id, now);
-  has_link_change_ = true;
 }
 
 void Device::close_revoked_connections(TimePoint now) {

@@ -77,7 +77,7 @@ class Device : private PeerConnector, private GatewayHost {
   CrewGateway gateway_;
   DirectoryClient directory_;
   LocalLinks links_{directory_};
-  CandidatePublisher publisher_{directory_, links_};
+  CandidatePublisher publisher_;
   FanOutSender fan_out_;
   PathContext path_context_;
   PeerDirectory peers_;

@@ -93,8 +93,8 @@ Result<LookupId> PeerDirectory::start_reported_lookup(std::string_view peer, Tim
   return id;
 }
 
-void PeerDirectory::start_lookup(DeviceId peer, TimePoint now) {
-  if (lookups_.try_emplace(peer, 1).second) directory_.start_lookup(peer, now);
+void PeerDirectory::start_lookup(DeviceId peer, bool is_background, TimePoint now) {
+  if (lookups_.try_emplace(peer, 1).second) directory_.start_lookup(peer, now, is_background);
 }
 
 Result<PeerRecord> PeerDirectory::describe_record(const DirectoryRecord& record) const {

@@ -33,7 +33,7 @@ class PeerDirectory {
   /// Starts a lookup whose result goes to the application.
   [[nodiscard]] Result<LookupId> start_reported_lookup(std::string_view peer, TimePoint now);
   /// Starts a lookup for the connection to `peer`, unless one is in progress.
-  void start_lookup(DeviceId peer, TimePoint now);
+  void start_lookup(DeviceId peer, bool is_background, TimePoint now);
   /// Reports `completed` to the application if that started the lookup.
   void handle_lookup(const directory_event::LookupCompleted& completed);
 

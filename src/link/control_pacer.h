@@ -11,7 +11,8 @@ namespace roamlink {
 /// A packet that is neither media nor an answer, in descending order of priority.
 enum class ControlClass : std::uint8_t {
   kUrgent,       ///< Voice waits for it, or it keeps a lease. Never paced.
-  kOverdue,      ///< Upkeep of a connection that would close if it waited for the link to settle.
+  kOverdue,      ///< Upkeep without which the peer is unreachable. It does not wait for the link to
+                 ///< settle.
   kUpkeep,       ///< A silent connection needs it.
   kExploration,  ///< Looks for a better path.
 };
@@ -28,6 +29,8 @@ class ControlPacer {
 
  private:
   TokenBucket bucket_{1, 1};
+  /// The phones of a crew move together, so none may send a burst for some time after a move.
+  TokenBucket move_bucket_{1, 1};
 };
 
 }  // namespace roamlink

@@ -56,7 +56,7 @@ void ChallengeTracker::attach_renewal(Path& path, RealtimePayload& payload, Time
                       now - path.challenge_time > kRenewalInterval - kRenewalLead;
   const bool may_lapse =
       is_in_doubt && now - path.challenge_time > kMinRescueChallengeAge &&
-      path.get_lease().get_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
+      path.get_lease_end_time() - now < kRescueChallengeLead + path.estimate.get_rtt();
   if (is_due || may_lapse) attach_challenge(path, payload, now);
 }
 

@@ -80,7 +80,7 @@ TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const
     spare_time = std::max(spare_time, active->get_spare_time());
   }
   const TimePoint latest_time = std::max(time, path.creation_time) + kMaxExplorationDelay;
-  return std::max(time, std::min(spare_time, latest_time));
+  return std::max(time, std::min(spare_time, latest_time) + exploration_jitter_);
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
@@ -107,8 +107,15 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
     check.time =
         std::max(path.answered_send_time, selector_.get_inherited_answer_time()) + interval;
   }
-  if (demand_.is_talking && selector_.has_independent_standby() &&
-      &path == selector_.get_standbys().front()) {
+  // No frame leaves on a path that is too slow, so only checks show that a standby has recovered.
+  const bool is_active_too_slow =
+      selector_.get_active() != nullptr &&
+      selector_.get_active()->estimate.get_base_delay() > demand_.delay_limit;
+  if (demand_.is_talking && is_active_too_slow && path.role == PathRole::kStandby) {
+    const TimePoint time = path.challenge_time + kTalkingStandbyInterval;
+    if (time < check.time) check = {time, CheckPurpose::kUrgent};
+  } else if (demand_.is_talking && selector_.has_independent_standby() &&
+             &path == selector_.get_standbys().front()) {
     const TimePoint time =
         std::max(path.answered_send_time + kTalkingStandbyInterval, path.get_spare_time());
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
@@ -164,7 +171,8 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
     return std::max(path.challenge_time, path.creation_time) + kIdleExplorationInterval;
   }
   if (has_direct_sibling) return path.challenge_time + kIdleExplorationInterval;
-  if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media()) {
+  if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media() ||
+      (path.get_lease().is_valid(now_) && !path.has_lease(now_))) {
     return plan_retry(path, demand_);
   }
   const bool is_needed =

@@ -28,12 +28,15 @@ struct PlannedCheck {
 class CheckPolicy {
  public:
   /// `follows_peer` delays renewals, so that they ride on the responses to the peer's challenges.
+  /// `exploration_jitter` delays the checks that have waited for spare capacity, since the phones
+  /// of a crew have it at the same time.
   CheckPolicy(const PathTable& table, const PathSelector& selector, const PathDemand& demand,
-              bool follows_peer, TimePoint now)
+              bool follows_peer, Duration exploration_jitter, TimePoint now)
       : table_(table),
         selector_(selector),
         demand_(demand),
         follows_peer_(follows_peer),
+        exploration_jitter_(exploration_jitter),
         now_(now) {}
 
   /// Precondition: `path` awaits no response.
@@ -52,6 +55,7 @@ class CheckPolicy {
   const PathSelector& selector_;
   const PathDemand& demand_;
   bool follows_peer_;
+  Duration exploration_jitter_;
   TimePoint now_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "base/random.h"
 #include "crypto/relay_authentication.h"
@@ -14,6 +15,8 @@ constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
 // A recovery that is under way this soon after the choice of a relay began before it.
 constexpr Duration kMinRelayTrial = 400ms;
+// Covers jitter, and the difference between the two ends' estimates of the clock offset.
+constexpr Duration kDetourTolerance = 4ms;
 
 /// Returns the fields of `payload` beside its frames and its prefix, or nothing if they do not fit.
 ByteView encode_own_fields(RealtimePayload payload, MutableByteView buffer) {
@@ -93,7 +96,7 @@ void FanOutSender::flush(TimePoint now) {
       packet.is_sent = true;
       batch.push_back(&packet);
     }
-    send_batch(batch, now);
+    route_batch(batch, now);
   }
   packets_.clear();
 }
@@ -141,10 +144,27 @@ ByteView FanOutSender::encode_body(const Batch& batch, MutableByteView buffer) {
   return writer.get_written();
 }
 
-void FanOutSender::send_batch(const Batch& batch, TimePoint now) {
+void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
+  const ServerId relay = select_relay(batch, now);
+  Duration uplink_queue_delay = Duration::max();
+  for (const Packet* packet : batch)
+    uplink_queue_delay = std::min(uplink_queue_delay, packet->destination.queue_delay);
+  std::map<ServerId, Batch> batches;
+  for (Packet* packet : batch) {
+    const Destination& destination = packet->destination;
+    const Duration hop_delay = destination.detour->get_delay(relay, now);
+    const bool is_late =
+        hop_delay > kDetourTolerance && hop_delay + kDetourTolerance > destination.slack;
+    if (!is_late && destination.server != relay)
+      destination.detour->record_packet(relay, uplink_queue_delay, now);
+    batches[is_late ? destination.server : relay].push_back(packet);
+  }
+  for (const auto& [server, each] : batches) send_batch(each, server);
+}
+
+void FanOutSender::send_batch(const Batch& batch, ServerId relay) {
   const GroupCipher& cipher = *batch.front()->cipher;
   const LinkId link = batch.front()->destination.link;
-  const ServerId relay = select_relay(batch, now);
   DatagramBuffer body_buffer;
   const ByteView body = encode_body(batch, body_buffer);
   DatagramBuffer entry_buffer;

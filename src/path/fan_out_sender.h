@@ -10,6 +10,7 @@
 #include "crypto/packet_protector.h"
 #include "crypto/shared_packet_protection.h"
 #include "directory/directory_client.h"
+#include "path/detour_estimator.h"
 #include "wire/realtime_payload.h"
 
 namespace roamlink {
@@ -38,6 +39,9 @@ class FanOutSender {
     ServerId server{};
     BindingId binding{};
     bool needs_recent_proof = false;
+    std::shared_ptr<DetourEstimator> detour;  ///< Of the listener's path; not null.
+    Duration slack{};        ///< How much longer than on that path the packet may take.
+    Duration queue_delay{};  ///< On that path.
   };
 
   FanOutSender(DeviceId own_id, DirectoryClient& directory, RandomSource& random)
@@ -85,7 +89,9 @@ class FanOutSender {
   [[nodiscard]] static bool can_join(const Packet& packet, const Batch& batch);
   [[nodiscard]] static ByteView encode_body(const Batch& batch, MutableByteView buffer);
   [[nodiscard]] ServerId select_relay(const Batch& batch, TimePoint now);
-  void send_batch(const Batch& batch, TimePoint now);
+  /// Sends `batch` to one relay, except for the listeners that the hop from there would make late.
+  void route_batch(const Batch& batch, TimePoint now);
+  void send_batch(const Batch& batch, ServerId relay);
   void send_request(LinkId link, ServerId relay, ByteView body, ByteView entries);
 
   DeviceId own_id_;

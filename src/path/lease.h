@@ -34,6 +34,10 @@ class Lease {
     return std::min(end_time, first_slot_time_ + get_limit() - kSlotDuration);
   }
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
+  /// Returns how long the media that is now unanswered may stay so.
+  [[nodiscard]] Duration get_limit() const {
+    return unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
+  }
   /// Returns whether the path seems too slow for voice, and further challenges must confirm that.
   [[nodiscard]] bool is_slowness_in_doubt() const {
     return slow_grant_count_ > 0 && min_extended_kind_ != MediaKind::kFile;
@@ -60,9 +64,6 @@ class Lease {
   static constexpr Duration kSlotDuration = 8ms;
 
   [[nodiscard]] static std::uint64_t get_slot_bit(Duration offset);
-  [[nodiscard]] Duration get_limit() const {
-    return unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
-  }
   void update_limit(TimePoint challenge_time, Duration rtt);
   void clear_media_until(TimePoint send_time);
 

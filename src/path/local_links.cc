@@ -7,6 +7,8 @@ namespace {
 
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
+// A link that has been heard since its last probe and is quiet again has had a new failure.
+constexpr Duration kAnsweredProbeInterval = 200ms;
 // A link that is heard can have lost only its NAT mappings, which is rare. A gateway's link is
 // probed as rarely, and only on suspicion, since that loads a crewmate's uplink.
 constexpr Duration kRecentReceptionAge = 50ms;
@@ -94,8 +96,15 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   const bool is_heard = now - link.receive_time < kRecentReceptionAge ||
                         link.budget.is_congested(now) || link.overload.is_overloaded(now);
   const bool is_rare = is_heard || is_gateway_link(link.get_id());
-  if (now - link.probe_time < (is_rare ? kHeardProbeInterval : kMinProbeInterval)) return;
+  const Duration interval =
+      link.receive_time > link.probe_time ? kAnsweredProbeInterval : kMinProbeInterval;
+  if (now - link.probe_time < (is_rare ? kHeardProbeInterval : interval)) {
+    if (!is_rare && link.receive_time > link.probe_time)
+      link.deferred_probe_time = link.probe_time + interval;
+    return;
+  }
   link.probe_time = now;
+  link.deferred_probe_time = kNever;
   directory_.refresh_bindings(link.get_id(), now);
   const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
   if (rtt && !link.is_silent()) {
@@ -187,6 +196,11 @@ CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
 
 CandidateChange LocalLinks::advance(TimePoint now) {
   if (!is_stale_ && now < get_next_timeout()) return CandidateChange::kNone;
+  for (LocalLink* link : links_) {
+    if (now < link->deferred_probe_time) continue;
+    link->deferred_probe_time = kNever;
+    probe_link(*link, now);
+  }
   is_stale_ = false;
   CandidateChange change = links_.size() == candidate_set_.links.size() ? CandidateChange::kNone
                                                                         : CandidateChange::kRemoval;
@@ -208,7 +222,8 @@ CandidateChange LocalLinks::advance(TimePoint now) {
 
 TimePoint LocalLinks::get_next_timeout() const {
   TimePoint timeout = evidence_timeout_;
-  for (const LocalLink* link : links_) timeout = std::min(timeout, link->probe_timeout);
+  for (const LocalLink* link : links_)
+    timeout = std::min({timeout, link->probe_timeout, link->deferred_probe_time});
   return timeout;
 }
 

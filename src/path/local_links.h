@@ -33,6 +33,8 @@ struct LocalLink {
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
+  /// When a probe is due that the rate limit has refused; `kNever` once the link is heard.
+  TimePoint deferred_probe_time = kNever;
   TimePoint poll_time = kDistantPast;
   TimePoint spare_probe_time = kDistantPast;
   LocalBudget budget;
@@ -97,7 +99,7 @@ class LocalLinks {
   /// Records that a peer or a server was heard on `link`.
   void record_reception(LocalLink& link, TimePoint now) {
     link.receive_time = now;
-    link.probe_timeout = kNever;
+    link.probe_timeout = link.deferred_probe_time = kNever;
     is_stale_ |= link.is_silent();
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.

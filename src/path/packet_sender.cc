@@ -126,10 +126,18 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
   payload.timestamp = ClockOffset::make_timestamp(now);
+  if (!path.detour) path.detour = std::make_shared<DetourEstimator>();
+  const Duration age = std::ranges::max(payload.frames, {}, &VoiceFrame::age).age;
+  const DelayEstimator& estimate = path.estimate;
   return context_.fan_out.add_packet(
       listener,
-      {link, path.remote->binding.server, make_binding_id(peer_, path.remote->link),
-       path.get_lease().needs_recent_proof()},
+      {.link = link,
+       .server = path.remote->binding.server,
+       .binding = make_binding_id(peer_, path.remote->link),
+       .needs_recent_proof = path.needs_recent_proof(now),
+       .detour = path.detour,
+       .slack = delay_limit_ - age - estimate.get_base_delay(),
+       .queue_delay = estimate.is_stale(now) ? Duration{} : estimate.get_queue_delay()},
       payload, protector_);
 }
 
@@ -168,8 +176,7 @@ bool PacketSender::admit_media(Path& path, TrafficClass traffic_class, TimePoint
   // A relay lease may have been granted over a slower link than this one.
   const MediaKind file_kind =
       path.estimate.get_base_rtt() > kMaxVoiceRtt ? MediaKind::kFile : MediaKind::kVoice;
-  path.get_lease().record_media(now,
-                                traffic_class == TrafficClass::kVoice ? voice_kind : file_kind);
+  path.record_media(now, traffic_class == TrafficClass::kVoice ? voice_kind : file_kind);
   if (traffic_class == TrafficClass::kVoice) path.local->voice_time = now;
   return true;
 }
@@ -186,7 +193,7 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
         {.traffic_class = packet.get_traffic_class(),
          .destination = make_binding_id(peer_, path.remote->link),
          .packet = sealed,
-         .needs_recent_proof = packet.has_media() && path.get_lease().needs_recent_proof()});
+         .needs_recent_proof = packet.has_media() && path.needs_recent_proof(now)});
   } else {
     context_.sink.send_datagram({path.local->get_id(), path.remote->address},
                                 packet.get_traffic_class(), sealed);

@@ -56,6 +56,8 @@ class PacketSender {
   /// Sets whether every call has a deadline that suits a path too slow for ordinary voice.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
 
+  /// Sets the longest delay with which frames are on time.
+  void set_delay_limit(Duration delay_limit) { delay_limit_ = delay_limit; }
   /// Sets whether either end talks, which gives control packets a larger part of a full link.
   void set_has_voice(bool has_voice) { has_voice_ = has_voice; }
   /// Records that the answer to a packet on `path` took `rtt`.
@@ -100,6 +102,7 @@ class PacketSender {
   OverloadDetector overload_;
   FanOutMonitor fan_out_monitor_;
   TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
+  Duration delay_limit_{};
   bool has_voice_ = false;
   HomeOrder home_order_{0, 1, 2};
   std::uint8_t addressed_count_ = 0;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/ids.h"
 #include "link/link_budget.h"
 #include "path/clock_offset.h"
+#include "path/detour_estimator.h"
 #include "path/lease.h"
 #include "path/local_links.h"
+#include "path/unanswered_media.h"
 #include "roamlink/status.h"
 
 namespace roamlink {
@@ -30,6 +33,14 @@ struct RemoteCandidate {
   /// If `kind` is kRelay: the last challenge from any local link, and how many are unanswered.
   TimePoint challenge_time = kDistantPast;
   std::uint8_t unanswered_challenge_count = 0;
+  UnansweredMedia address_media;  ///< Unless `kind` is kRelay. From every local link.
+  /// Shared by the candidates of `link`, whose relays forward to one of its addresses. Null unless
+  /// `has_known_link`.
+  UnansweredMedia* link_media = nullptr;
+
+  [[nodiscard]] TimePoint get_link_overdue_time() const {
+    return link_media == nullptr ? kNever : link_media->get_end_time();
+  }
 };
 
 /// How likely a direct pair is to work and to be needed, which sets how often it is checked.
@@ -57,6 +68,7 @@ struct Path {
   Lease direct_lease;
   DelayEstimator estimate;
   LinkBudget budget;  ///< Of whatever bottleneck the path crosses, usually the peer's link.
+  std::shared_ptr<DetourEstimator> detour;  ///< Null until the path carries a shared packet.
 
   /// When the checker first saw the path; `kNever` before that.
   TimePoint creation_time = kNever;
@@ -77,7 +89,17 @@ struct Path {
   [[nodiscard]] const Lease& get_lease() const {
     return is_relayed() ? remote->relay_lease : direct_lease;
   }
-  [[nodiscard]] bool has_lease(TimePoint now) const { return get_lease().is_valid(now); }
+  /// Returns when media must stop if nothing more is answered.
+  [[nodiscard]] TimePoint get_lease_end_time() const {
+    if (is_relayed()) return remote->relay_lease.get_end_time();
+    return std::min({direct_lease.get_end_time(), remote->address_media.get_end_time(),
+                     remote->get_link_overdue_time()});
+  }
+  [[nodiscard]] bool has_lease(TimePoint now) const { return now < get_lease_end_time(); }
+  /// Returns whether a relay may forward media only to an address that it has just proven.
+  [[nodiscard]] bool needs_recent_proof(TimePoint now) const {
+    return get_lease().needs_recent_proof() || now >= remote->get_link_overdue_time();
+  }
   [[nodiscard]] bool is_overdue() const { return overdue_time != kNever; }
   [[nodiscard]] bool was_answered() const { return answered_send_time != kDistantPast; }
   [[nodiscard]] bool has_silent_link() const {
@@ -139,11 +161,19 @@ struct Path {
             !estimate.is_local());
   }
 
+  void record_media(TimePoint now, MediaKind kind) {
+    Lease& lease = get_lease();
+    lease.record_media(now, kind);
+    if (!is_relayed()) remote->address_media.record_media(now, lease.get_limit());
+    if (remote->link_media != nullptr) remote->link_media->record_media(now, lease.get_limit());
+  }
   /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time, TimePoint now) {
     first_answer_time = std::min(first_answer_time, now);
     answered_send_time = std::max(answered_send_time, send_time);
     get_lease().record_answer(send_time, now);
+    remote->address_media.record_answer(send_time);
+    if (remote->link_media != nullptr) remote->link_media->record_answer(send_time);
     if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;
   }
   /// Records that media sent at `send_time` is lost or overdue. See `Lease::record_loss`.
@@ -166,6 +196,7 @@ inline void add_delay_sample(Path& path, ClockOffset& clock, const PathBaseline&
                              std::optional<Duration> rtt, TimePoint now) {
   const std::optional<Duration> delay = clock.record_outbound(send_time, arrival_time, baseline);
   if (!delay) return;
+  if (path.detour) path.detour->add_sample(send_time, *delay - path.estimate.get_base_delay(), now);
   path.estimate.add_sample(
       {send_time, arrival_time.since_origin - send_time.time_since_epoch(), *delay, rtt}, now);
 }

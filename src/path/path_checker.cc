@@ -32,6 +32,9 @@ constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
 constexpr Duration kBackgroundSearchDelay = 2500ms;
+// If both ends have lost a network, most routes lead to the peer's failed link. One addressed
+// request reaches all its links, within this time from the start of a silent connection's recovery.
+constexpr Duration kMaxEarlyRequestDelay = 300ms;
 // A new link carries only its proofs and voice for this long, while other phones move onto it.
 constexpr Duration kSettlingTime = 2500ms;
 // New links postpone the search of one recovery for at most this long, so a flapping link is used.
@@ -58,6 +61,18 @@ bool may_have_lost_answer(const Path& path) {
 
 }  // namespace
 
+PathChecker::PathChecker(const PathContext& context, const PathTable& table,
+                         const PathSelector& selector, ChallengeTracker& challenges,
+                         StateAnnouncer& announcer, PacketSender& sender, bool follows_peer)
+    : context_(context),
+      table_(table),
+      selector_(selector),
+      challenges_(challenges),
+      announcer_(announcer),
+      sender_(sender),
+      follows_peer_(follows_peer),
+      exploration_jitter_(generate_jitter(context.random, kRenewalInterval)) {}
+
 void PathChecker::handle_new_link(TimePoint now) {
   restart_search();
   if (selector_.is_recovering() && new_link_time_ < selector_.get_recovery_time())
@@ -78,7 +93,7 @@ TimePoint PathChecker::get_overdue_time() const {
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
   if (!demand.has_sessions) {
-    plan_time_ = search_time_ = kNever;
+    plan_time_ = search_time_ = early_request_time_ = kNever;
     return;
   }
   if (now >= plan_time_) send_planned_checks(demand, now);
@@ -107,13 +122,15 @@ ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
                                          const PathDemand& demand, TimePoint now) const {
   if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
   // A link with room finds the paths of a new or talking connection at once.
-  const bool is_hurried = demand.has_voice || challenge_count_ < kInitialChallengeCount;
+  const bool is_hurried =
+      demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
   if (is_hurried && now >= path.get_spare_time()) return ControlClass::kUrgent;
   return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 
 void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
-  const CheckPolicy policy(table_, selector_, demand, follows_peer_, now);
+  const CheckPolicy policy(table_, selector_, demand, follows_peer_,
+                           demand.has_media() ? exploration_jitter_ / 4 : exploration_jitter_, now);
   struct RankedPath {
     CheckPurpose purpose;
     Duration cost;
@@ -180,7 +197,11 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
     if (!demand.needs_path) probe_links(demand.has_voice, now);
     if (demand.is_talking) context_.links.probe_spare_links(now);
+    early_request_time_ = now + generate_jitter(context_.random, kMaxEarlyRequestDelay);
   }
+  if (recovery_time == kNever || demand.has_media() || demand.needs_path)
+    early_request_time_ = kNever;
+  if (now >= early_request_time_) send_early_request(now);
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))
@@ -211,6 +232,25 @@ void PathChecker::probe_links(bool has_voice, TimePoint now) {
     // A standby's link may have lost its NAT mappings unnoticed, and voice cannot wait to find out.
     const bool is_unheard = has_voice && link->receive_time < selector_.get_recovery_time();
     if (is_unheard || selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
+  }
+}
+
+void PathChecker::send_early_request(TimePoint now) {
+  early_request_time_ = kNever;
+  // The link whose path has just failed is the least likely to work.
+  LocalLink* selected = nullptr;
+  for (LocalLink* link : context_.links.get_links()) {
+    if (!link->reaches_pool() || link->is_silent() || is_virtual_link(link->get_id())) continue;
+    if (selected == nullptr ||
+        (selector_.is_suspect_link(*selected) && !selector_.is_suspect_link(*link)))
+      selected = link;
+  }
+  if (selected == nullptr) return;
+  const TimePoint time = sender_.reserve_control(*selected, ControlClass::kOverdue, now);
+  if (time > now) {
+    early_request_time_ = time;
+  } else {
+    request_challenge(*selected, now);
   }
 }
 

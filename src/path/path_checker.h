@@ -15,14 +15,7 @@ class PathChecker {
  public:
   PathChecker(const PathContext& context, const PathTable& table, const PathSelector& selector,
               ChallengeTracker& challenges, StateAnnouncer& announcer, PacketSender& sender,
-              bool follows_peer)
-      : context_(context),
-        table_(table),
-        selector_(selector),
-        challenges_(challenges),
-        announcer_(announcer),
-        sender_(sender),
-        follows_peer_(follows_peer) {}
+              bool follows_peer);
 
   /// Makes the next `advance` plan again, because a path or the selection changed.
   void invalidate_plan() { plan_time_ = kDistantPast; }
@@ -32,7 +25,9 @@ class PathChecker {
   void handle_new_link(TimePoint now);
 
   void advance(const PathDemand& demand, TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return std::min(plan_time_, search_time_); }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min({plan_time_, search_time_, early_request_time_});
+  }
 
  private:
   void send_planned_checks(const PathDemand& demand, TimePoint now);
@@ -47,6 +42,8 @@ class PathChecker {
   /// Returns from when the search of a silent connection no longer waits for links to settle.
   [[nodiscard]] TimePoint get_overdue_time() const;
   void probe_links(bool has_voice, TimePoint now);
+  /// Sends one addressed request ahead of the background search, when `early_request_time_` is due.
+  void send_early_request(TimePoint now);
   void search_for_voice(TimePoint now);
   void search_in_background(TimePoint now);
   /// Asks the peer, wherever it is bound now, to challenge `link`.
@@ -62,6 +59,7 @@ class PathChecker {
   StateAnnouncer& announcer_;
   PacketSender& sender_;
   bool follows_peer_;
+  Duration exploration_jitter_;
   bool is_voice_search_ = false;
   std::uint32_t challenge_count_ = 0;
   std::uint32_t search_round_count_ = 0;
@@ -72,6 +70,7 @@ class PathChecker {
   TimePoint relay_challenge_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
+  TimePoint early_request_time_ = kNever;
 };
 
 }  // namespace roamlink

@@ -123,6 +123,9 @@ void PathManager::request_check(Path& path, TimePoint now) {
 
 bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   if (demand.has_sessions && !demand_.has_sessions) {
+    // An address may have changed owner while the connection was idle and noticed nothing.
+    if (selector_.has_confirmed_path_before() && now - evidence_time_ > kRecentProofAge)
+      table_.require_new_proofs(now);
     if (selector_.has_confirmed_path_before() && now - evidence_time_ > kRenewalInterval) {
       selector_.restart_recovery(now);
     }
@@ -131,6 +134,7 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   }
   demand_ = demand;
   sender_.set_has_long_deadline(demand.delay_limit > kDefaultFrameDeadline);
+  sender_.set_delay_limit(demand.delay_limit);
   sender_.set_has_voice(demand.has_voice);
   challenges_.set_fails_fast(demand.needs_path);
   if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();

@@ -17,6 +17,8 @@ constexpr Duration kMinInterruption = 400ms;
 // A path replaces a healthy active one only if it is this much cheaper and answered this recently.
 constexpr Duration kSwitchHysteresis = 10ms;
 constexpr Duration kMaxAnswerAge = 5s;
+// One lost check does not make a path overdue in silence, so the cheapest is checked again.
+constexpr Duration kRecheckDelay = 2s;
 constexpr Duration kMinDriftSwitchInterval = 60s;
 // The two ends estimate the clock offset separately, so the receiver may find a frame this much
 // later.
@@ -304,7 +306,9 @@ void PathSelector::improve_active(TimePoint now) {
   if (now - cheapest->answered_send_time < kMaxAnswerAge && !may_have_failed) {
     switch_active(cheapest, now);
     improvement_time_ = now;
-  } else if (cheapest->unanswered_challenge_count == 0) {
+  } else if (cheapest->unanswered_challenge_count == 0 ||
+             (cheapest->challenge_timeout == kNever &&
+              now - cheapest->challenge_time > kRecheckDelay)) {
     cheapest->is_check_requested = true;
   }
 }

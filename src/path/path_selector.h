@@ -56,6 +56,7 @@ class PathSelector {
   void invalidate_selection() { review_time_ = kDistantPast; }
   /// Records that the peer answered on some path.
   void record_answer(TimePoint now) { answer_time_ = now; }
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   /// Returns the time of the last answer before the active relay path was taken without a check.
   [[nodiscard]] TimePoint get_inherited_answer_time() const { return inherited_answer_time_; }
   /// Starts a recovery, because no path has been checked for a long time.

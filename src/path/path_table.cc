@@ -153,8 +153,10 @@ void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandi
 }
 
 void PathTable::describe_remote_link(RemoteCandidate& candidate) {
+  if (!candidate.has_known_link) return;
+  candidate.link_media = &link_media_[candidate.link];
   const LinkCandidates* link = remote_set_.find_link(candidate.link);
-  if (link == nullptr || !candidate.has_known_link) return;
+  if (link == nullptr) return;
   if (candidate.is_link_silent && !link->is_silent) {
     for (Path& path : get_paths()) {
       if (path.remote == &candidate) restart_checks(path);
@@ -241,6 +243,19 @@ void PathTable::resume_route(LinkId remote_link, TimePoint now) {
   }
   if (nearest == nullptr || !nearest->relay_lease.has_unanswered_media()) return;
   nearest->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+  ++revision_;
+}
+
+void PathTable::require_new_proofs(TimePoint now) {
+  for (Path& path : get_paths()) {
+    if (!path.has_lease(now)) continue;
+    if (path.is_relayed()) {
+      path.remote->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+    } else {
+      path.direct_lease.revoke();
+      path.is_check_requested = true;
+    }
+  }
   ++revision_;
 }
 

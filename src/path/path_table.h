@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <ranges>
 #include <vector>
@@ -42,6 +43,8 @@ class PathTable {
   /// Lifts the suspension of one relay lease of `remote_link`, because this device's own link may
   /// have been the cause. Only one, since the peer may have lost its network too.
   void resume_route(LinkId remote_link, TimePoint now);
+  /// Makes every destination prove its address again before it gets media.
+  void require_new_proofs(TimePoint now);
   /// Forgets the unanswered challenges on `link`.
   void restart_link_checks(const LocalLink& link);
 
@@ -66,6 +69,7 @@ class PathTable {
 
   const LocalLinks& links_;
   CandidateSet remote_set_;
+  std::map<LinkId, UnansweredMedia> link_media_;  ///< By the peer's link.
   std::vector<std::unique_ptr<RemoteCandidate>> candidates_;
   std::vector<std::unique_ptr<Path>> paths_;
   std::uint32_t next_path_id_ = 0;

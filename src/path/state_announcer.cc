@@ -132,6 +132,13 @@ bool StateAnnouncer::is_unreachable() const {
          });
 }
 
+bool StateAnnouncer::has_unrouted_link() const {
+  return std::ranges::any_of(context_.links.get_links(), [this](const LocalLink* link) {
+    return is_unannounced(*link) && !routed_links_.test(to_underlying(link->get_id())) &&
+           !is_virtual_link(link->get_id());
+  });
+}
+
 bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
   return link.move_version > acknowledged_.candidate_version && link.reaches_pool() &&
          !link.is_silent();
@@ -147,7 +154,8 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
                               std::max(now + kAdditionDelay, move_time + kAdditionDelayAfterMove));
   }
   if (now < announce_time_) return;
-  const bool needs_candidates = has_new_candidates() && (demand.has_media() || is_unreachable());
+  const bool needs_candidates =
+      has_new_candidates() && (demand.has_media() || is_unreachable() || has_unrouted_link());
   const bool is_needed = demand.has_sessions
                              ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
@@ -158,17 +166,28 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   }
   const bool is_urgent = demand.has_voice || has_new_calls();
   // While paths are searched, those packets carry the state.
-  if (attempt_count_ < 2 || is_urgent || !selector.is_recovering())
-    send_announcement(selector, now);
+  if (attempt_count_ < 2 || is_urgent || !selector.is_recovering()) {
+    const ControlClass control_class =
+        is_urgent || demand.has_transfers ? ControlClass::kUrgent : ControlClass::kOverdue;
+    announce_time_ = send_announcement(selector, control_class, now);
+    if (announce_time_ > now && control_class == ControlClass::kOverdue) return;
+  }
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
   const bool is_hedged = attempt_count_++ == 0 && demand.has_voice && !demand.is_talking;
   announce_time_ = now + (is_hedged ? kHedgeDelay : std::min(interval, kMaxRetryInterval));
 }
 
-void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint now) {
+TimePoint StateAnnouncer::send_announcement(const PathSelector& selector,
+                                            ControlClass control_class, TimePoint now) {
   RealtimePayload payload;
-  attach_all_state(payload, now);
+  TimePoint retry_time = kNever;
+  const auto admit_packet = [&](LocalLink& link) {
+    const TimePoint time = sender_.reserve_control(link, control_class, now);
+    if (time <= now && retry_time > now) attach_all_state(payload, now);
+    retry_time = std::min(retry_time, time);
+    return time <= now;
+  };
   // A new link suggests that the old ones have failed, so it announces itself. The home servers
   // copy the packet to all of the peer's links, which may have changed too.
   const auto& links = context_.links.get_links();
@@ -177,20 +196,20 @@ void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint n
   Path* active = selector.get_active();
   if (has_new_link && (attempt_count_ % 3 != 2 || active == nullptr)) {
     for (LocalLink* link : links) {
-      if (is_unannounced(*link) &&
-          sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now)
+      if (is_unannounced(*link) && admit_packet(*link))
         sender_.send_addressed_realtime(*link, payload, now);
     }
   } else if (active != nullptr) {
     const PathSelector::Paths& standbys = selector.get_standbys();
     const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();
     Path& path = uses_standby ? *standbys.front() : *active;
-    if (sender_.reserve_control(*path.local, ControlClass::kUrgent, now) <= now)
-      sender_.send_realtime(path, payload, now);
+    if (admit_packet(*path.local)) sender_.send_realtime(path, payload, now);
   } else {
     // The packets of the search for a path carry the state instead.
     candidate_send_time_ = kDistantPast;
+    return now;
   }
+  return retry_time;
 }
 
 }  // namespace roamlink

@@ -43,11 +43,16 @@ class StateAnnouncer {
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
   /// Returns whether a link has moved, and the peer's routes lead to no link that works.
   [[nodiscard]] bool is_unreachable() const;
+  /// Returns whether a link works to which the peer has no route.
+  [[nodiscard]] bool has_unrouted_link() const;
   [[nodiscard]] bool is_unannounced(const LocalLink& link) const;
   /// Encodes the candidate set, without the addresses that the peer has acknowledged.
   [[nodiscard]] ByteView encode_candidate_update();
   void schedule_announcement(TimePoint time);
-  void send_announcement(const PathSelector& selector, TimePoint now);
+  /// Returns `now`, or when to try again if a link's pacer has refused an announcement of the class
+  /// kOverdue.
+  [[nodiscard]] TimePoint send_announcement(const PathSelector& selector,
+                                            ControlClass control_class, TimePoint now);
 
   const PathContext& context_;
   PacketSender& sender_;

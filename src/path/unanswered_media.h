@@ -26,7 +26,8 @@ class UnansweredMedia {
   /// Records the answer to a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time) {
     if (entries_.empty() || send_time < entries_.front().send_time) return;
-    std::erase_if(entries_, [send_time](const Entry& entry) { return entry.send_time <= send_time; });
+    std::erase_if(entries_,
+                  [send_time](const Entry& entry) { return entry.send_time <= send_time; });
     end_time_ = kNever;
     for (const Entry& entry : entries_) end_time_ = std::min(end_time_, entry.end_time);
     if (entries_.empty() && entries_.capacity() > kMaxIdleCapacity) entries_.shrink_to_fit();
