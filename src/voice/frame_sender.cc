@@ -66,10 +66,15 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
                                        : call.rate.needs_pairing(path.get_share(now));
   if (!needs_pairing) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
+  // A listener that stops pairing costs the uplink a stream of its own.
+  const bool continues_shared_pairs =
+      is_shared && std::ranges::any_of(queue_.get_frames(), [&](const PendingFrame& other) {
+        return other.call == frame.call && other.is_deferred;
+      });
   // A lower bitrate relieves the link without using up the deadline.
   const bool is_optional =
       is_shared || (call.rate.is_elastic() ? !snapshot.is_full : snapshot.has_spare_budget);
-  const Duration margin = is_optional ? kOptionalPairMargin : Duration{};
+  const Duration margin = is_optional && !continues_shared_pairs ? kOptionalPairMargin : Duration{};
   return can_pair_frames(snapshot, get_time_left(frame, now) - margin,
                          call.send_cadence.get_interval());
 }
