@@ -12,6 +12,9 @@ namespace {
 // renewal interval, and the search for the last relay that works. An outage of 40 s must close the
 // call.
 constexpr Duration kHoldDuration = 39s;
+// A peer that is heard again after this long has as long to answer, once per hold. When a tower
+// returns, the recovery of all its phones fills it for seconds.
+constexpr Duration kReturnGrace = 10s;
 // A connection without sessions keeps its keys this long. Timestamps wrap after twice this time.
 constexpr Duration kIdleDuration = 120s;
 // A connection whose peer has answered this recently does not become held.
@@ -251,7 +254,9 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
   // After a long suspend, packets that waited in a socket must not revive the connection.
   if (now >= get_expiry_time()) return;
   if (!std::exchange(is_confirmed_, true)) ++handshake_count_;
-  receive_time_ = now;
+  if (now - std::exchange(receive_time_, now) >= kReturnGrace &&
+      return_time_ < channel_->get_paths().get_evidence_time())
+    return_time_ = now;
   are_keys_suspect_ = false;
   bool is_valid = false;
   if (packet.header.space == PacketSpace::kRealtime) {
@@ -285,7 +290,8 @@ bool Connection::is_held(TimePoint now) const {
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
-  return paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration);
+  return std::max(paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration),
+                  return_time_ + kReturnGrace);
 }
 
 bool Connection::admit_lookup(TimePoint now) {
