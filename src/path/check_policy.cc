@@ -108,10 +108,8 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
         std::max(path.answered_send_time, selector_.get_inherited_answer_time()) + interval;
   }
   // No frame leaves on a path that is too slow, so only checks show that a standby has recovered.
-  const bool is_active_too_slow =
-      selector_.get_active() != nullptr &&
-      selector_.get_active()->estimate.get_base_delay() > demand_.delay_limit;
-  if (demand_.is_talking && is_active_too_slow && path.role == PathRole::kStandby) {
+  if (selector_.is_active_too_slow() && path.role == PathRole::kStandby &&
+      !path.has_same_links(*selector_.get_active())) {
     const TimePoint time = path.challenge_time + kTalkingStandbyInterval;
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   } else if (demand_.is_talking && selector_.has_independent_standby() &&

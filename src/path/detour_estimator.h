@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/time_util.h"
@@ -12,10 +13,13 @@ namespace roamlink {
 /// listener. No check crosses that hop.
 class DetourEstimator {
  public:
-  /// Returns the hop's delay from `relay`, or zero until it is known.
-  [[nodiscard]] Duration get_delay(ServerId relay, TimePoint now) const {
+  /// A listener that avoids the hop gets no sample, and each new trial costs it a few frames.
+  static constexpr Duration kMemory = 600s;
+
+  /// Returns the hop's delay from `relay`, if it is known.
+  [[nodiscard]] std::optional<Duration> get_delay(ServerId relay, TimePoint now) const {
     if (relay != relay_ || samples_.size() < kMinSampleCount || now - sample_time_ > kMemory)
-      return {};
+      return std::nullopt;
     return std::ranges::min(samples_);
   }
 
@@ -30,7 +34,7 @@ class DetourEstimator {
     send_times_.push_back(now);
   }
 
-  /// Records that the packet from `send_time` took `excess_delay` longer than the path's base.
+  /// Records that the packet from `send_time` took `excess_delay` longer than the path's own route.
   void add_sample(TimePoint send_time, Duration excess_delay, TimePoint now) {
     if (!std::ranges::binary_search(send_times_, send_time)) return;
     if (samples_.size() == kMaxSampleCount) samples_.pop_front();
@@ -43,8 +47,6 @@ class DetourEstimator {
   /// The least of these outlasts jitter and short queues.
   static constexpr std::size_t kMaxSampleCount = 32;
   static constexpr std::size_t kMaxPacketCount = 32;
-  /// A listener that avoids the hop gets no sample, and each new trial costs it a few frames.
-  static constexpr Duration kMemory = 600s;
 
   ServerId relay_{};
   Duration uplink_queue_delay_{};

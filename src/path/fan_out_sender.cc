@@ -147,12 +147,23 @@ ByteView FanOutSender::encode_body(const Batch& batch, MutableByteView buffer) {
 void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
   const ServerId relay = select_relay(batch, now);
   Duration uplink_queue_delay = Duration::max();
-  for (const Packet* packet : batch)
+  std::optional<Duration> shortest_hop;
+  for (const Packet* packet : batch) {
     uplink_queue_delay = std::min(uplink_queue_delay, packet->destination.queue_delay);
+    if (const std::optional<Duration> delay = packet->destination.detour->get_delay(relay, now))
+      shortest_hop = std::min(*delay, shortest_hop.value_or(*delay));
+  }
+  if (shortest_hop) {
+    assumed_hop_delay_ = *shortest_hop;
+    hop_time_ = now;
+  } else if (now - hop_time_ > DetourEstimator::kMemory) {
+    assumed_hop_delay_ = {};
+  }
   std::map<ServerId, Batch> batches;
   for (Packet* packet : batch) {
     const Destination& destination = packet->destination;
-    const Duration hop_delay = destination.detour->get_delay(relay, now);
+    const Duration hop_delay =
+        destination.detour->get_delay(relay, now).value_or(assumed_hop_delay_);
     const bool is_late =
         hop_delay > kDetourTolerance && hop_delay + kDetourTolerance > destination.slack;
     if (!is_late && destination.server != relay)

@@ -99,6 +99,9 @@ class FanOutSender {
   RandomSource& random_;
   std::vector<Packet> packets_;
   std::array<RelayChoice, kMaxLinkCount> choices_{};  ///< By link.
+  /// For a hop that is not measured yet: the shortest of the last batch that had a measured one.
+  Duration assumed_hop_delay_{};
+  TimePoint hop_time_ = kDistantPast;
   std::size_t recovery_count_ = 0;
   std::uint16_t stream_ = 0;
   std::uint32_t sequence_ = 0;

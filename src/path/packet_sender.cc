@@ -136,7 +136,7 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
        .binding = make_binding_id(peer_, path.remote->link),
        .needs_recent_proof = path.needs_recent_proof(now),
        .detour = path.detour,
-       .slack = delay_limit_ - age - estimate.get_base_delay(),
+       .slack = delay_limit_ - age - path.get_route_delay(),
        .queue_delay = estimate.is_stale(now) ? Duration{} : estimate.get_queue_delay()},
       payload, protector_);
 }

@@ -134,6 +134,12 @@ struct Path {
            (remote->link == other.remote->link && remote->link_kind != LinkKind::kWired);
   }
 
+  /// Returns the base delay, without the hop between relays that shared packets may have added to
+  /// it.
+  [[nodiscard]] Duration get_route_delay() const {
+    const Duration base_delay = estimate.get_base_delay();
+    return std::min(base_delay, estimate.get_pool_delay().value_or(base_delay));
+  }
   [[nodiscard]] PathBaseline get_baseline() const {
     return {estimate.get_pool_delay(), estimate.get_lowest_rtt()};
   }
@@ -196,7 +202,7 @@ inline void add_delay_sample(Path& path, ClockOffset& clock, const PathBaseline&
                              std::optional<Duration> rtt, TimePoint now) {
   const std::optional<Duration> delay = clock.record_outbound(send_time, arrival_time, baseline);
   if (!delay) return;
-  if (path.detour) path.detour->add_sample(send_time, *delay - path.estimate.get_base_delay(), now);
+  if (path.detour) path.detour->add_sample(send_time, *delay - path.get_route_delay(), now);
   path.estimate.add_sample(
       {send_time, arrival_time.since_origin - send_time.time_since_epoch(), *delay, rtt}, now);
 }

@@ -110,6 +110,8 @@ PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path
 }
 
 Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
+  // Slow answers look like an overload, whose few checks must not all go to the active path.
+  if (selector_.is_active_too_slow()) return path.challenge_time - now;
   // A binding is challenged from the link that is known to work.
   const Path* active = selector_.get_active();
   const bool is_preferred = path.is_relayed() ? active != nullptr && path.local == active->local

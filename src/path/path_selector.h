@@ -76,6 +76,11 @@ class PathSelector {
   }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
+  /// Returns whether this device talks, and its frames miss their deadline even without a queue.
+  [[nodiscard]] bool is_active_too_slow() const {
+    return demand_.is_talking && get_active() != nullptr &&
+           active_->estimate.get_base_delay() > demand_.delay_limit;
+  }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
   /// Returns whether a path has failed and none is confirmed. A new connection merely awaits its
   /// first answer.

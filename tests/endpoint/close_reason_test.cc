@@ -163,7 +163,7 @@ TEST_F(CloseReasonTest, RevokedCachedCertificateDoesNotFailATransferWithoutThePo
   network.add_phone("informed");
   network.run_for(2s);
   ASSERT_TRUE(alice.core->get_pool_map().is_revoked(bob.identity->certificate));
-  alice.storage.get_file_system().put_file("/map", SparseContent(100, 1));
+  alice.storage.get_file_system().put_file("/map", SparseContent(1, 100));
   ASSERT_TRUE(alice.core->get_transfers().send_file("bob", "/map", {"map"}, network.now));
   network.run_for(30s);
   for (const TransferEvent& event : alice.get_events<TransferEvent>())

@@ -13,7 +13,8 @@ SocketAddress get_address(const Phone& phone, LinkId link) {
 
 Phone& LocalNetwork::add_phone(const std::string& name, DevicePermissions permissions) {
   Phone& phone = phones_.emplace_back();
-  phone.identity = std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_, permissions));
+  phone.identity =
+      std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_, permissions));
   phone.host_number = static_cast<std::uint8_t>(phones_.size());
   restart_phone(phone);
   return phone;
@@ -24,7 +25,7 @@ void LocalNetwork::restart_phone(Phone& phone) {
   phone.storage.discard_tasks();
   phone.core = std::make_unique<EndpointCore>(
       phone.identity, EndpointEnvironment{phone.sink, random_, phone.cache, phone.storage},
-      EndpointSettings{.tuning = tuning_}, now);
+      EndpointSettings{.transfer = {.receive_directory = "/inbox"}, .tuning = tuning_}, now);
   for (std::size_t index = 0; index < segments.size(); ++index)
     add_link(phone, static_cast<LinkId>(index));
 }

@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(PathRecoveryTest, LongQueueWithoutLossIsNoHold) {
+  LocalNetwork network({{LinkKind::kCellular, 50ms}});
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  network.start_pool();
+  network.run_for(3s);
+  const CallId call = alice.core->open_call("bob", {.deadline = 2s}, network.now).value();
+  network.talk(alice, call, 150);
+  for (int step = 0; step < 15; ++step) {
+    network.segments[0].delay += 10ms;
+    network.talk(alice, call, 10);
+  }
+  network.talk(alice, call, 1000);
+  EXPECT_THAT(alice.get_events<CallHeldEvent>(), IsEmpty());
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), IsEmpty());
+}
+
+TEST(PathRecoveryTest, StandbyThatIsFastAgainCarriesFramesWithin2Seconds) {
+  for (const int slow_frame_count : {600, 675, 750, 825}) {
+    SCOPED_TRACE(slow_frame_count);
+    LocalNetwork network({{LinkKind::kWifi, 30ms}, {LinkKind::kCellular, 50ms}});
+    Phone& alice = network.add_phone("alice");
+    Phone& bob = network.add_phone("bob");
+    network.start_pool();
+    network.run_for(3s);
+    const CallId call = network.connect(alice, bob);
+    network.talk(alice, call, 250);
+    network.segments[0].delay = 105ms;
+    network.segments[1].delay = 120ms;
+    network.talk(alice, call, slow_frame_count);
+    network.segments[1].delay = 50ms;
+    network.talk(alice, call, 100);
+    bob.deliveries.clear();
+    network.talk(alice, call, 25);
+    EXPECT_GE(bob.deliveries.size(), 20);
+  }
+}
+
+TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkAtOnce) {
+  LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  bob.core->remove_link(LinkId{1}, network.now);
+  network.start_pool();
+  network.run_for(3s);
+  network.connect(alice, bob);
+  network.add_link(bob, LinkId{1});
+  network.run_for(500ms);
+  EXPECT_THAT(alice.core->get_peer_status("bob", network.now)->paths,
+              testing::Contains(testing::Field(&PathStatus::remote_link, LinkId{1})));
+}
+
+TEST(PathRecoveryTest, ListenerProbesItsLinkAgainAfterASecondInterruption) {
+  LocalNetwork network({{LinkKind::kCellular, 25ms}});
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  network.start_pool();
+  network.run_for(3s);
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 50);
+  bob.can_receive = false;
+  network.talk(alice, call, 4);
+  bob.can_receive = true;
+  network.talk(alice, call, 6);
+  // As after a NAT rebind, only a proof would restore the reception.
+  bob.can_receive = false;
+  bob.sent_datagrams.clear();
+  network.talk(alice, call, 10);
+  constexpr std::uint8_t kBindRequestType = 0x68;
+  EXPECT_GE(std::ranges::count_if(
+                bob.sent_datagrams,
+                [](const auto& sent) { return sent.second.payload.front() == kBindRequestType; }),
+            3);
+}
+
+}  // namespace
+}  // namespace roamlink::test
