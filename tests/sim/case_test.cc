@@ -16,8 +16,10 @@ TEST_P(CaseTest, ViolatesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
-                         testing::Values("near_relay_returns", "outage_after_relay_failures",
-                                         "overtaken_file_packet", "rebind_behind_satellite",
+                         testing::Values("crew_loses_wifi_interface", "crew_move_with_silent_calls",
+                                         "distant_fan_out_relays", "near_relay_returns",
+                                         "outage_after_relay_failures", "overtaken_file_packet",
+                                         "rebind_behind_satellite", "slow_tower_return",
                                          "stalls_after_failover", "symmetric_to_address_restricted",
                                          "tower_return"),
                          [](const auto& case_info) { return case_info.param; });
