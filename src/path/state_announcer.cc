@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace roamlink {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr Duration kAdditionDelay = 150ms;
 constexpr Duration kAdditionDelayAfterMove = 2s;
 // A lost announcement delays a peer that waits to talk by this much. The next takes another relay.
 constexpr Duration kHedgeDelay = 100ms;
+// The bindings and registry updates of a crew's new links go before announcements to silent peers.
+constexpr Duration kMinSilentDelay = 300ms;
+constexpr Duration kMaxSilentJitter = 400ms;
 constexpr Duration kRetryInterval = 220ms;
 constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
@@ -51,6 +56,8 @@ void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint n
   }
   schedule_announcement(now);
   candidate_send_time_ = kDistantPast;
+  silent_announce_time_ =
+      now + kMinSilentDelay + generate_jitter(context_.random, kMaxSilentJitter);
   reachable_version_ = context_.links.get_candidate_set().version;
 }
 
@@ -153,7 +160,9 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
     announce_time_ = std::min(announce_time_,
                               std::max(now + kAdditionDelay, move_time + kAdditionDelayAfterMove));
   }
+  if (is_paced_ && demand.has_media() && announce_time_ != kNever) announce_time_ = now;
   if (now < announce_time_) return;
+  is_paced_ = false;
   const bool needs_candidates =
       has_new_candidates() && (demand.has_media() || is_unreachable() || has_unrouted_link());
   const bool is_needed = demand.has_sessions
@@ -169,8 +178,12 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   if (attempt_count_ < 2 || is_urgent || !selector.is_recovering()) {
     const ControlClass control_class =
         is_urgent || demand.has_transfers ? ControlClass::kUrgent : ControlClass::kOverdue;
-    announce_time_ = send_announcement(selector, control_class, now);
-    if (announce_time_ > now && control_class == ControlClass::kOverdue) return;
+    const bool is_silent = control_class == ControlClass::kOverdue;
+    announce_time_ = is_silent && now < silent_announce_time_
+                         ? silent_announce_time_
+                         : send_announcement(selector, control_class, now);
+    is_paced_ = is_silent && announce_time_ > now;
+    if (is_paced_) return;
   }
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;

@@ -68,6 +68,8 @@ class StateAnnouncer {
   bool omits_call_list_ = false;
   TimePoint candidate_send_time_ = kDistantPast;
   TimePoint announce_time_ = kNever;
+  TimePoint silent_announce_time_ = kDistantPast;  ///< The earliest, without media.
+  bool is_paced_ = false;  ///< `announce_time_` is a delay that media does not wait for.
   std::uint32_t attempt_count_ = 0;
   bool has_deferred_addition_ = false;
   Bytes candidate_update_;  ///< What the last payload's `candidate_set` points to.

@@ -45,7 +45,7 @@ TEST(PathRecoveryTest, StandbyThatIsFastAgainCarriesFramesWithin2Seconds) {
   }
 }
 
-TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkAtOnce) {
+TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkWithinASecond) {
   LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
   Phone& alice = network.add_phone("alice");
   Phone& bob = network.add_phone("bob");
@@ -54,7 +54,7 @@ TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkAtOnce) {
   network.run_for(3s);
   network.connect(alice, bob);
   network.add_link(bob, LinkId{1});
-  network.run_for(500ms);
+  network.run_for(900ms);
   EXPECT_THAT(alice.core->get_peer_status("bob", network.now)->paths,
               testing::Contains(testing::Field(&PathStatus::remote_link, LinkId{1})));
 }
