@@ -84,7 +84,14 @@ TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
-  const bool lacks_redundancy = selector_.is_recovering() || selector_.get_standbys().empty();
+  // Copies from a link that has just failed may have suspended the leases of all other relays.
+  const Path* active = selector_.get_active();
+  const auto has_active_relay = [active](const Path* standby) {
+    return standby->is_relayed() && active->is_relayed() &&
+           standby->remote->binding.server == active->remote->binding.server;
+  };
+  const bool lacks_redundancy =
+      selector_.is_recovering() || std::ranges::all_of(selector_.get_standbys(), has_active_relay);
   return demand_.needs_path && lacks_redundancy ? CheckPurpose::kUrgent : purpose;
 }
 
@@ -127,8 +134,8 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_exploration(path, plan_retry(path, demand_)) : kNever};
   // The search for voice challenges suspended leases, one per link and round. The slower search of
-  // other connections is too late for a transfer, whose lease every lost packet may suspend.
-  if (selector_.is_recovering() && (demand_.needs_path || !demand_.has_transfers)) return {};
+  // other connections is too late for a transfer or the next talkspurt.
+  if (selector_.is_recovering() && demand_.needs_path) return {};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.remote->link == binding.link &&
