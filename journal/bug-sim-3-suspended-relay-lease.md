@@ -5,5 +5,5 @@
 - **Cause:** One lost packet suspends the lease of a slow transfer. During the recovery only the background search
   lifted that, after 480 ms and with an exchange of four packets.
 - **Fix:** A connection with a transfer challenges a suspended relay lease itself, one at a time and with a backoff.
-- **Test:** `RelayLeaseTest.TransferChallengesItsSuspendedLeasesItself`.
+- **Test:** `ConnectionLeaseTest.TransferChallengesItsSuspendedLeasesItself`.
 - **Cost:** None measured.

@@ -290,8 +290,9 @@ bool Connection::is_held(TimePoint now) const {
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
   const PathManager& paths = channel_->get_paths();
-  return std::max(paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration),
-                  return_time_ + kReturnGrace);
+  return std::max(
+      paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration),
+      return_time_ + kReturnGrace);
 }
 
 bool Connection::admit_lookup(TimePoint now) {

@@ -59,6 +59,30 @@ TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkWithinASecond) {
               testing::Contains(testing::Field(&PathStatus::remote_link, LinkId{1})));
 }
 
+TEST(PathRecoveryTest, SilentPeersLearnOfANewLinkOneAtATime) {
+  LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
+  Phone& alice = network.add_phone("alice");
+  alice.core->remove_link(LinkId{1}, network.now);
+  std::vector<Phone*> peers;
+  for (int index = 0; index < 6; ++index)
+    peers.push_back(&network.add_phone(fmt::format("peer{}", index)));
+  network.start_pool();
+  network.run_for(3s);
+  for (const Phone* peer : peers) network.connect(alice, *peer);
+  const auto count_informed_peers = [&] {
+    return std::ranges::count_if(peers, [&](const Phone* peer) {
+      return std::ranges::count(peer->core->get_peer_status("alice", network.now).value().paths,
+                                LinkId{1}, &PathStatus::remote_link) > 0;
+    });
+  };
+  alice.core->remove_link(LinkId{0}, network.now);
+  network.add_link(alice, LinkId{1});
+  network.run_for(250ms);
+  EXPECT_LE(count_informed_peers(), 1);
+  network.run_for(3s);
+  EXPECT_EQ(count_informed_peers(), 6);
+}
+
 TEST(PathRecoveryTest, ListenerProbesItsLinkAgainAfterASecondInterruption) {
   LocalNetwork network({{LinkKind::kCellular, 25ms}});
   Phone& alice = network.add_phone("alice");
