@@ -42,6 +42,7 @@ struct Phone {
   std::unique_ptr<EndpointCore> core;
   std::vector<Event> events;  ///< Except FrameReadyEvent.
   std::vector<Delivery> deliveries;
+  Duration uplink_delay{};  ///< Added to each datagram that the phone sends directly to a phone.
   bool can_send = true;     ///< If false, the network drops the phone's datagrams.
   bool can_receive = true;  ///< If false, the network drops datagrams for the phone.
   /// The process does not run, and datagrams wait in `socket_backlog` with their arrival times.
