@@ -130,6 +130,7 @@ void Device::close_revoked_connections(TimePoint now) {
       connection.handle_revocation(now);
     }
   });
+  transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }
 
 bool Device::process_directory_events(TimePoint now) {
