@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/random.h"
+
 namespace roamlink {
 namespace {
 
@@ -30,9 +32,16 @@ constexpr Duration kCongestedSearchDelay = 200ms;
 constexpr Duration kBackgroundSearchInterval = 480ms;
 // A phone that has moved announces itself, usually within this time.
 constexpr Duration kBackgroundSearchDelay = 2500ms;
+// If both ends have lost a network, most routes lead to the peer's failed link. One addressed
+// request reaches all its links, within this time from the start of a silent connection's recovery.
+constexpr Duration kMaxEarlyRequestDelay = 300ms;
 // A new link carries only its proofs and voice for this long, while other phones move onto it.
 constexpr Duration kSettlingTime = 2500ms;
+// New links postpone the search of one recovery for at most this long, so a flapping link is used.
+constexpr Duration kMaxSearchPostponement = 4s;
 constexpr Duration kFinalSearchAge = 22s;
+// A link that was heard this recently has its NAT mappings.
+constexpr Duration kMaxUnprobedSilence = 2s;
 constexpr std::uint32_t kRoundsPerProbe = 3;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
@@ -52,14 +61,39 @@ bool may_have_lost_answer(const Path& path) {
 
 }  // namespace
 
+PathChecker::PathChecker(const PathContext& context, const PathTable& table,
+                         const PathSelector& selector, ChallengeTracker& challenges,
+                         StateAnnouncer& announcer, PacketSender& sender, bool follows_peer)
+    : context_(context),
+      table_(table),
+      selector_(selector),
+      challenges_(challenges),
+      announcer_(announcer),
+      sender_(sender),
+      follows_peer_(follows_peer),
+      exploration_jitter_(generate_jitter(context.random, kRenewalInterval)) {}
+
 void PathChecker::handle_new_link(TimePoint now) {
   restart_search();
-  background_search_time_ = now + kSettlingTime;
+  if (selector_.is_recovering() && new_link_time_ < selector_.get_recovery_time())
+    new_link_time_ = now;
+  background_search_time_ =
+      now + (now >= get_overdue_time() ? generate_jitter(context_.random, kBackgroundSearchInterval)
+                                       : kSettlingTime);
+}
+
+TimePoint PathChecker::get_overdue_time() const {
+  const TimePoint recovery_time = selector_.get_recovery_time();
+  if (recovery_time == kNever) return kNever;
+  const TimePoint final_time = recovery_time + kFinalSearchAge;
+  return new_link_time_ < recovery_time
+             ? final_time
+             : std::min(final_time, new_link_time_ + kMaxSearchPostponement);
 }
 
 void PathChecker::advance(const PathDemand& demand, TimePoint now) {
   if (!demand.has_sessions) {
-    plan_time_ = search_time_ = kNever;
+    plan_time_ = search_time_ = early_request_time_ = kNever;
     return;
   }
   if (now >= plan_time_) send_planned_checks(demand, now);
@@ -76,6 +110,8 @@ PlannedCheck PathChecker::plan_check(const CheckPolicy& policy, const Path& path
 }
 
 Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
+  // Slow answers look like an overload, whose few checks must not all go to the active path.
+  if (selector_.is_active_too_slow()) return path.challenge_time - now;
   // A binding is challenged from the link that is known to work.
   const Path* active = selector_.get_active();
   const bool is_preferred = path.is_relayed() ? active != nullptr && path.local == active->local
@@ -88,13 +124,15 @@ ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
                                          const PathDemand& demand, TimePoint now) const {
   if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
   // A link with room finds the paths of a new or talking connection at once.
-  const bool is_hurried = demand.has_voice || challenge_count_ < kInitialChallengeCount;
+  const bool is_hurried =
+      demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
   if (is_hurried && now >= path.get_spare_time()) return ControlClass::kUrgent;
   return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 
 void PathChecker::send_planned_checks(const PathDemand& demand, TimePoint now) {
-  const CheckPolicy policy(table_, selector_, demand, follows_peer_, now);
+  const CheckPolicy policy(table_, selector_, demand, follows_peer_,
+                           demand.has_media() ? exploration_jitter_ / 4 : exploration_jitter_, now);
   struct RankedPath {
     CheckPurpose purpose;
     Duration cost;
@@ -151,7 +189,7 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   const TimePoint start_time = get_search_start_time(demand);
   if (start_time == kNever ||
       std::exchange(is_voice_search_, demand.needs_path) != demand.needs_path) {
-    search_round_count_ = 0;
+    search_round_count_ = background_round_count_ = 0;
   }
   if (search_round_count_ == 0)
     search_time_ = std::max(start_time, demand.needs_path ? start_time : background_search_time_);
@@ -161,7 +199,11 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
     if (!demand.needs_path) probe_links(demand.has_voice, now);
     if (demand.is_talking) context_.links.probe_spare_links(now);
+    early_request_time_ = now + generate_jitter(context_.random, kMaxEarlyRequestDelay);
   }
+  if (recovery_time == kNever || demand.has_media() || demand.needs_path)
+    early_request_time_ = kNever;
+  if (now >= early_request_time_) send_early_request(now);
   if (now < search_time_) return;
 
   if (search_round_count_ == 0 || (demand.needs_path && search_round_count_ % kRoundsPerProbe == 0))
@@ -178,7 +220,10 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
                        search_round_count_, kVoiceSearchIntervals.size() - 1));
   } else {
     search_in_background(now);
-    search_time_ = background_search_time_ = now + kBackgroundSearchInterval;
+    // Without jitter, the same connections would get the link's tokens in every round.
+    search_time_ = background_search_time_ =
+        now + kBackgroundSearchInterval * 3 / 4 +
+        generate_jitter(context_.random, kBackgroundSearchInterval / 2);
   }
   ++search_round_count_;
 }
@@ -189,6 +234,25 @@ void PathChecker::probe_links(bool has_voice, TimePoint now) {
     // A standby's link may have lost its NAT mappings unnoticed, and voice cannot wait to find out.
     const bool is_unheard = has_voice && link->receive_time < selector_.get_recovery_time();
     if (is_unheard || selector_.is_suspect_link(*link)) context_.links.probe_link(*link, now);
+  }
+}
+
+void PathChecker::send_early_request(TimePoint now) {
+  early_request_time_ = kNever;
+  // The link whose path has just failed is the least likely to work.
+  LocalLink* selected = nullptr;
+  for (LocalLink* link : context_.links.get_links()) {
+    if (!link->reaches_pool() || link->is_silent() || is_virtual_link(link->get_id())) continue;
+    if (selected == nullptr ||
+        (selector_.is_suspect_link(*selected) && !selector_.is_suspect_link(*link)))
+      selected = link;
+  }
+  if (selected == nullptr) return;
+  const TimePoint time = sender_.reserve_control(*selected, ControlClass::kOverdue, now);
+  if (time > now) {
+    early_request_time_ = time;
+  } else {
+    request_challenge(*selected, now);
   }
 }
 
@@ -214,20 +278,29 @@ void PathChecker::search_for_voice(TimePoint now) {
 }
 
 void PathChecker::search_in_background(TimePoint now) {
-  // Late in the hold, every route must be tried before the connection closes.
+  const ControlClass control_class =
+      now >= get_overdue_time() ? ControlClass::kOverdue : ControlClass::kUpkeep;
   const bool is_final = now - selector_.get_recovery_time() > kFinalSearchAge;
-  const bool prefers_direct = search_round_count_ % 2 == 1;
-  // The NAT mappings of a link that returns this late have expired, and its proofs have backed off.
-  if (is_final && prefers_direct) probe_links(/*has_voice=*/false, now);
+  const bool prefers_direct = background_round_count_ % 2 == 1;
+  bool has_sent = false;
   for (LocalLink* link : context_.links.get_links()) {
+    // The NAT mappings of a link that returns this late have expired, and its proofs have backed
+    // off.
+    if (is_final && now - link->receive_time > kMaxUnprobedSilence &&
+        now - link->probe_time > kMaxUnprobedSilence / 2 && selector_.is_suspect_link(*link))
+      context_.links.probe_link(*link, now);
     Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
-        (!is_final && sender_.reserve_control(*link, ControlClass::kUpkeep, now) > now))
+        sender_.reserve_control(*link, control_class, now) > now)
       continue;
+    has_sent = true;
     const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct || (is_final && path != nullptr)) send_challenge(*path, /*is_urgent=*/false, now);
-    if (!is_direct || is_final) request_challenge(*link, now);
+    if (is_direct) send_challenge(*path, /*is_urgent=*/false, now);
+    // Late in the hold, every relay must be tried before the connection closes.
+    if (!is_direct || (is_final && sender_.reserve_control(*link, control_class, now) <= now))
+      request_challenge(*link, now);
   }
+  background_round_count_ += has_sent ? 1 : 0;
 }
 
 void PathChecker::request_challenge(const LocalLink& link, TimePoint now) {
