@@ -9,7 +9,7 @@ PYTHON := /usr/bin/python3
 BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
 .PHONY: build test test-debug test-asan test-tsan test-aarch64 test-install test-systemd fuzz
-.PHONY: package demo bench lint format configure clean
+.PHONY: test-known-issues package demo bench lint format configure clean
 .NOTPARALLEL:
 
 build: configure
@@ -30,6 +30,10 @@ test-debug test-asan test-tsan: test-%: packages/build+lab+test
 
 test-install: packages/build+lab+test build
 	$(PYTHON) -m pytest -m fresh_build
+
+test-known-issues: packages/build+lab+test configure
+	$(BUILD_RELEASE)
+	$(PYTHON) -m pytest --numprocesses=$$(( ($(JOBS) + 1) / 2 )) tests/known_issues/test_*.py
 
 test-systemd: packages/systemd package
 	tests/packaging/run_in_virtual_machine.sh dist
