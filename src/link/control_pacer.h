@@ -11,6 +11,8 @@ namespace roamlink {
 /// A packet that is neither media nor an answer, in descending order of priority.
 enum class ControlClass : std::uint8_t {
   kUrgent,       ///< Voice waits for it, or it keeps a lease. Never paced.
+  kOverdue,      ///< Upkeep without which the peer is unreachable. It does not wait for the link to
+                 ///< settle.
   kUpkeep,       ///< A silent connection needs it.
   kExploration,  ///< Looks for a better path.
 };
@@ -27,6 +29,8 @@ class ControlPacer {
 
  private:
   TokenBucket bucket_{1, 1};
+  /// The phones of a crew move together, so none may send a burst for some time after a move.
+  TokenBucket move_bucket_{1, 1};
 };
 
 }  // namespace roamlink

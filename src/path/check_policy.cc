@@ -80,11 +80,18 @@ TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const
     spare_time = std::max(spare_time, active->get_spare_time());
   }
   const TimePoint latest_time = std::max(time, path.creation_time) + kMaxExplorationDelay;
-  return std::max(time, std::min(spare_time, latest_time));
+  return std::max(time, std::min(spare_time, latest_time) + exploration_jitter_);
 }
 
 CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
-  const bool lacks_redundancy = selector_.is_recovering() || selector_.get_standbys().empty();
+  // Copies from a link that has just failed may have suspended the leases of all other relays.
+  const Path* active = selector_.get_active();
+  const auto has_active_relay = [active](const Path* standby) {
+    return standby->is_relayed() && active->is_relayed() &&
+           standby->remote->binding.server == active->remote->binding.server;
+  };
+  const bool lacks_redundancy =
+      selector_.is_recovering() || std::ranges::all_of(selector_.get_standbys(), has_active_relay);
   return demand_.needs_path && lacks_redundancy ? CheckPurpose::kUrgent : purpose;
 }
 
@@ -107,8 +114,13 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
     check.time =
         std::max(path.answered_send_time, selector_.get_inherited_answer_time()) + interval;
   }
-  if (demand_.is_talking && selector_.has_independent_standby() &&
-      &path == selector_.get_standbys().front()) {
+  // No frame leaves on a path that is too slow, so only checks show that a standby has recovered.
+  if (selector_.is_active_too_slow() && path.role == PathRole::kStandby &&
+      !path.has_same_links(*selector_.get_active())) {
+    const TimePoint time = path.challenge_time + kTalkingStandbyInterval;
+    if (time < check.time) check = {time, CheckPurpose::kUrgent};
+  } else if (demand_.is_talking && selector_.has_independent_standby() &&
+             &path == selector_.get_standbys().front()) {
     const TimePoint time =
         std::max(path.answered_send_time + kTalkingStandbyInterval, path.get_spare_time());
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
@@ -121,15 +133,18 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
   if (path.has_silent_link()) return {};
   if (path.has_lease(now_))
     return {path.is_overdue() ? defer_exploration(path, plan_retry(path, demand_)) : kNever};
-  // The search challenges suspended leases, one per link and round.
-  if (selector_.is_recovering()) return {};
+  // The search for voice challenges suspended leases, one per link and round. The slower search of
+  // other connections is too late for a transfer or the next talkspurt.
+  if (selector_.is_recovering() && demand_.needs_path) return {};
   const RemoteCandidate& binding = *path.remote;
   const bool is_spare = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.remote->link == binding.link &&
            (other.has_lease(now_) || other.challenge_timeout != kNever);
   });
   const Duration backoff = get_backoff(kValidationBackoff, binding.unanswered_challenge_count);
-  const TimePoint time = binding.challenge_time + (demand_.needs_path ? backoff : 4 * backoff);
+  const TimePoint time = binding.challenge_time +
+                         (demand_.needs_path || selector_.is_recovering() ? backoff : 4 * backoff);
+  if (is_spare && selector_.is_recovering()) return {};
   if (is_spare)
     return {demand_.is_talking ? time : defer_exploration(path, time),
             escalate_purpose(CheckPurpose::kExploration)};
@@ -161,7 +176,8 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
     return std::max(path.challenge_time, path.creation_time) + kIdleExplorationInterval;
   }
   if (has_direct_sibling) return path.challenge_time + kIdleExplorationInterval;
-  if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media()) {
+  if (attempt_count > 0 || path.is_overdue() || path.get_lease().has_unanswered_media() ||
+      (path.get_lease().is_valid(now_) && !path.has_lease(now_))) {
     return plan_retry(path, demand_);
   }
   const bool is_needed =

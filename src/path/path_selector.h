@@ -56,6 +56,7 @@ class PathSelector {
   void invalidate_selection() { review_time_ = kDistantPast; }
   /// Records that the peer answered on some path.
   void record_answer(TimePoint now) { answer_time_ = now; }
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   /// Returns the time of the last answer before the active relay path was taken without a check.
   [[nodiscard]] TimePoint get_inherited_answer_time() const { return inherited_answer_time_; }
   /// Starts a recovery, because no path has been checked for a long time.
@@ -75,6 +76,11 @@ class PathSelector {
   }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
+  /// Returns whether this device talks, and its frames miss their deadline even without a queue.
+  [[nodiscard]] bool is_active_too_slow() const {
+    return demand_.is_talking && get_active() != nullptr &&
+           active_->estimate.get_base_delay() > demand_.delay_limit;
+  }
   /// Returns a standby on other radio links with room for the voice that the active path's budget
   /// would refuse, or null. The next selection makes it active.
   [[nodiscard]] Path* find_uncongested_standby(TimePoint now) const;
