@@ -104,8 +104,8 @@ Result<void> cancel_transfers(DeviceSession& session, const CancelOptions& optio
     }
   }
   if (!pending_ids.empty()) {
-    const Result<Json> reply =
-        session.execute_request({{"command", "sync_transfers"}}, OnSignal::kQueueEvent);
+    const Result<Json> reply = session.execute_request(
+        {{"command", "sync_transfers"}}, OnSignal::kQueueEvent, /*timeout=*/std::nullopt);
     if (!reply) {
       return make_error(
           ErrorCode::kIo,

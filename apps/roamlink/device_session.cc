@@ -107,6 +107,7 @@ void DeviceSession::handle_first_signal() {
     return;
   }
   is_interrupted_ = true;
+  is_exit_overdue_ = true;
   close_session();
   if (!wait_for_descriptor(is_closed_.get_descriptor(), kExitMargin)) {
     std::_Exit(EXIT_FAILURE);
@@ -184,10 +185,11 @@ Result<Json> DeviceSession::receive_event(std::optional<Duration> timeout) {
   return event;
 }
 
-Result<Json> DeviceSession::execute_request(Json request, OnSignal on_signal) {
+Result<Json> DeviceSession::execute_request(Json request, OnSignal on_signal,
+                                            std::optional<Duration> timeout) {
   send_request(std::move(request));
   while (true) {
-    Result<Json> event = read_event(kReplyTimeout);
+    Result<Json> event = read_event(timeout);
     if (!event) {
       return event;
     }
@@ -199,10 +201,12 @@ Result<Json> DeviceSession::execute_request(Json request, OnSignal on_signal) {
       return make_interruption_error();
     }
     if (name == "timeout") {
-      return make_error(ErrorCode::kUnavailable,
-                        fmt::format("the Endpoint did not answer within {} s; check whether its "
-                                    "process is paused",
-                                    kReplyTimeout.count()));
+      return make_error(
+          ErrorCode::kUnavailable,
+          fmt::format(
+              "the Endpoint did not answer within {} s; check whether its "
+              "process is paused",
+              std::chrono::ceil<std::chrono::seconds>(timeout.value_or(Duration())).count()));
     }
     queued_events_.push_back(std::move(*event));
   }
@@ -238,6 +242,9 @@ Result<Json> DeviceSession::read_event(std::optional<Duration> timeout) {
       return Json{{"event", "interrupted"}};
     }
     if (requests[0].revents != 0 && !reader_.read_descriptor(socket_.get())) {
+      if (is_exit_overdue_) {
+        return make_interruption_error();
+      }
       return make_error(ErrorCode::kClosed,
                         "the Endpoint's process stopped; run the command again to continue");
     }

@@ -43,7 +43,8 @@ class DeviceSession {
   /// Returns true if `receive_event` has an event that arrived before the last reply.
   [[nodiscard]] bool has_queued_event() const { return !queued_events_.empty(); }
   /// Sends `request` and returns the value of its "reply" event. Other events stay queued.
-  [[nodiscard]] Result<Json> execute_request(Json request, OnSignal on_signal = OnSignal::kFail);
+  [[nodiscard]] Result<Json> execute_request(Json request, OnSignal on_signal = OnSignal::kFail,
+                                             std::optional<Duration> timeout = kReplyTimeout);
 
   /// Opens a session for one request.
   [[nodiscard]] static Result<Json> execute_single_request(const DeviceOptions& options,
@@ -64,7 +65,8 @@ class DeviceSession {
 
   TerminationSignal termination_signal_;
   Notification has_signal_;
-  std::atomic<bool> is_interrupted_ = false;  ///< The first signal was taken to end this command.
+  std::atomic<bool> is_interrupted_ = false;   ///< The first signal was taken to end this command.
+  std::atomic<bool> is_exit_overdue_ = false;  ///< `exit_thread_` closes the session.
   std::mutex close_mutex_;
   bool is_shared_ = false;
   bool is_daemon_closed_ = false;

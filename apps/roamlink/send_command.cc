@@ -241,8 +241,8 @@ class SendOperation {
     if (get_output_status().has_write_error()) {
       return {};  // The exit status is 1, so the repeated command must not send new copies.
     }
-    const Result<Json> reply =
-        session_.execute_request({{"command", "confirm_sent_files"}}, OnSignal::kQueueEvent);
+    const Result<Json> reply = session_.execute_request(
+        {{"command", "confirm_sent_files"}}, OnSignal::kQueueEvent, /*timeout=*/std::nullopt);
     // kIo concerns a transfer that could not be stored, which a delivered one no longer needs.
     if (reply || reply.error().code == ErrorCode::kIo) {
       return {};

@@ -1,5 +1,9 @@
 """`status`, `lookup` and `doctor` beside an application that embeds the library."""
 
+import contextlib
+import socket
+import time
+
 import roamlink
 from roamlink import events
 
@@ -26,3 +30,15 @@ def test_commands_inspect_an_application_and_raise_no_event_in_it(alice, bob):
         refused = alice.run_command("call", "bob", "--silent", expected_status=1)
         assert "application" in refused.read_stderr()
     assert not (alice.state_directory / "control.sock").exists()
+
+
+def test_command_beyond_the_client_limit_waits(alice, monkeypatch):
+    monkeypatch.chdir(alice.state_directory)
+    with roamlink.Endpoint(alice.state_directory):
+        with contextlib.ExitStack() as stack:
+            for _ in range(16):
+                stack.enter_context(socket.socket(socket.AF_UNIX)).connect("control.sock")
+            status = alice.start_command("status")
+            time.sleep(1)
+            assert status.events == []
+        status.wait_for_success()

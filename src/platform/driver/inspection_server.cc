@@ -30,15 +30,22 @@ InspectionServer::~InspectionServer() {
 }
 
 void InspectionServer::accept_client() {
+  if (clients_.size() >= kMaxClientCount) {
+    watcher_.set_interest(/*is_reading=*/false, /*is_writing=*/false);
+    return;
+  }
   FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket.is_valid() && (errno == EMFILE || errno == ENFILE)) {
     watcher_.set_interest(/*is_reading=*/false, /*is_writing=*/false);
     retry_timer_.set_deadline(read_clock() + kAcceptRetryInterval);
   }
-  if (!socket.is_valid() || clients_.size() >= kMaxClientCount) return;
+  if (!socket.is_valid()) return;
   const int key = socket.get();
-  clients_[key] = std::make_shared<InspectionHandler>(driver_, loop_, loop_, std::move(socket),
-                                                      [this, key] { clients_.erase(key); });
+  const auto remove_client = [this, key] {
+    watcher_.set_interest(/*is_reading=*/true, /*is_writing=*/false);
+    clients_.erase(key);
+  };
+  clients_[key] = std::make_shared<InspectionHandler>(driver_, loop_, loop_, std::move(socket), remove_client);
 }
 
 }  // namespace roamlink

@@ -16,7 +16,7 @@ class InspectionHandler;
 /// Serves the control socket of an application's Endpoint, on a thread of its own.
 class InspectionServer {
  public:
-  /// Further connections are closed at once.
+  /// Further connections wait in the listener's queue.
   static constexpr std::size_t kMaxClientCount = 16;
 
   /// `listener` comes from `listen_on_control_socket`. `driver` must outlive this object.
