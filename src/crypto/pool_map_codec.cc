@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <map>
 #include <numeric>
 #include <set>
@@ -12,6 +13,8 @@ namespace roamlink {
 namespace {
 
 constexpr std::uint8_t kPoolMapVersion = 1;
+/// In the position of a map's version.
+constexpr std::uint8_t kDeltaMarker = 0;
 constexpr std::size_t kMaxHostSize = 253;  // RFC 1035.
 constexpr std::size_t kMaxHeaderSize = 32;
 constexpr std::size_t kMaxEncodedServerSize = 600;
@@ -110,6 +113,23 @@ ServerInfo decode_server(ByteReader& reader) {
   return server;
 }
 
+/// Reads what follows the version.
+PoolMapContents decode_fields(ByteReader& reader) {
+  PoolMapContents contents;
+  contents.epoch = reader.read<std::uint64_t>();
+  contents.next_server_id = reader.read<ServerId>();
+  for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
+    contents.servers.push_back(decode_server(reader));
+  }
+  for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
+    contents.revoked_serials.push_back(reader.read<std::uint32_t>());
+  }
+  // No defect in the extension fields may cost this release the revocations.
+  const ByteView extension_fields = reader.read_remaining();
+  contents.extension_fields.assign(extension_fields.begin(), extension_fields.end());
+  return contents;
+}
+
 }  // namespace
 
 Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
@@ -185,22 +205,60 @@ Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
                                   "version {}; upgrade Roamlink",
                                   version, kPoolMapVersion));
   }
-  PoolMapContents contents;
-  contents.epoch = reader.read<std::uint64_t>();
-  contents.next_server_id = reader.read<ServerId>();
-  for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
-    contents.servers.push_back(decode_server(reader));
-  }
-  for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
-    contents.revoked_serials.push_back(reader.read<std::uint32_t>());
-  }
-  // This release knows no extension field, and no defect in them may cost it the revocations.
-  const ByteView extension_fields = reader.read_remaining();
-  contents.extension_fields.assign(extension_fields.begin(), extension_fields.end());
+  PoolMapContents contents = decode_fields(reader);
   if (!reader.is_valid()) return make_error(ErrorCode::kCorruptData, "malformed pool map");
   if (const auto result = validate_pool_map_contents(contents); !result) {
     return make_error(ErrorCode::kCorruptData, "invalid pool map: " + result.error().message);
   }
+  return contents;
+}
+
+Bytes encode_pool_map_delta(const PoolMapContents& base, const PoolMapContents& contents) {
+  PoolMapContents changes{.epoch = contents.epoch, .next_server_id = contents.next_server_id};
+  std::ranges::copy_if(
+      contents.servers, std::back_inserter(changes.servers),
+      [&](const ServerInfo& server) { return std::ranges::count(base.servers, server) == 0; });
+  std::ranges::set_symmetric_difference(base.revoked_serials, contents.revoked_serials,
+                                        std::back_inserter(changes.revoked_serials));
+  const bool has_same_extensions = contents.extension_fields == base.extension_fields;
+  if (!has_same_extensions) changes.extension_fields = contents.extension_fields;
+  std::vector<ServerInfo> removed_servers;
+  std::ranges::set_difference(base.servers, contents.servers, std::back_inserter(removed_servers),
+                              {}, &ServerInfo::id, &ServerInfo::id);
+
+  const Bytes encoded_changes = encode_pool_map_contents(changes);
+  Bytes delta(4 + removed_servers.size() * sizeof(ServerId) + encoded_changes.size());
+  ByteWriter writer(delta);
+  writer.write(kDeltaMarker);
+  writer.write(has_same_extensions);
+  writer.write(removed_servers.size(), 2);
+  for (const ServerInfo& server : removed_servers) writer.write(server.id);
+  writer.write_bytes(encoded_changes);
+  return delta;
+}
+
+std::optional<PoolMapContents> apply_pool_map_delta(const PoolMapContents& base, ByteView delta) {
+  ByteReader reader(delta);
+  if (reader.read<std::uint8_t>() != kDeltaMarker) return std::nullopt;
+  const bool has_same_extensions = reader.read<bool>();
+  std::map<ServerId, ServerInfo> servers;
+  for (const ServerInfo& server : base.servers) servers.emplace(server.id, server);
+  for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
+    servers.erase(reader.read<ServerId>());
+  }
+  if (reader.read<std::uint8_t>() != kPoolMapVersion) return std::nullopt;
+  PoolMapContents changes = decode_fields(reader);
+  if (!reader.is_valid() || !std::ranges::is_sorted(changes.revoked_serials)) return std::nullopt;
+
+  PoolMapContents contents{
+      .epoch = changes.epoch,
+      .next_server_id = changes.next_server_id,
+      .extension_fields = has_same_extensions ? base.extension_fields : changes.extension_fields};
+  for (const ServerInfo& server : changes.servers) servers[server.id] = server;
+  for (auto& [id, server] : servers) contents.servers.push_back(std::move(server));
+  std::ranges::set_symmetric_difference(base.revoked_serials, changes.revoked_serials,
+                                        std::back_inserter(contents.revoked_serials));
+  if (!validate_pool_map_contents(contents)) return std::nullopt;
   return contents;
 }
 

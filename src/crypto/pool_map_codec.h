@@ -16,4 +16,11 @@ namespace roamlink {
 /// Decodes and validates.
 [[nodiscard]] Result<PoolMapContents> decode_pool_map_contents(ByteView encoded);
 
+/// Encodes the differences of `contents` from `base`. Precondition: both are valid.
+[[nodiscard]] Bytes encode_pool_map_delta(const PoolMapContents& base,
+                                          const PoolMapContents& contents);
+/// Returns nothing if `delta` is no delta, or does not give valid contents.
+[[nodiscard]] std::optional<PoolMapContents> apply_pool_map_delta(const PoolMapContents& base,
+                                                                  ByteView delta);
+
 }  // namespace roamlink

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "crypto/pool_map_codec.h"
+
 namespace roamlink {
 namespace {
 
@@ -10,6 +12,7 @@ namespace {
 constexpr std::uint64_t kSmallChunkSize = 400;
 constexpr unsigned kMaxUnansweredCount = 2;
 constexpr Duration kLargeChunkTimeout = std::chrono::seconds(1);
+constexpr std::size_t kMaxBaseCount = 8;
 
 }  // namespace
 
@@ -20,13 +23,34 @@ PoolMapChunk get_pool_map_chunk(const PoolMap& pool_map, const PoolMapRange& ran
           rest.first(std::min<std::uint64_t>({rest.size(), range.max_size, kMaxPoolMapChunkSize}))};
 }
 
-PoolMapRange PoolMapDownload::start_request(TimePoint now) {
+void PoolMapSource::set_map(std::shared_ptr<const PoolMap> map) {
+  if (!maps_.empty() && maps_.back()->get_fingerprint() == map->get_fingerprint()) return;
+  if (maps_.size() > kMaxBaseCount) maps_.pop_front();
+  deltas_.clear();
+  const ByteView signature = map->get_encoded().last(sizeof(Signature));
+  for (const std::shared_ptr<const PoolMap>& base : maps_) {
+    Bytes delta = encode_pool_map_delta(base->get_contents(), map->get_contents());
+    delta.insert(delta.end(), signature.begin(), signature.end());
+    if (delta.size() <= kMaxPoolMapChunkSize) deltas_[base->get_fingerprint()] = std::move(delta);
+  }
+  maps_.push_back(std::move(map));
+}
+
+PoolMapChunk PoolMapSource::get_chunk(const PoolMapRange& range) const {
+  const auto delta = deltas_.find(range.base_fingerprint);
+  if (delta == deltas_.end() || delta->second.size() > range.max_size) {
+    return get_pool_map_chunk(*maps_.back(), range);
+  }
+  return {delta->second.size(), 0, delta->second};
+}
+
+PoolMapRange PoolMapDownload::start_request(TimePoint now, const PoolMap* base) {
   if (unanswered_count_ == 0) first_unanswered_time_ = now;
   if (unanswered_count_++ >= kMaxUnansweredCount &&
       now - first_unanswered_time_ >= kLargeChunkTimeout) {
     chunk_size_ = kSmallChunkSize;
   }
-  return {get_offset(), chunk_size_};
+  return {get_offset(), chunk_size_, base != nullptr ? base->get_fingerprint() : 0};
 }
 
 bool PoolMapDownload::add_chunk(std::uint64_t epoch, const PoolMapChunk& chunk) {
@@ -43,9 +67,17 @@ bool PoolMapDownload::add_chunk(std::uint64_t epoch, const PoolMapChunk& chunk) 
   return is_restart || is_next_chunk;
 }
 
-std::optional<Bytes> PoolMapDownload::take_encoded_map() {
+std::optional<Bytes> PoolMapDownload::take_encoded_map(const PoolMap* base) {
   if (bytes_.empty() || bytes_.size() < total_size_) return std::nullopt;
-  return std::exchange(*this, {}).bytes_;
+  Bytes encoded = std::exchange(*this, {}).bytes_;
+  if (base == nullptr || encoded.size() < sizeof(Signature)) return encoded;
+  const ByteView signature = ByteView(encoded).last(sizeof(Signature));
+  const std::optional<PoolMapContents> contents = apply_pool_map_delta(
+      base->get_contents(), ByteView(encoded).first(encoded.size() - signature.size()));
+  if (!contents) return encoded;
+  Bytes result = encode_pool_map_contents(*contents);
+  result.insert(result.end(), signature.begin(), signature.end());
+  return result;
 }
 
 }  // namespace roamlink

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
 #include <optional>
 
 #include "crypto/pool_map.h"
@@ -11,17 +14,30 @@ namespace roamlink {
 /// Returns the chunk of `pool_map` in `range`. It is empty if the offset is past the end.
 [[nodiscard]] PoolMapChunk get_pool_map_chunk(const PoolMap& pool_map, const PoolMapRange& range);
 
+/// Serves a map, as a delta to those who have one of the maps before it.
+class PoolMapSource {
+ public:
+  void set_map(std::shared_ptr<const PoolMap> map);
+  /// Returns the whole delta if it fits `range`, whatever its offset. Precondition: a map was set.
+  [[nodiscard]] PoolMapChunk get_chunk(const PoolMapRange& range) const;
+
+ private:
+  std::deque<std::shared_ptr<const PoolMap>> maps_;  ///< Oldest first.
+  std::map<std::uint64_t, Bytes> deltas_;            ///< By the fingerprint of their base.
+};
+
 /// Joins the chunks of one pool map, which are requested one at a time from any servers.
 class PoolMapDownload {
  public:
   [[nodiscard]] std::uint64_t get_offset() const { return bytes_.size(); }
   /// Returns the range to request now. After requests went unanswered for a second, the remaining
-  /// chunks fit the smallest supported MTU.
-  [[nodiscard]] PoolMapRange start_request(TimePoint now);
+  /// chunks fit the smallest supported MTU. A delta from `base` is accepted unless that is null.
+  [[nodiscard]] PoolMapRange start_request(TimePoint now, const PoolMap* base = nullptr);
   /// Returns whether the download advanced. A chunk of another map restarts it.
   bool add_chunk(std::uint64_t epoch, const PoolMapChunk& chunk);
-  /// Returns the encoded map, unverified, if it is complete, and restarts the download.
-  [[nodiscard]] std::optional<Bytes> take_encoded_map();
+  /// Returns the encoded map, unverified, if it is complete, and restarts the download. A delta is
+  /// applied to `base`.
+  [[nodiscard]] std::optional<Bytes> take_encoded_map(const PoolMap* base = nullptr);
 
  private:
   std::uint64_t epoch_ = 0;

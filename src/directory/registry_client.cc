@@ -1,8 +1,10 @@
 #include "directory/registry_client.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "base/random.h"
 #include "crypto/pool_map_download.h"
 #include "directory/device_pool_map.h"
 #include "directory/lookup_queue.h"
@@ -20,6 +22,13 @@ constexpr unsigned kMapProbeDatagramCount = 9;
 /// Between the probes of one update. Well above its retry interval, to add little load.
 constexpr Duration kMapProbeInterval = 10s;
 constexpr std::size_t kMaxKnownMapCount = 8;
+/// All devices behind a shared link download a map at the same time. Each pauses between chunks in
+/// proportion to the queue that it measures above this, so that the link keeps carrying calls.
+constexpr Duration kMaxDownloadQueueingDelay = 15ms;
+constexpr int kDownloadPauseFactor = 64;
+constexpr Duration kMaxDownloadPause = 5s;
+/// Before any queue is measured. Holds the delta of 40 revocations.
+constexpr std::uint64_t kFirstChunkSize = 256;
 
 bool is_progress(RegistryReplyStatus status) {
   using enum RegistryReplyStatus;
@@ -52,7 +61,9 @@ class RegistryClient::Implementation {
   }
 
   void add_link(LinkId link, const LinkConfig& config, TimePoint now) {
-    if (channel_.scheduler.add_link(link, config, now)) restart_requests(now);
+    if (!channel_.scheduler.add_link(link, config, now)) return;
+    min_rtts_.erase(link);
+    restart_requests(now);
   }
 
   void set_link_health(LinkId link, std::optional<Duration> server_rtt, bool is_responsive,
@@ -158,6 +169,15 @@ class RegistryClient::Implementation {
     next_timeout_ = std::min(next_timeout_, now);
   }
 
+  PoolMapRange start_chunk_request(TimePoint now) {
+    PoolMapDownload& download = map_request_->download;
+    // A probe expects no new map.
+    if (announced_epoch_ <= channel_.pool_map->get_epoch()) return download.start_request(now);
+    PoolMapRange range = download.start_request(now, channel_.pool_map.get());
+    if (range.offset == 0) range.max_size = kFirstChunkSize;
+    return range;
+  }
+
   void record_known_map(std::uint64_t fingerprint) {
     std::erase(known_fingerprints_, fingerprint);
     if (known_fingerprints_.size() == kMaxKnownMapCount) {
@@ -217,10 +237,10 @@ class RegistryClient::Implementation {
     }
     if (map_request_) {
       if (now >= map_request_->retry.timeout) {
-        channel_.send_request(map_request_->retry, channel_.get_all_servers(),
-                              {.kind = RegistryRequestKind::kReadPoolMap,
-                               .range = map_request_->download.start_request(now)},
-                              /*is_urgent=*/false, now);
+        channel_.send_request(
+            map_request_->retry, channel_.get_all_servers(),
+            {.kind = RegistryRequestKind::kReadPoolMap, .range = start_chunk_request(now)},
+            /*is_urgent=*/false, now);
       }
       next_timeout_ = std::min(next_timeout_, map_request_->retry.timeout);
     }
@@ -296,6 +316,9 @@ class RegistryClient::Implementation {
       if (attempt != nullptr && is_progress(reply.status)) {
         channel_.scheduler.record_success(*retry, *attempt, now);
         channel_.version_mismatch.clear();
+        Duration& min_rtt =
+            min_rtts_.try_emplace(attempt->route.link, Duration::max()).first->second;
+        min_rtt = std::min(min_rtt, now - attempt->send_time);
       } else if (attempt != nullptr && reply.status == RegistryReplyStatus::kUnsupportedVersion) {
         channel_.version_mismatch =
             describe_version_mismatch("server", attempt->server->name, reply.versions);
@@ -306,8 +329,10 @@ class RegistryClient::Implementation {
       publisher_.handle_reply(reply);
       return true;
     }
-    if (map_request_ && match_attempt(&map_request_->retry) != nullptr) {
-      if (reply.status == RegistryReplyStatus::kPoolMapChunk) handle_map_chunk(reply, now);
+    if (const auto* attempt = match_attempt(map_request_ ? &map_request_->retry : nullptr)) {
+      if (reply.status == RegistryReplyStatus::kPoolMapChunk) {
+        handle_map_chunk(reply, now - attempt->send_time - min_rtts_[attempt->route.link], now);
+      }
       return true;
     }
     for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) {
@@ -319,7 +344,7 @@ class RegistryClient::Implementation {
     return false;
   }
 
-  void handle_map_chunk(const RegistryReply& reply, TimePoint now) {
+  void handle_map_chunk(const RegistryReply& reply, Duration queueing_delay, TimePoint now) {
     const std::uint64_t epoch = channel_.pool_map->get_epoch();
     if (reply.epoch <= epoch && !has_unknown_map(reply)) {
       if (announced_epoch_ <= epoch) map_request_.reset();
@@ -327,7 +352,8 @@ class RegistryClient::Implementation {
     }
     if (!map_request_->download.add_chunk(reply.epoch, reply.chunk)) return;
     RetryState& retry = map_request_->retry;
-    if (const std::optional<Bytes> encoded = map_request_->download.take_encoded_map()) {
+    if (const std::optional<Bytes> encoded =
+            map_request_->download.take_encoded_map(channel_.pool_map.get())) {
       // Another download would give the same map of an unknown format.
       if (!adopt_pool_map(*encoded, /*is_from_server=*/true, now) && !map_error_.empty()) {
         record_known_map(reply.map_fingerprint);
@@ -335,6 +361,10 @@ class RegistryClient::Implementation {
       }
     } else {
       retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
+      if (queueing_delay <= kMaxDownloadQueueingDelay) return;
+      const Duration pause = kDownloadPauseFactor * (queueing_delay - kMaxDownloadQueueingDelay);
+      retry.timeout = now + generate_jitter(random_, std::min(pause, kMaxDownloadPause));
+      retry.backoff_count = 1;  // A fast retry would duplicate a chunk that is only queued.
     }
   }
 
@@ -352,6 +382,7 @@ class RegistryClient::Implementation {
   std::uint64_t announced_epoch_ = 0;         ///< The highest that a server has reported.
   /// Of the last maps whose revocations the device has taken, oldest first.
   std::vector<std::uint64_t> known_fingerprints_;
+  std::map<LinkId, Duration> min_rtts_;
   unsigned probe_count_ = 0;
   TimePoint next_probe_time_ = kNever;
   std::string map_error_;  ///< Why a newer, authentic map could not be read.

@@ -24,9 +24,8 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   if (messages.empty()) return nullptr;
   // Map requests and replies travel alone.
   if (const auto* request = std::get_if<replication::MapRequest>(&messages.front())) {
-    transport_.send_reply(
-        route, header.sender,
-        replication::MapReply{get_pool_map_chunk(*pool_.get_map(), request->range)});
+    transport_.send_reply(route, header.sender,
+                          replication::MapReply{pool_.get_map_chunk(request->range)});
     return nullptr;
   }
   if (header.epoch < pool_.get_epoch() && notice_budget_.try_consume(1, now)) {
@@ -41,7 +40,7 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   downloads_.erase(downloads_.begin(), downloads_.lower_bound(pool_.get_epoch()));
   auto& [download, next_request_time] = find_or_add_download(header.epoch);
   const bool has_advanced = reply != nullptr && download.add_chunk(header.epoch, reply->chunk);
-  if (const std::optional<Bytes> encoded = download.take_encoded_map()) {
+  if (const std::optional<Bytes> encoded = download.take_encoded_map(pool_.get_map().get())) {
     downloads_.erase(header.epoch);
     auto map = PoolMap::decode(*encoded, pool_.get_identity().authority_key);
     if (!map && map.error().code == ErrorCode::kUnsupportedVersion) {
@@ -51,8 +50,9 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   }
   if (has_advanced || now >= next_request_time) {
     next_request_time = now + kChunkTimeout;
-    transport_.send_reply(route, header.sender,
-                          replication::MapRequest{download.start_request(now)});
+    transport_.send_reply(
+        route, header.sender,
+        replication::MapRequest{download.start_request(now, pool_.get_map().get())});
   }
   return nullptr;
 }

@@ -43,6 +43,7 @@ PoolView::PoolView(std::shared_ptr<const ServerIdentity> identity)
 
 void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
   map_ = std::move(map);
+  source_.set_map(map_);
   const ServerInfo* own_info = map_->find_server(get_own_id());
   is_member_ = own_info != nullptr && own_info->state != ServerState::kLost;
   is_membership_changing_ = roamlink::is_membership_changing(map_->get_contents());

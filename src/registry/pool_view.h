@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "crypto/identity.h"
+#include "crypto/pool_map_download.h"
 #include "wire/version_range.h"
 
 namespace roamlink {
@@ -36,6 +37,9 @@ class PoolView {
   [[nodiscard]] const ServerIdentity& get_identity() const { return *identity_; }
   [[nodiscard]] ServerId get_own_id() const { return identity_->server_id; }
   [[nodiscard]] const std::shared_ptr<const PoolMap>& get_map() const { return map_; }
+  [[nodiscard]] PoolMapChunk get_map_chunk(const PoolMapRange& range) const {
+    return source_.get_chunk(range);
+  }
   [[nodiscard]] std::uint64_t get_epoch() const { return map_->get_epoch(); }
   [[nodiscard]] bool is_membership_changing() const { return is_membership_changing_; }
   /// Returns false if this server was removed or declared lost.
@@ -60,6 +64,7 @@ class PoolView {
  private:
   std::shared_ptr<const ServerIdentity> identity_;
   std::shared_ptr<const PoolMap> map_;
+  PoolMapSource source_;
   std::vector<ServerId> peers_;
   bool is_membership_changing_ = false;
   bool is_member_ = false;

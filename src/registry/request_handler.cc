@@ -1,7 +1,5 @@
 #include "registry/request_handler.h"
 
-#include "crypto/pool_map_download.h"
-
 namespace roamlink {
 namespace {
 
@@ -105,7 +103,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnsupportedVersion});
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
-                                    .chunk = get_pool_map_chunk(map, request.range)});
+                                    .chunk = context_.pool.get_map_chunk(request.range)});
   } else if (!may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
   } else if (request.kind != RegistryRequestKind::kLookup && is_replaced(header)) {

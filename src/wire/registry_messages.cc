@@ -12,10 +12,17 @@ constexpr std::uint64_t kMaxDurationMs = std::uint64_t{1} << 40;
 /// A request that does not begin with this byte has no version range, and so is of version 1.
 constexpr std::uint8_t kVersionRangeMarker = 0xff;
 
-// The extension field of a map request, and those of a reply.
+// The extension fields of a map request, and those of a reply.
 constexpr std::uint64_t kMaxSizeFieldType = 1;
 constexpr std::uint64_t kUnreplicatedFieldType = 1;
 constexpr std::uint64_t kFingerprintFieldType = 2;
+
+template <typename Value>
+void write_integer_field(ByteWriter& writer, std::uint64_t type, Value value) {
+  std::array<std::uint8_t, sizeof(Value)> bytes{};
+  ByteWriter(bytes).write(value);
+  write_extension_field(writer, type, bytes);
+}
 
 bool has_record(RegistryReplyStatus status) {
   return status == RegistryReplyStatus::kRecord || status == RegistryReplyStatus::kStaleRecord;
@@ -33,16 +40,21 @@ Duration decode_duration(ByteReader& reader) {
 
 void encode_pool_map_range(const PoolMapRange& range, ByteWriter& writer) {
   writer.write_varint(range.offset);
-  if (range.max_size >= kMaxPoolMapChunkSize) return;
-  std::array<std::uint8_t, sizeof(std::uint16_t)> value{};
-  ByteWriter(value).write(range.max_size, value.size());
-  write_extension_field(writer, kMaxSizeFieldType, value);
+  if (range.max_size < kMaxPoolMapChunkSize) {
+    write_integer_field(writer, kMaxSizeFieldType, static_cast<std::uint16_t>(range.max_size));
+  }
+  if (range.base_fingerprint != 0) {
+    write_integer_field(writer, kFingerprintFieldType, range.base_fingerprint);
+  }
 }
 
 PoolMapRange decode_pool_map_range(ByteReader& reader) {
   PoolMapRange range{.offset = reader.read_varint()};
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     if (type == kMaxSizeFieldType) range.max_size = ByteReader(value).read<std::uint16_t>();
+    if (type == kFingerprintFieldType) {
+      range.base_fingerprint = ByteReader(value).read<std::uint64_t>();
+    }
   });
   return range;
 }
@@ -186,9 +198,7 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
   }
   if (reply.is_unreplicated) write_extension_field(writer, kUnreplicatedFieldType, {});
   if (reply.map_fingerprint != 0) {
-    std::array<std::uint8_t, sizeof(reply.map_fingerprint)> value{};
-    ByteWriter(value).write(reply.map_fingerprint);
-    write_extension_field(writer, kFingerprintFieldType, value);
+    write_integer_field(writer, kFingerprintFieldType, reply.map_fingerprint);
   }
 }
 

@@ -62,6 +62,8 @@ enum class RegistryRequestKind : std::uint8_t { kUpdate, kLookup, kReadVersion, 
 struct PoolMapRange {
   std::uint64_t offset = 0;
   std::uint64_t max_size = kMaxPoolMapChunkSize;
+  /// Of the sender's map, or 0. The reply may then be a delta from that map, in one chunk.
+  std::uint64_t base_fingerprint = 0;
 };
 
 struct RegistryRequest {

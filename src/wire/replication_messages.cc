@@ -81,6 +81,7 @@ void visit_fields(ConstOrMutable<EpochNotice> auto& message, auto& codec) {
 void visit_fields(ConstOrMutable<MapRequest> auto& message, auto& codec) {
   codec.code_value(message.range.offset);
   codec.code_value(message.range.max_size);
+  codec.code_value(message.range.base_fingerprint);
 }
 void visit_fields(ConstOrMutable<MapReply> auto& message, auto& codec) {
   codec.code_value(message.chunk);

@@ -6,6 +6,9 @@ import subprocess
 
 import pytest
 
+from lab.loopback import SERVER_PORT_COUNT, find_free_ports
+from lab.sandbox import find_program
+
 from lab import wait_until
 
 
@@ -155,3 +158,47 @@ def test_revocation_is_published_from_a_read_only_directory(
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
     subprocess.run([*command, build_directory / "bin/roamlink", backup], check=True)
     expect_revoked(bob)
+
+
+def test_map_of_a_server_restores_a_directory_that_reaches_no_server(
+    loopback_pool, alice, backup, run_operator
+):
+    port = find_free_ports(SERVER_PORT_COUNT)
+    directory = loopback_pool.fleet_directory
+    run_operator(directory, "pool", "add", "--no-wait", f"new=127.0.0.1:{port}")
+    state_directory = directory / "servers" / "new"
+    loopback_pool.start_process(find_program("roamlink-server"), "--state-dir", state_directory)
+    run_operator(directory, "pool", "finish")
+    run_operator(directory, "pool", "remove", "server0", "server1", "server2")
+    for server in loopback_pool.servers:
+        server.terminate()
+
+    shutil.copy(state_directory / "newest-pool-map", backup / "pool-map")
+    run_operator(backup, "pool", "sync")
+    assert "Every server" in run_operator(backup, "fleet", "revoke", alice.name).stdout
+
+
+def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(
+    loopback_pool, backup, run_operator
+):
+    def start_server(directory, name):
+        program = find_program("roamlink-server")
+        server = loopback_pool.start_process(
+            program, "--state-dir", directory / "servers" / name, "--json"
+        )
+        server.wait_for_event("ready")
+
+    for server in loopback_pool.servers[:2]:
+        server.terminate()
+    run_operator(loopback_pool.fleet_directory, "fleet", "revoke", "spare1")
+    loopback_pool.servers[2].terminate()
+    for name in ("server0", "server1"):
+        start_server(backup, name)
+    port = find_free_ports(SERVER_PORT_COUNT)
+    run_operator(backup, "pool", "add", "--no-wait", f"new=127.0.0.1:{port}")
+    start_server(backup, "new")
+    start_server(loopback_pool.fleet_directory, "server2")
+
+    run_operator(backup, "pool", "sync")
+    status = json.loads(run_operator(backup, "pool", "status", "--json").stdout)
+    assert status["server_count"] == 4

@@ -4,6 +4,7 @@
 
 #include "directory/device_pool_map.h"
 #include "pool_fixture.h"
+#include "registry/membership.h"
 
 namespace roamlink::test {
 namespace {
@@ -173,6 +174,81 @@ TEST_F(DeviceMapTest, ServersWithTwoMapsOfOneEpochReportThatAndHonorBoth) {
   };
   pool.run_for(5s);
   EXPECT_EQ(pool.held_packets.size(), 0);
+}
+
+class LargeMapTest : public DeviceMapTest {
+ protected:
+  void publish_revocations(std::uint32_t first_serial, std::size_t count) {
+    std::vector<std::uint32_t> serials(count);
+    std::iota(serials.begin(), serials.end(), first_serial);
+    ASSERT_THAT(pool.fleet.revoke_serials(serials), IsOk());
+    pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  }
+
+  /// Puts 30 devices behind one downlink of 1 Mbit/s, revokes `count` more serials, and returns for
+  /// how long the link's queue exceeded 60 ms.
+  Duration measure_congestion(std::size_t count) {
+    publish_revocations(100'000, 2000);
+    pool.run_for(1s);
+    std::vector<TestDevice*> devices(30);
+    std::ranges::generate(devices, [&] { return &pool.add_device(); });
+    TimePoint idle_time = pool.now;
+    pool.get_delay = [&](const Packet& packet) -> Duration {
+      if (packet.destination < kFirstDeviceNode) return packet.is_replication() ? 1ms : 25ms;
+      idle_time = std::max(idle_time, pool.now) + 8us * (packet.payload.size() + 28);
+      return idle_time - pool.now + 25ms;
+    };
+    for (TestDevice* device : devices) EXPECT_NE(pool.run_update(*device), 0);
+    publish_revocations(200'000, count);
+    Duration congested_time{};
+    for (int step = 0; step < 3000; ++step) {
+      pool.run_for(10ms);
+      if (idle_time - pool.now > 60ms) congested_time += 10ms;
+    }
+    for (TestDevice* device : devices) {
+      EXPECT_TRUE(device->client->get_pool_map().is_revoked(200'000));
+    }
+    return congested_time;
+  }
+};
+
+TEST_F(LargeMapTest, OneRevocationDoesNotCongestSharedLink) {
+  EXPECT_LE(measure_congestion(1), 100ms);
+}
+
+TEST_F(LargeMapTest, DownloadsOfWholeMapYieldOnSharedLink) {
+  EXPECT_LE(measure_congestion(1000), 1s);
+}
+
+TEST_F(LargeMapTest, RevocationKeepsQuorumOfTwoDistantServers) {
+  const std::uint64_t version = pool.run_update(writer);
+  publish_revocations(100'000, 8000);
+  pool.run_for(5s);
+  pool.stop_server(third);
+  pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 50ms : 10ms; };
+  publish_revocations(200'000, 1);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(LargeMapTest, ChangesOfServersReachDeviceInOneChunk) {
+  publish_revocations(100'000, 8000);
+  ASSERT_NE(pool.run_update(reader), 0);
+  pool.run_for(5s);
+  pool.should_hold = [](const Packet& packet) { return packet.payload.size() > 400; };
+  const auto publish_change = [&](const PoolMapContents& contents) {
+    pool.publish_map(contents, first);
+    pool.run_for(200ms);
+    EXPECT_EQ(reader.client->get_pool_map().get_contents(),
+              pool.fleet.get_pool_map()->get_contents());
+  };
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
+  publish_change(contents);
+  contents = pool.fleet.get_pool_map()->get_contents();
+  const std::vector<std::string> names{"server3", contents.servers[third].name};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLeaving, contents), IsOk());
+  publish_change(contents);
 }
 
 }  // namespace

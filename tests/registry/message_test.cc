@@ -39,7 +39,7 @@ std::vector<Bytes> encode_largest_messages() {
       RecordCopy{record},
       FetchEnd{kMax, kMax},
       EpochNotice{},
-      MapRequest{{kMax, kMax}},
+      MapRequest{{kMax, kMax, kMax}},
       MapReply{{kMax, kMax, bytes.first(kMaxPoolMapChunkSize)}},
       StatusRequest{kMax},
       StatusReply{kMax, bytes},

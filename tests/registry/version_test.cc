@@ -146,8 +146,9 @@ TEST_F(VersionTest, DeviceReportsMapOfUnknownFormat) {
 }
 
 TEST(ReplicationVersionTest, SkipsUnknownMessagesAndFields) {
-  const Bytes plaintext{200, 0, 2, 0xaa, 0xbb,               // An unknown type.
-                        10,  0, 5, 5,    100,  9, 1, 0xcc};  // A map request with an unknown field.
+  const Bytes plaintext{200, 0, 2, 0xaa, 0xbb,  // An unknown type.
+                        10,  0, 6, 5,    100,
+                        0,   9, 1, 0xcc};  // A map request with an unknown field.
   std::vector<ReplicationMessage> messages;
   ASSERT_TRUE(decode_replication_messages(plaintext, messages));
   ASSERT_EQ(messages.size(), 1);
