@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -21,6 +23,9 @@ inline constexpr std::chrono::seconds kReplyTimeout{30};
 /// Prints `event` as JSON or its "message" as text. Without `is_json`, a warning goes to stderr.
 void print_event(bool is_json, const Json& event);
 
+/// What a termination signal does to a request that waits for its reply.
+enum class OnSignal : std::uint8_t { kFail, kQueueEvent };
+
 /// A command's connection to the device's Endpoint, which runs in another process or in this one.
 /// At most one may exist, and it must be opened before any thread starts.
 class DeviceSession {
@@ -35,28 +40,40 @@ class DeviceSession {
   /// Returns the Endpoint's next event, {"event":"timeout"} after `timeout`, or
   /// {"event":"interrupted"}, once, for a termination signal. An "error" event becomes an error.
   [[nodiscard]] Result<Json> receive_event(std::optional<Duration> timeout = std::nullopt);
+  /// Returns true if `receive_event` has an event that arrived before the last reply.
+  [[nodiscard]] bool has_queued_event() const { return !queued_events_.empty(); }
   /// Sends `request` and returns the value of its "reply" event. Other events stay queued.
-  [[nodiscard]] Result<Json> execute_request(Json request);
+  [[nodiscard]] Result<Json> execute_request(Json request, OnSignal on_signal = OnSignal::kFail);
 
   /// Opens a session for one request.
   [[nodiscard]] static Result<Json> execute_single_request(const DeviceOptions& options,
                                                            Json request);
 
   [[nodiscard]] bool owns_endpoint() const { return daemon_ != nullptr; }
+  [[nodiscard]] const std::filesystem::path& get_state_directory() const {
+    return state_directory_;
+  }
 
  private:
   DeviceSession();
   Result<void> connect(const DeviceOptions& options);
   Result<Json> read_event(std::optional<Duration> timeout);
-  void enforce_exit_timeout() const;
+  /// Ends this command's calls, waits for the other commands and closes the Endpoint. Thread-safe.
+  void close_session();
+  void handle_first_signal();
 
   TerminationSignal termination_signal_;
-  bool is_interrupted_ = false;
+  Notification has_signal_;
+  std::atomic<bool> is_interrupted_ = false;  ///< The first signal was taken to end this command.
+  std::mutex close_mutex_;
+  bool is_shared_ = false;
+  bool is_daemon_closed_ = false;
   std::unique_ptr<Daemon> daemon_;
+  std::filesystem::path state_directory_;
   FileDescriptor socket_;
   MessageReader reader_;
   std::deque<Json> queued_events_;
-  Notification is_closing_;
+  Notification is_closed_;
   std::jthread exit_thread_;
 };
 
