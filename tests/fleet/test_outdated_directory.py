@@ -6,10 +6,9 @@ import subprocess
 
 import pytest
 
+from lab import wait_until
 from lab.loopback import SERVER_PORT_COUNT, find_free_ports
 from lab.sandbox import find_program
-
-from lab import wait_until
 
 
 @pytest.fixture
