@@ -6,6 +6,7 @@
 #include <cassert>
 
 #include "base/overloaded.h"
+#include "base/random.h"
 
 namespace roamlink {
 namespace {
@@ -27,11 +28,12 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                TimePoint now)
     : tuning_(settings.tuning),
       defects_(settings.defects != nullptr ? *settings.defects : InjectedDefects{}),
-      keys_(identity),
+      keys_(identity, generate_random<InstanceId>(environment.random)),
       gateway_({*identity, settings.gateway, environment.sink, environment.random, drops_,
                 directory_, links_, *this},
                now),
       directory_(identity, gateway_, environment.random, environment.cache, defects_, drops_, now),
+      publisher_(directory_, links_, environment.random),
       fan_out_(identity->device_id, directory_, environment.random),
       path_context_{identity->device_id, tuning_,    defects_, gateway_,
                     environment.random,  directory_, links_,   fan_out_},
@@ -119,7 +121,6 @@ void Device::remove_link(LinkId id, TimePoint now) {
     if (Channel* channel = connection.get_channel()) channel->get_paths().remove_local_link(*link);
   });
   links_.remove_link(id, now);
-  has_link_change_ = true;
 }
 
 void Device::close_revoked_connections(TimePoint now) {
@@ -129,6 +130,7 @@ void Device::close_revoked_connections(TimePoint now) {
       connection.handle_revocation(now);
     }
   });
+  transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }
 
 bool Device::process_directory_events(TimePoint now) {
@@ -151,9 +153,13 @@ bool Device::process_directory_events(TimePoint now) {
                              gateway_.handle_beacon(event, now);
                              handle_certificate(event.certificate, event.local_route, now);
                            },
-                           [&](const DeviceRevoked&) { update_connections([](Connection&) {}); },
+                           [&](const DeviceRevoked&) {
+                             update_connections([](Connection&) {});
+                             groups_.close_revoked_groups(now);
+                           },
                            [&](const PoolMapChanged&) {
                              close_revoked_connections(now);
+                             groups_.close_revoked_groups(now);
                              gateway_.request_review();
                            }};
   bool has_event = false;
@@ -246,7 +252,7 @@ EndpointStatus Device::get_status(TimePoint now) const {
   }
   std::ranges::sort(status.links, {}, &LinkStatus::id);
   for (const Connection* connection : connections_.list_connections()) {
-    status.peers.push_back(connection->get_status(now));
+    if (connection->is_in_use()) status.peers.push_back(connection->get_status(now));
   }
   return status;
 }
