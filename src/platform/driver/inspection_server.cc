@@ -45,7 +45,8 @@ void InspectionServer::accept_client() {
     watcher_.set_interest(/*is_reading=*/true, /*is_writing=*/false);
     clients_.erase(key);
   };
-  clients_[key] = std::make_shared<InspectionHandler>(driver_, loop_, loop_, std::move(socket), remove_client);
+  clients_[key] =
+      std::make_shared<InspectionHandler>(driver_, loop_, loop_, std::move(socket), remove_client);
 }
 
 }  // namespace roamlink
