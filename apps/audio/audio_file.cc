@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <samplerate.h>
 #include <sndfile.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -157,6 +158,70 @@ class FileSource final : public AudioSource {
   FrameClock clock_;
 };
 
+/// The file under an encoder. It keeps the first error, because libsndfile ignores those of the
+/// writes that complete an Ogg or FLAC file.
+class OutputFile {
+ public:
+  /// Creates or empties `path`. Returns null after an error. This object must outlive the result.
+  SNDFILE* open_encoder(const std::string& path, int format) {
+    stream_.reset(std::fopen(path.c_str(), "w+be"));
+    if (check_result(stream_ ? 0 : -1) < 0) {
+      return nullptr;
+    }
+    SF_VIRTUAL_IO functions{.get_filelen = get_size,
+                            .seek = set_offset,
+                            .read = read_data,
+                            .write = write_data,
+                            .tell = [](void* self) { return set_offset(0, SEEK_CUR, self); }};
+    SF_INFO info{.samplerate = kSampleRate, .channels = 1, .format = format};
+    return sf_open_virtual(&functions, SFM_WRITE, &info, this);
+  }
+
+  void sync_data() { check_result(fdatasync(get_descriptor(this))); }
+  [[nodiscard]] std::error_code get_error() const { return error_; }
+
+ private:
+  static int get_descriptor(void* self) {
+    return fileno(static_cast<OutputFile*>(self)->stream_.get());
+  }
+
+  static sf_count_t get_size(void* self) {
+    struct stat status {};
+    return fstat(get_descriptor(self), &status) == 0 ? status.st_size : -1;
+  }
+
+  static sf_count_t set_offset(sf_count_t offset, int origin, void* self) {
+    return lseek(get_descriptor(self), offset, origin);
+  }
+
+  static sf_count_t read_data(void* data, sf_count_t size, void* self) {
+    return std::max<sf_count_t>(read(get_descriptor(self), data, static_cast<std::size_t>(size)),
+                                0);
+  }
+
+  static sf_count_t write_data(const void* data, sf_count_t size, void* self) {
+    std::string_view rest(static_cast<const char*>(data), static_cast<std::size_t>(size));
+    while (!rest.empty()) {
+      const ssize_t written_size = write(get_descriptor(self), rest.data(), rest.size());
+      if (static_cast<OutputFile*>(self)->check_result(written_size) <= 0) {
+        break;
+      }
+      rest.remove_prefix(static_cast<std::size_t>(written_size));
+    }
+    return size - std::ssize(rest);
+  }
+
+  ssize_t check_result(ssize_t result) {
+    if (result < 0 && !error_) {
+      error_ = std::error_code(errno, std::generic_category());
+    }
+    return result;
+  }
+
+  Stream stream_{nullptr, std::fclose};
+  std::error_code error_;
+};
+
 class FileSink final : public AudioSink {
  public:
   FileSink(std::string path, int format) : path_(std::move(path)), format_(format) {
@@ -181,7 +246,9 @@ class FileSink final : public AudioSink {
 
   Result<void> finish() override {
     return ensure_file_is_open().and_then([this]() -> Result<void> {
-      if (const int status = sf_close(file_.release()); status != SF_ERR_NO_ERROR) {
+      const int status = sf_close(file_.release());
+      output_.sync_data();
+      if (status != SF_ERR_NO_ERROR || output_.get_error()) {
         return make_write_error(sf_error_number(status));
       }
       return {};
@@ -193,8 +260,7 @@ class FileSink final : public AudioSink {
     if (file_) {
       return {};
     }
-    SF_INFO info{.samplerate = kSampleRate, .channels = 1, .format = format_};
-    file_.reset(sf_open(path_.c_str(), SFM_WRITE, &info));
+    file_.reset(output_.open_encoder(path_, format_));
     if (!file_) {
       return make_write_error(sf_strerror(nullptr));
     }
@@ -215,7 +281,8 @@ class FileSink final : public AudioSink {
     if (is_wav() && written_sample_count_ > kMaxWavSampleCount) {
       return make_write_error("a WAV file holds at most 4 GiB, or 12 hours; record as .flac");
     }
-    if (sf_writef_float(file_.get(), samples.data(), std::ssize(samples)) != std::ssize(samples)) {
+    if (sf_writef_float(file_.get(), samples.data(), std::ssize(samples)) != std::ssize(samples) ||
+        output_.get_error()) {
       return make_write_error(sf_strerror(file_.get()));
     }
     return {};
@@ -224,8 +291,10 @@ class FileSink final : public AudioSink {
   [[nodiscard]] bool is_wav() const { return (format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_WAV; }
 
   [[nodiscard]] tl::unexpected<Error> make_write_error(std::string_view cause) const {
-    return make_error(ErrorCode::kIo,
-                      fmt::format("cannot write audio file '{}': {}", path_, cause));
+    return make_error(
+        ErrorCode::kIo,
+        fmt::format("cannot write audio file '{}': {}", path_,
+                    output_.get_error() ? output_.get_error().message() : std::string(cause)));
   }
 
   std::string path_;
@@ -233,6 +302,7 @@ class FileSink final : public AudioSink {
   bool is_reserved_;  ///< The file exists and is empty, so replacing it loses nothing.
   std::size_t deferred_sample_count_ = 0;
   std::size_t written_sample_count_ = 0;
+  OutputFile output_;
   SoundFile file_{nullptr, sf_close};
   FrameClock clock_;
 };

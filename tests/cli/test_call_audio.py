@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.sandbox import find_program
 from tests.support.audio_signals import measure_amplitudes, measure_tone_duration_s, write_tone
 
 
@@ -170,13 +171,14 @@ def test_declined_call_keeps_an_existing_output(alice, bob, tmp_path):
         assert output.read_bytes() == b"earlier"
 
 
-def test_silent_call_replaces_the_output(alice, bob, tmp_path):
+@pytest.mark.parametrize("name", ["output.wav", "output.flac", "output.ogg"])
+def test_silent_call_replaces_the_output(alice, bob, tmp_path, name):
     bob.start_up()
-    output = write_tone(tmp_path / "output.wav", 400, 10)
+    output = write_tone(tmp_path / name, 400, 10)
     alice.run_command("call", "bob", "--output", output, "--duration=1")
     amplitudes = measure_amplitudes(output, 400)
     assert len(amplitudes) > 25
-    assert not amplitudes.any()
+    assert amplitudes.max() < 0.001
 
 
 def test_draining_call_delays_no_other_recording(alice, bob, carol, tmp_path):
@@ -207,3 +209,15 @@ def test_input_that_is_decoded_only_in_part_is_a_failure(alice, bob, tmp_path, c
     subprocess.run(command.format(encode=encode), shell=True, check=True, cwd=tmp_path)
     call = alice.run_command("call", "bob", "--input", tmp_path / "input", expected_status=status)
     assert ("to its end" in call.read_stderr()) == bool(status)
+
+
+def test_recording_that_cannot_be_completed_is_a_failure(alice, bob, tmp_path):
+    bob.start_up("--input", write_tone(tmp_path / "tone.wav", 400, 1), "--loop")
+    # The encoder writes less than a second of audio only when the file is closed.
+    limit_file_size = ["sh", "-c", 'trap "" XFSZ; ulimit -f 2; exec "$@"', "sh"]
+    options = ["--duration=0.5", "--output", tmp_path / "output.opus"]
+    call = alice.start_application(
+        *limit_file_size, find_program("roamlink"), "call", "bob", *options
+    )
+    assert call.wait_for_exit() == 1
+    assert "cannot write audio file" in call.read_stderr()
