@@ -276,6 +276,7 @@ void VirtualFileSystem::apply_change(const EntryChange& change, Entries& entries
 Result<void> VirtualFileSystem::begin_operation() {
   ++operation_count_;
   if (is_halted()) return make_error(ErrorCode::kIo, "the virtual disk is halted");
+  if (is_read_only_) return make_error(ErrorCode::kIo, "the virtual disk is read-only");
   return {};
 }
 

@@ -66,6 +66,8 @@ class VirtualFileSystem final : public FileSystem {
   void set_unreadable_prefix(std::string prefix) { unreadable_prefix_ = std::move(prefix); }
   /// Makes a rename into or out of `directory` fail, as between two mounts.
   void set_mount_point(const std::string& directory) { mount_prefix_ = directory + "/"; }
+  /// Makes every modification and sync fail, while the process goes on.
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Makes every modification and sync fail once `get_operation_count()` equals `limit`.
   void set_operation_limit(std::optional<std::uint64_t> limit) { operation_limit_ = limit; }
@@ -103,6 +105,7 @@ class VirtualFileSystem final : public FileSystem {
   std::string forbidden_characters_;
   std::string unreadable_prefix_;
   std::string mount_prefix_;
+  bool is_read_only_ = false;
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;
   std::uint64_t operation_count_ = 0;

@@ -6,8 +6,10 @@
 namespace roamlink::test {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 
 constexpr std::uint64_t kFileSize = 600'000;
 
@@ -206,11 +208,66 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
       world.network.run_for(delay);
       TestDevice& device = cancels_at_sender ? world.alice : world.bob;
       if (!device.get_manager().cancel_transfer(id, world.get_time())) continue;
-      ++cancelled_count;
       world.network.run_for(5s);
-      ASSERT_THAT(world.list_inbox(), IsEmpty()) << cancels_at_sender << " " << delay / 1ms;
+      SCOPED_TRACE(fmt::format("sender {}, delay {} ms", cancels_at_sender, delay / 1ms));
+      // Only the sender may learn afterwards that it was too late.
+      const std::size_t completed_count = device.count_events<TransferCompletedEvent>();
+      cancelled_count += 1 - completed_count;
+      ASSERT_EQ(world.list_inbox().size(), completed_count);
+      ASSERT_EQ(list_failures(device), std::vector(1 - completed_count, TransferFailure::kCancelled));
     }
     EXPECT_GT(cancelled_count, 10);
+  }
+}
+
+TEST_F(ReceiverStorageTest, RestartedSenderLearnsThatItsCancellationIsTooLate) {
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  restart_device(alice);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(ReceiverStorageTest, CancellationIsReportedOnlyOnceItIsStored) {
+  const TransferId id = interrupt_transfer();
+  alice.kill();
+  bob.start();
+  bob.get_disk().set_read_only(true);
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id, get_time()), IsOk());
+  EXPECT_FALSE(wait_for_events<TransferFailedEvent>(bob, 1, 10s));
+  bob.get_disk().set_read_only(false);
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(bob, 1, 10s));
+  restart_device(bob);
+  alice.start();
+  network.run_for(10s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(ReceiverStorageTest, SendingAgainGivesUpAFormerDirectoryThatStaysUnreadable) {
+  interrupt_transfer();
+  bob.get_settings().receive_directory = "/downloads";
+  bob.get_disk().set_unreadable_prefix("/inbox");
+  bob.start();
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  send_file("map");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 1);
+}
+
+TEST_F(ReceiverStorageTest, CancellationDeletesTheBytesOfAnInterruptedMove) {
+  for (std::uint64_t operation_index = 0; operation_index < 18; ++operation_index) {
+    ReceiverWorld world;
+    const TransferId id = world.interrupt_transfer();
+    world.bob.get_disk().set_mount_point("/downloads");
+    world.bob.get_settings().receive_directory = "/downloads";
+    world.bob.start();
+    world.crash_receiver(operation_index);
+    world.alice.kill();
+    world.bob.start();
+    ASSERT_THAT(world.bob.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+    world.network.run_for(1s);
+    ASSERT_THAT(world.bob.get_disk().list_paths(), Each(Not(testing::HasSubstr(".part"))));
   }
 }
 

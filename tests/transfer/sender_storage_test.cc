@@ -203,6 +203,66 @@ TEST_F(SenderStorageTest, SubmissionDeliversAgainToAReplacedDevice) {
   EXPECT_TRUE(has_received("map", 1000));
 }
 
+TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceSurvivesARestart) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  bob.kill();
+  bob.get_disk().restore_snapshot({});
+  send_file("map");
+  ASSERT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_FALSE(wait_for_events<TransferCompletedEvent>(alice, 2, 1min));
+  bob.start();
+  network.run_for(1min);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 2);
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10), create_and_send("2", 10)};
+  ASSERT_TRUE(wait_for_completion(3));
+  bob.kill();
+  for (const char* name : {"0", "1", "2"}) send_file(name);
+  ASSERT_THAT(alice.get_manager().confirm_transfer(ids[0], get_time()), IsOk());
+  alice.get_manager().confirm_transfers(std::span(ids).subspan(1), get_time());
+  EXPECT_NE(send_file("2"), ids[2]);
+  alice.close();
+  alice.start();
+  EXPECT_EQ(count_transfers(), 1);
+}
+
+TEST_F(SenderStorageTest, CancellingManyActiveFilesFailsNoOther) {
+  std::vector<TransferId> ids(200);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    ids[index] = create_and_send(std::to_string(index), 100'000);
+  }
+  ASSERT_TRUE(wait_for_events<TransferStartedEvent>(alice));
+  for (const TransferId id : std::span(ids).first(150)) {
+    std::ignore = alice.get_manager().cancel_transfer(id, get_time());
+    network.run_for(100us);
+  }
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), testing::Each(TransferFailure::kCancelled));
+  EXPECT_GE(alice.count_events<TransferCompletedEvent>(), 50);
+}
+
+TEST_F(SenderStorageTest, CancellationIsReportedOnlyOnceItIsStored) {
+  for (const bool is_offered : {false, true}) {
+    TransferWorld world;
+    if (!is_offered) world.bob.kill();
+    const TransferId id = world.create_and_send("map", kFileSize);
+    world.network.run_for(500ms);
+    world.set_links_down(true);
+    world.alice.get_disk().set_read_only(true);
+    ASSERT_THAT(world.alice.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+    EXPECT_FALSE(world.wait_for_events<TransferFailedEvent>(world.alice, 1, 10s));
+    world.alice.get_disk().set_read_only(false);
+    ASSERT_TRUE(world.wait_for_events<TransferFailedEvent>(world.alice, 1, 10s));
+    restart_device(world.alice);
+    EXPECT_THAT(world.alice.get_manager().list_transfers(world.get_time()), IsEmpty());
+  }
+}
+
 TEST_F(SenderStorageTest, CancellationReachesTheReceiverAfterAnOutageAndARestart) {
   for (const std::uint64_t acknowledged_bytes : {0, 1}) {
     TransferWorld world;
@@ -252,6 +312,18 @@ TEST_F(SenderStorageTest, RestartKeepsTheOrderOfTheQueue) {
   for (const TransferStatus& status : alice.get_manager().list_transfers(get_time())) {
     EXPECT_EQ(status.state == TransferState::kActive, first_ids.contains(status.id));
   }
+}
+
+TEST_F(SenderStorageTest, RunsBelowOneSecondCountTowardsTheExpiry) {
+  bob.kill();
+  restart_device(alice, [](TransferSettings& settings) { settings.expiry = 16s; });
+  send_files(1);
+  for (int count = 0; count < 25; ++count) {
+    network.run_for(800ms);
+    alice.close();
+    alice.start();
+  }
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
 }
 
 TEST_F(SenderStorageTest, ExpiryAddsUpAcrossRestarts) {

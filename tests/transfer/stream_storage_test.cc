@@ -205,6 +205,24 @@ TEST_F(StreamStorageTest, KeepsItsIdAfterAFailedFirstWrite) {
   EXPECT_EQ(alice.get_manager().open_stream("bob", "other", get_time()), id);
 }
 
+TEST_F(StreamStorageTest, ConfirmationCountsAfterTheStreamIsOpenedAgain) {
+  expect_delivery();
+  bob.kill();
+  ASSERT_EQ(open_stream(), id_);
+  ASSERT_THAT(alice.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  EXPECT_NE(open_stream(), id_);
+}
+
+TEST(FirstStreamTest, ShutdownStoresItsBytesWithoutARecordDirectory) {
+  TransferWorld world;
+  TransferManager& manager = world.alice.get_manager();
+  const TransferId id = manager.open_stream("bob", "log", world.get_time()).value();
+  ASSERT_TRUE(manager.write_stream(id, 0, Bytes(10), world.get_time()));
+  world.alice.close();
+  world.alice.start();
+  EXPECT_EQ(world.alice.get_manager().get_transfer_status(id, world.get_time())->size_bytes, 10);
+}
+
 TEST(StreamWindowTest, IdleStreamsLeaveTheWindowToAFile) {
   const auto measure_duration = [](int stream_count) {
     TransferWorld world;
