@@ -5,4 +5,4 @@
 - **Cause:** Records were sorted by their last save.
 - **Fix:** The record's trailer holds a submission index.
 - **Test:** `SenderStorageTest.RestartKeepsTheOrderOfTheQueue`.
-- **Cost:** 43 bytes for each outgoing record.
+- **Cost:** 44 bytes for each outgoing record.

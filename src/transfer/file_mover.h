@@ -17,6 +17,11 @@ class FileMover {
   /// Returns false if it must be called again. Does nothing if `target` exists or `source` does
   /// not.
   Result<bool> move_next_part(FileSystem& file_system);
+  /// Returns whether an error came from reading `source`.
+  [[nodiscard]] bool has_source_failed() const { return has_source_failed_; }
+
+  /// Deletes whatever an interrupted move to `target` has left there.
+  static void remove_target(FileSystem& file_system, const std::string& target);
 
  private:
   Result<bool> copy_next_part(FileSystem& file_system, const std::string& copy_path);
@@ -25,6 +30,7 @@ class FileMover {
   std::string target_;
   std::uint64_t size_;
   std::uint64_t copied_size_ = 0;
+  bool has_source_failed_ = false;
 };
 
 }  // namespace roamlink

@@ -73,17 +73,21 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
   if (has_new_phase && record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (has_new_phase && record_.phase == RecordPhase::kFailed) {
     update_usage();
-    TransferError error{record_.failure};
-    if (record_.failure == TransferFailure::kSourceChanged) {
-      error.detail =
-          fmt::format("the {} bytes received stay in {} until they expire",
-                      record_.acknowledged.size, get_partial_path(record_.path, record_.id));
-    }
-    raise_event(make_failed_event(record_, error));
+    if (record_.failure != TransferFailure::kCancelled) raise_failed_event();
   }
   if (attempt_ && is_finished()) attempt_->buffer.reset();
   serve_stream_read(now);
   request_advance();
+}
+
+void IncomingTransfer::raise_failed_event() {
+  TransferError error{record_.failure};
+  if (record_.failure == TransferFailure::kSourceChanged) {
+    error.detail =
+        fmt::format("the {} bytes received stay in {} until they expire", record_.acknowledged.size,
+                    get_partial_path(record_.path, record_.id));
+  }
+  raise_event(make_failed_event(record_, error));
 }
 
 void IncomingTransfer::update_usage() {
@@ -327,12 +331,36 @@ bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
 
 void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
   if (attempt_) attempt_->buffer.reset();
-  run_file_task(
-      [failure, keeps_bytes](PartialFile& file, FileSystem& file_system) {
-        file.abandon(file_system, failure, keeps_bytes);
-        return std::monostate();
+  ++task_count_;
+  tasks_.run_task(
+      [file = file_, failure, keeps_bytes](FileSystem& file_system) {
+        Result<void> result = file->abandon(file_system, failure, keeps_bytes);
+        return std::pair(file->get_record(), std::move(result));
       },
-      [token = context_.sync_token](auto /*result*/, TimePoint /*time*/) {}, now);
+      [this, token = context_.sync_token](auto outcome, TimePoint time) {
+        if (--task_count_ == 0) has_final_write_ = false;
+        adopt_record(std::move(outcome.first), time);
+        if (!outcome.second && !has_ended_) {
+          context_.save_errors.insert_or_assign(record_.id, outcome.second.error());
+          return;
+        }
+        context_.save_errors.erase(record_.id);
+        // A cancellation is reported only once it is durable.
+        if (std::exchange(is_cancellation_unreported_, false) &&
+            record_.phase == RecordPhase::kFailed &&
+            record_.failure == TransferFailure::kCancelled) {
+          raise_failed_event();
+        }
+      },
+      now);
+}
+
+void IncomingTransfer::retry_save(TimePoint now) {
+  abandon(record_.failure, record_.failure == TransferFailure::kSourceChanged, now);
+}
+
+void IncomingTransfer::store_at_shutdown(TimePoint now) {
+  if (context_.save_errors.contains(record_.id)) retry_save(now);
 }
 
 Result<void> IncomingTransfer::read_stream(std::uint64_t offset, std::size_t max_size,
@@ -399,6 +427,7 @@ bool IncomingTransfer::is_delivering() const {
 
 void IncomingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
+  is_cancellation_unreported_ = true;
   abandon(TransferFailure::kCancelled, /*keeps_bytes=*/false, now);
 }
 
@@ -445,6 +474,7 @@ void IncomingTransfer::remove(TimePoint now) {
 }
 
 void IncomingTransfer::mark_ended() {
+  context_.save_errors.erase(record_.id);
   has_ended_ = true;
   update_usage();
   context_.ended_transfers.push_back(record_.id);

@@ -53,6 +53,8 @@ class IncomingTransfer final : public StoredTransfer {
   void expire(TimePoint now) override;
   [[nodiscard]] bool is_retired(TimePoint /*now*/) const override { return is_retired_; }
   void remove(TimePoint now) override;
+  void retry_save(TimePoint now) override;
+  void store_at_shutdown(TimePoint now) override;
 
  private:
   struct Attempt {
@@ -86,6 +88,7 @@ class IncomingTransfer final : public StoredTransfer {
   /// Updates what this transfer counts against its sender's quota.
   void update_usage();
   void abandon(TransferFailure failure, bool keeps_bytes, TimePoint now);
+  void raise_failed_event();
   void serve_stream_read(TimePoint now);
   void restart_attempt();
   void mark_ended();
@@ -104,6 +107,7 @@ class IncomingTransfer final : public StoredTransfer {
   bool is_stored_ = false;
   bool is_retired_ = false;
   bool is_revoked_ = false;
+  bool is_cancellation_unreported_ = false;
   bool is_reading_ = false;
   bool is_stream_announced_ = false;
 };

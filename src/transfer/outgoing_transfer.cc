@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cassert>
 
+#include "transfer/record_removal.h"
+
 namespace roamlink {
 namespace {
 
@@ -72,10 +74,9 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
+      was_stored_(true),
       has_waited_(true) {
-  if (record_.phase == RecordPhase::kCompleted) {
-    raise_completed_event();
-  }
+  if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
 }
 
 bool OutgoingTransfer::submit() {
@@ -99,6 +100,7 @@ void OutgoingTransfer::store_submission(TimePoint now) {
   if (!sync_token_) sync_token_ = context_.sync_token;
   if (stage_ == Stage::kSubmitted) stage_ = Stage::kPreparing;
   if (record_.phase == RecordPhase::kSuspended) record_.phase = RecordPhase::kTransferring;
+  record_.is_resubmitted = record_.phase == RecordPhase::kCompleted && !is_delivery_reported_;
   is_inspection_due_ = is_submission_unsaved_ = true;
   save_record(now);
 }
@@ -210,6 +212,8 @@ void OutgoingTransfer::store_input_at_shutdown(TimePoint now) {
   }
   tasks_.run_task(
       [file = record_file_, record = record_, input = input_](FileSystem& file_system) mutable {
+        TransferStore& store = file->get_store();
+        std::ignore = store.prepare_directory(file_system, store.get_record_directory());
         const std::uint64_t offset = input.written_size - input.pending.size();
         PrefixDigest stored{record.size, record.acknowledged.hash};
         if (input.is_appending && input.writer->get_digest().size == offset) {
@@ -293,7 +297,8 @@ void OutgoingTransfer::save_record(TimePoint now) {
   SyncToken token = std::exchange(sync_token_, nullptr);
   if (!std::exchange(is_retry_due_, false) && saved_record_ == record_) {
     if (std::exchange(is_completion_due_, false)) raise_completed_event();
-    if (cancellation_event_ && !awaits_abort_confirmation_) {
+    const bool is_durable = !was_stored_ || !context_.save_errors.contains(record_.id);
+    if (cancellation_event_ && is_durable && !awaits_abort_confirmation_) {
       raise_event(*std::exchange(cancellation_event_, std::nullopt));
     }
     return;
@@ -319,6 +324,7 @@ void OutgoingTransfer::handle_record_saved(TransferRecord saved, const Result<vo
   request_advance();
   // A device with a full disk can still send files, and saves their records when it can.
   if (result) {
+    was_stored_ = true;
     context_.save_errors.erase(record_.id);
   } else {
     context_.save_errors.insert_or_assign(record_.id, result.error());
@@ -396,6 +402,7 @@ void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, Time
   assert(attempt_ && acceptance.handle == attempt_->handle);
   if (attempt_->reader) return;
   record_.phase = RecordPhase::kTransferring;
+  record_.is_resubmitted = false;
   attempt_->reader = std::make_shared<SourceReader>(record_);
   is_source_unread_ = false;
   attempt_->limit = acceptance.limit;
@@ -483,6 +490,7 @@ void OutgoingTransfer::complete(const ContentHash& delivered_hash, TimePoint now
   record_.phase = RecordPhase::kCompleted;
   activity_time_ = now;
   is_delivery_reported_ = true;
+  record_.is_resubmitted = false;
   // The delivered bytes may be older than the latest submission. The preparation compares them.
   if (record_.kind == TransferKind::kFile && is_source_unread_ && delivered_hash != ContentHash{}) {
     stage_ = Stage::kSubmitted;
@@ -577,6 +585,7 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   end_attempt(now);
   if (record_.phase == RecordPhase::kCompleted) {
     raise_event(make_failed_event(record_, error));
+    record_.is_resubmitted = false;
     // The record prevents a second copy for as long as the source is the one that was delivered.
     return error.reason == TransferFailure::kSourceChanged ? remove(now) : save_record(now);
   }
@@ -624,8 +633,18 @@ bool OutgoingTransfer::needs_abort() const {
   return !has_ended_ && record_.phase == RecordPhase::kFailed && record_.is_offered;
 }
 
-void OutgoingTransfer::handle_abort_confirmation(TimePoint now) {
+void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDigest>& delivered, TimePoint now) {
   if (!needs_abort()) return;
+  const bool is_delivered =
+      delivered && record_.is_size_final && delivered->size == record_.size &&
+      (record_.kind != TransferKind::kStream || record_.size == 0 || delivered->hash == record_.acknowledged.hash);
+  if (is_delivered && std::exchange(cancellation_event_, std::nullopt)) {
+    record_.phase = RecordPhase::kCompleted;
+    record_.acknowledged = *delivered;
+    is_completion_due_ = true;
+    raise_started_event();
+    return save_record(now);
+  }
   record_.is_offered = false;
   return keeps_spool() ? save_record(now) : remove(now);
 }
@@ -641,38 +660,38 @@ void OutgoingTransfer::mark_ended() {
   context_.ended_transfers.push_back(record_.id);
 }
 
-bool OutgoingTransfer::detach_record() {
-  if (record_.kind == TransferKind::kStream || is_running_ || is_saving_) return false;
-  mark_ended();
-  return true;
+std::shared_ptr<RecordFile> OutgoingTransfer::detach_record() {
+  if (record_.kind == TransferKind::kStream) return nullptr;
+  is_confirmed_ = true;
+  if (!is_running_) mark_ended();
+  return record_file_;
 }
 
 void OutgoingTransfer::remove(TimePoint now) {
+  if (attempt_) end_attempt(now);
   mark_ended();
   request_advance();
+  remove_files(now);
+}
+
+void OutgoingTransfer::remove_files(TimePoint now) {
   // This object may be destroyed before the removal is durable.
-  const StorageCallback finish = [&events = context_.events,
-                                  event = std::exchange(cancellation_event_, std::nullopt),
-                                  token = sync_token_ ? std::exchange(sync_token_, nullptr)
-                                                      : context_.sync_token](TimePoint /*time*/) {
-    if (event) events.emplace_back(*event);
-  };
-  if (record_.kind == TransferKind::kStream) {
-    return context_.storage.submit_task(
-        record_.id,
-        [file = record_file_, path = record_.path, finish](FileSystem& file_system) {
-          std::ignore = file_system.remove_file(path);
-          std::ignore = file->remove(file_system);
-          return finish;
-        },
-        now);
+  RecordRemoval removal{record_file_, std::exchange(cancellation_event_, std::nullopt)};
+  SyncToken token = sync_token_ ? std::exchange(sync_token_, nullptr) : context_.sync_token;
+  if (record_.kind != TransferKind::kStream) {
+    return enqueue_removal(context_, std::move(removal), std::move(token));
   }
-  context_.batcher.add_change(
-      {record_file_,
-       [file = record_file_](FileSystem& file_system, SyncMode mode) {
-         return file->remove(file_system, mode).map([] { return false; });
-       },
-       [finish](const Result<void>& /*result*/, TimePoint time) { finish(time); }});
+  // The spool goes first, after the appends that precede this task.
+  context_.storage.submit_task(
+      record_.id,
+      [&context = context_, removal, token, path = record_.path](FileSystem& file_system) {
+        std::ignore = file_system.remove_file(path);
+        return [&context, removal, token,
+                result = removal.file->remove(file_system)](TimePoint /*time*/) {
+          finish_removal(context, removal, result);
+        };
+      },
+      now);
 }
 
 std::optional<TransferState> OutgoingTransfer::get_state() const {
@@ -682,11 +701,6 @@ std::optional<TransferState> OutgoingTransfer::get_state() const {
   return attempt_ && attempt_->buffer ? TransferState::kActive : TransferState::kWaiting;
 }
 
-bool OutgoingTransfer::is_delivering() const {
-  return attempt_ && attempt_->final_digest &&
-         attempt_->buffer->get_sent_offset() == attempt_->final_digest->size;
-}
-
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
   if (!sync_token_) sync_token_ = context_.sync_token;
@@ -694,8 +708,9 @@ void OutgoingTransfer::cancel(TimePoint now) {
 }
 
 void OutgoingTransfer::confirm(TimePoint now) {
-  // A later submission awaits its own completion event, which is confirmed in turn.
-  if (!is_running_) remove(now);
+  if (!is_running_ || record_.kind == TransferKind::kStream) return remove(now);
+  is_confirmed_ = true;
+  remove_files(now);
 }
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {

@@ -30,25 +30,25 @@ class OutgoingTransfer final : public StoredTransfer,
   }
   /// Checks the source. Precondition: `needs_preparation()`.
   void prepare(TimePoint now);
-  /// Repeats a save that failed.
-  void retry_save(TimePoint now);
-  /// Saves all that is unsaved, for a shutdown that runs no more callbacks.
-  void store_at_shutdown(TimePoint now);
   [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return is_running_; }
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
   /// Confirms a completed file or directory, and leaves the removal of its record to the caller.
-  /// Returns false, without any effect, if `confirm` must be used instead.
-  [[nodiscard]] bool detach_record();
+  /// Returns null, without any effect, if `confirm` must be used instead.
+  [[nodiscard]] std::shared_ptr<RecordFile> detach_record();
+  /// Returns whether a submission of the same source belongs to this transfer. A confirmed one may
+  /// still owe an earlier submission its event.
+  [[nodiscard]] bool accepts_submission() const { return get_state() && !is_confirmed_; }
 
   Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
   Result<void> finish_stream(TimePoint now);
 
   /// Returns whether the record is kept until the receiver confirms an abort.
   [[nodiscard]] bool needs_abort() const;
-  void handle_abort_confirmation(TimePoint now);
+  /// A cancellation that is not yet reported becomes a completion if the receiver has `delivered`.
+  void handle_abort_confirmation(const std::optional<PrefixDigest>& delivered, TimePoint now);
   /// Raises the event of a cancellation without waiting for the receiver any longer.
   void handle_abort_timeout(TimePoint now);
 
@@ -73,13 +73,14 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   [[nodiscard]] std::optional<TransferState> get_state() const override;
-  [[nodiscard]] bool is_delivering() const override;
   void cancel(TimePoint now) override;
   void confirm(TimePoint now) override;
   [[nodiscard]] bool is_expired(TimePoint now) const override;
   void expire(TimePoint now) override;
   [[nodiscard]] bool is_retired(TimePoint now) const override;
   void remove(TimePoint now) override;
+  void retry_save(TimePoint now) override;
+  void store_at_shutdown(TimePoint now) override;
 
  private:
   enum class Stage : std::uint8_t { kSubmitted, kPreparing, kPrepared };
@@ -122,6 +123,7 @@ class OutgoingTransfer final : public StoredTransfer,
   void handle_record_saved(TransferRecord saved, const Result<void>& result, TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
   void mark_ended();
+  void remove_files(TimePoint now);
   void raise_writable_event();
   void raise_started_event();
   void raise_completed_event();
@@ -150,6 +152,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool awaits_abort_confirmation_ = false;
   /// No attempt has opened the source since the latest submission.
   bool is_source_unread_ = false;
+  bool is_confirmed_ = false;
+  bool was_stored_ = false;  ///< A save has succeeded.
   bool has_waited_ = false;
   bool is_interruption_raised_ = false;
 };

@@ -60,14 +60,9 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
 Result<bool> PartialFile::open_file(FileSystem& file_system, const std::string& directory) {
   Result<void> result = record_file_.get_store().prepare_directory(file_system, directory);
   if (result && record_.path != directory) {
-    if (!mover_) {
-      mover_ = std::make_unique<FileMover>(get_path(), get_partial_path(directory, record_.id),
-                                           record_.acknowledged.size);
-    }
-    if (auto is_moved = mover_->move_next_part(file_system); !is_moved.value_or(false)) {
+    if (auto is_moved = move_to_directory(file_system, directory); !is_moved.value_or(false)) {
       return is_moved;
     }
-    mover_.reset();
   }
   // A transfer that does not fit stores nothing.
   if (result && !is_stored())
@@ -84,10 +79,34 @@ Result<bool> PartialFile::open_file(FileSystem& file_system, const std::string& 
       .map([] { return true; });
 }
 
+Result<bool> PartialFile::move_to_directory(FileSystem& file_system, const std::string& directory) {
+  if (!mover_) {
+    TransferRecord record = record_;
+    record.stored_name = directory;
+    if (auto saved = save_record(file_system, std::move(record)); !saved) {
+      return tl::unexpected(saved.error());
+    }
+    mover_ = std::make_unique<FileMover>(get_path(), get_partial_path(directory, record_.id),
+                                         record_.acknowledged.size);
+  }
+  Result<bool> is_done = mover_->move_next_part(file_system);
+  if (!is_done && mover_->has_source_failed()) {
+    // The first error may pass. After the second, the bytes count as lost.
+    if (std::exchange(has_move_failed_, true)) {
+      is_done = true;
+    } else {
+      is_done.error().message += "; if that lasts, the next attempt starts from offset 0";
+    }
+  }
+  if (is_done.value_or(true)) mover_.reset();
+  return is_done;
+}
+
 Result<void> PartialFile::save_directory(FileSystem& file_system, const std::string& directory) {
   TransferRecord record = record_;
   record.path = directory;
   record.source_stamp = 0;
+  if (record.phase == RecordPhase::kTransferring) record.stored_name.clear();
   return save_record(file_system, std::move(record));
 }
 
@@ -133,7 +152,7 @@ TransferResult<bool> PartialFile::append(FileSystem& file_system,
   record.acknowledged = hasher_->get_digest();
   record.size = std::max(record.size, record.acknowledged.size);
   if (final_digest && *final_digest != record.acknowledged) {
-    abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
+    std::ignore = abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
     return true;
   }
   result = result.and_then([&] { return file_->sync(); }).and_then([&] {
@@ -165,7 +184,7 @@ TransferResult<void> PartialFile::finish_publishing(FileSystem& file_system) {
 }
 
 Result<bool> PartialFile::check_rename(FileSystem& file_system) const {
-  if (record_.stored_name.empty()) return false;
+  if (record_.phase != RecordPhase::kPublishing) return false;
   const Result<FileInfo> partial = file_system.get_info(get_path());
   const Result<FileInfo> target =
       file_system.get_info(fmt::format("{}/{}", record_.path, record_.stored_name));
@@ -211,7 +230,7 @@ Result<bool> PartialFile::continue_delivery(FileSystem& file_system) {
   record.stored_name.clear();
   if (++failed_verification_count_ == kMaxFailedVerificationCount) {
     record_.phase = RecordPhase::kTransferring;
-    abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
+    std::ignore = abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
     return true;
   }
   if (has_matched) {
@@ -285,17 +304,18 @@ Result<void> PartialFile::finish_rename(FileSystem& file_system,
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }
 
-void PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes) {
+Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes) {
   close();
   const bool prevents_rename =
       failure == TransferFailure::kCancelled && !check_rename(file_system).value_or(false);
   if (!prevents_rename) std::ignore = finish_publishing(file_system);
-  if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed) return;
+  if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed) return {};
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;
-  std::ignore = record_file_.save(file_system, record_);
-  if (!keeps_bytes) std::ignore = file_system.remove_file(get_path());
+  const Result<void> saved = record_file_.save(file_system, record_);
+  if (!keeps_bytes) remove_bytes(file_system);
+  return is_stored() ? saved : Result<void>();
 }
 
 void PartialFile::confirm(FileSystem& file_system) {
@@ -310,6 +330,8 @@ void PartialFile::confirm(FileSystem& file_system) {
 void PartialFile::remove_bytes(FileSystem& file_system) {
   close();
   if (file_system.remove_file(get_path())) std::ignore = file_system.sync_directory(record_.path);
+  if (!record_.stored_name.starts_with('/')) return;
+  FileMover::remove_target(file_system, get_partial_path(record_.stored_name, record_.id));
 }
 
 void PartialFile::remove(FileSystem& file_system) {

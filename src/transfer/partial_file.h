@@ -40,8 +40,8 @@ class PartialFile {
   /// Completes the delivery of a record in RecordPhase::kPublishing in one call.
   TransferResult<void> finish_publishing(FileSystem& file_system);
 
-  /// Moves an undelivered transfer to RecordPhase::kFailed.
-  void abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
+  /// Moves an undelivered transfer to RecordPhase::kFailed. Fails if an earlier phase stays on disk.
+  Result<void> abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
   void confirm(FileSystem& file_system);
   /// Deletes the partial file.
   void remove_bytes(FileSystem& file_system);
@@ -79,6 +79,8 @@ class PartialFile {
   Result<void> finish_rename(FileSystem& file_system, const std::string& final_directory);
   Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
   Result<bool> move_to_final_path(FileSystem& file_system, const Delivery& delivery);
+  /// Follows a change of the receive directory. Returns false if it must be called again.
+  Result<bool> move_to_directory(FileSystem& file_system, const std::string& directory);
   Result<void> save_directory(FileSystem& file_system, const std::string& directory);
   [[nodiscard]] std::string get_path() const;
 
@@ -90,6 +92,7 @@ class PartialFile {
   std::unique_ptr<FileMover> mover_;
   std::unique_ptr<SpoolReader> spool_reader_;
   unsigned failed_verification_count_ = 0;
+  bool has_move_failed_ = false;  ///< Because the former directory was unreadable.
 };
 
 }  // namespace roamlink

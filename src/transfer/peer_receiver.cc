@@ -31,6 +31,12 @@ bool is_allowed_sender(const TransferSettings& settings, std::string_view sender
           std::ranges::any_of(settings.allowed_senders, matches_sender));
 }
 
+AbortConfirmation make_abort_confirmation(const TransferRecord& record) {
+  const bool is_delivered =
+      record.phase == RecordPhase::kCompleted || record.phase == RecordPhase::kConfirmed;
+  return {record.id, is_delivered ? std::optional(record.acknowledged) : std::nullopt};
+}
+
 }  // namespace
 
 PeerReceiver::PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel)
@@ -103,8 +109,21 @@ void PeerReceiver::handle_offer(const TransferOffer& offer, TimePoint now) {
     table_.insert_transfer(transfer);
   }
   if (transfer->get_handle() > offer.handle) return;  // A delayed offer of an earlier attempt.
+  if (attempts_.size() >= kMaxAttemptCount) drop_stalest_attempt(now);
   transfer->start_attempt(offer, record.path, now);
   attempts_[offer.handle] = {std::move(transfer), now};
+}
+
+/// Its sender has most likely given it up, and otherwise offers it again.
+void PeerReceiver::drop_stalest_attempt(TimePoint now) {
+  const auto stalest = std::ranges::min_element(
+      attempts_, {}, [](const auto& entry) { return entry.second.packet_time; });
+  IncomingTransfer& transfer = *stalest->second.transfer;
+  if (transfer.get_handle() == stalest->first) {
+    transfer.end_attempt(now);
+    send_message(TransferRejection{stalest->first}, latest_route_, now);
+  }
+  attempts_.erase(stalest);
 }
 
 void PeerReceiver::handle_offer_part(const OfferPart& part, TimePoint now) {
@@ -173,7 +192,7 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
         TransferFailure::kSizeLimitExceeded,
         fmt::format("{} bytes; the limit is {}", offer.size, settings.max_size_bytes)};
   }
-  if (attempts_.size() >= kMaxAttemptCount || (stored == nullptr && table_.is_full())) {
+  if (stored == nullptr && table_.is_full()) {
     return TransferError{TransferFailure::kTooManyTransfers};
   }
   return stored == nullptr ? check_quota(offer) : std::nullopt;
@@ -216,6 +235,7 @@ void PeerReceiver::handle_abort(const TransferAbort& abort, TimePoint now) {
       transfer->get_record().peer == channel_.get_peer_name()) {
     if (std::ranges::find(aborted_transfers_, transfer) != aborted_transfers_.end()) return;
     if (transfer->handle_abort(abort.failure, now)) return aborted_transfers_.push_back(transfer);
+    return send_message(make_abort_confirmation(transfer->get_record()), latest_route_, now);
   }
   send_message(AbortConfirmation{abort.id}, latest_route_, now);
 }
@@ -236,7 +256,7 @@ void PeerReceiver::advance(TimePoint now) {
   advance_attempts(now);
   std::erase_if(aborted_transfers_, [&](const auto& transfer) {
     if (!transfer->is_finished()) return false;
-    send_message(AbortConfirmation{transfer->get_record().id}, latest_route_, now);
+    send_message(make_abort_confirmation(transfer->get_record()), latest_route_, now);
     return true;
   });
   if (const auto query = inquirer_.poll_query(now)) {

@@ -51,6 +51,7 @@ class PeerReceiver {
 
   void advance_attempts(TimePoint now);
   void handle_offer(const TransferOffer& offer, TimePoint now);
+  void drop_stalest_attempt(TimePoint now);
   void handle_offer_part(const OfferPart& part, TimePoint now);
   void handle_abort(const TransferAbort& abort, TimePoint now);
   [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,

@@ -47,7 +47,7 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
   if (reason == TransferFailure::kRevoked) {
     for (const Abort& abort : std::exchange(aborts_, {})) {
-      abort.transfer->handle_abort_confirmation(now);
+      abort.transfer->handle_abort_confirmation(std::nullopt, now);
     }
   }
   if (reason != TransferFailure::kPeerUnreachable) {
@@ -73,7 +73,7 @@ void PeerSender::handle_message(const TransferMessage& message, TimePoint now) {
                         [&](const TransferAcceptance& body) { dispatch(body); },
                         [&](const TransferProgress& body) { dispatch(body); },
                         [&](const TransferRejection& body) { dispatch(body); },
-                        [&](const AbortConfirmation& body) { confirm_abort(body.id, now); },
+                        [&](const AbortConfirmation& body) { confirm_abort(body, now); },
                         [](const auto& /*body*/) {}},
              message);
 }
@@ -205,14 +205,14 @@ std::size_t PeerSender::get_sendable_abort_count() const {
   return std::min(aborts_.size(), kMaxActiveTransfersPerPeer);
 }
 
-void PeerSender::confirm_abort(TransferId id, TimePoint now) {
+void PeerSender::confirm_abort(const AbortConfirmation& confirmation, TimePoint now) {
   const auto end = aborts_.begin() + static_cast<std::ptrdiff_t>(get_sendable_abort_count());
   const auto found = std::ranges::find(
-      aborts_.begin(), end, id, [](const Abort& abort) { return abort.transfer->get_record().id; });
+      aborts_.begin(), end, confirmation.id, [](const Abort& abort) { return abort.transfer->get_record().id; });
   if (found == end) return;
   // The confirmation of an earlier failure says nothing about a later one.
   if (found->reason == found->transfer->get_record().failure) {
-    found->transfer->handle_abort_confirmation(now);
+    found->transfer->handle_abort_confirmation(confirmation.delivered, now);
   }
   aborts_.erase(found);
 }

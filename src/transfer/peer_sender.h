@@ -57,7 +57,7 @@ class PeerSender {
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;
-  void confirm_abort(TransferId id, TimePoint now);
+  void confirm_abort(const AbortConfirmation& confirmation, TimePoint now);
   void requeue_lost_segments();
   void send_segments(TimePoint now);
   bool send_next_segment(PathSender& path, TimePoint now);

@@ -25,10 +25,11 @@ std::vector<Result<void>> write_batch(const std::vector<RecordBatcher::Change>& 
   if (mode == SyncMode::kImmediate) return results;
   const Result<void> synced = saved_indices.empty() ? file_system.sync_directory(directory)
                                                     : file_system.sync_file_system(directory);
-  for (const std::size_t index : saved_indices) {
-    results[index] = synced;
-    if (synced) changes[index].file->mark_synced();
+  if (!synced) {
+    std::ranges::replace_if(results, [](const Result<void>& result) { return result.has_value(); }, synced);
+    return results;
   }
+  for (const std::size_t index : saved_indices) changes[index].file->mark_synced();
   return results;
 }
 

@@ -50,12 +50,14 @@ void decode_trailer(ByteView bytes, ByteReader& reader, TransferRecord& record) 
   const auto submission_index = reader.read<std::uint64_t>();
   const bool is_inspected = read_enumerator(reader, true);
   const bool is_offered = read_enumerator(reader, true);
+  const bool is_resubmitted = read_enumerator(reader, true);
   const ContentHash hash = reader.read_array<sizeof(ContentHash)>();
   record.is_offered = true;
   if (version != kTrailerVersion || !verify_checksum(bytes, reader)) return;
   record.submission_index = submission_index;
   record.is_inspected = is_inspected;
   record.is_offered = is_offered;
+  record.is_resubmitted = is_resubmitted;
   record.acknowledged.hash = hash;
 }
 
@@ -86,6 +88,7 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
     writer.write(record.submission_index);
     writer.write(record.is_inspected);
     writer.write(record.is_offered);
+    writer.write(record.is_resubmitted);
     writer.write_bytes(record.acknowledged.hash);
     writer.write_bytes(compute_content_hash(writer.get_written()));
   }
@@ -272,6 +275,11 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   });
 }
 
+void RecordFile::mark_final() {
+  const std::scoped_lock lock(*mutex_);
+  is_final_ = true;
+}
+
 void RecordFile::mark_synced() {
   const std::scoped_lock lock(*mutex_);
   durable_ = std::exchange(unsynced_, std::nullopt).value_or(durable_);
@@ -317,10 +325,12 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
 Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   const std::scoped_lock lock(*mutex_);
   is_final_ = true;
-  return file_system.remove_file(path_).and_then([&] {
-    return mode == SyncMode::kImmediate ? file_system.sync_directory(store_->get_record_directory())
-                                        : Result<void>();
-  });
+  // A read-only file system refuses the removal even of a file that it does not have.
+  const Result<void> removed = file_system.remove_file(path_);
+  if (!removed && durable_.slot_size == 0) return {};
+  if (!removed && removed.error().code != ErrorCode::kNotFound) return removed;
+  if (mode == SyncMode::kDeferred) return {};
+  return file_system.sync_directory(store_->get_record_directory());
 }
 
 void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,

@@ -42,7 +42,8 @@ struct TransferRecord {
   std::string name;
   /// The sender's source file, or the directory of the receiver's partial file.
   std::string path;
-  /// Receiver: the final path, relative to `path`.
+  /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
+  /// to which the partial file is being moved, if any.
   std::string stored_name;
 
   // Only the sender has the remaining members.
@@ -50,6 +51,8 @@ struct TransferRecord {
   bool is_inspected = true;            ///< `kind`, `size` and `source_stamp` describe the source.
   /// The receiver may know the transfer. In RecordPhase::kFailed, it must still be told.
   bool is_offered = false;
+  /// In RecordPhase::kCompleted: a later submission awaits the receiver's answer.
+  bool is_resubmitted = false;
 
   friend bool operator==(const TransferRecord&, const TransferRecord&) = default;
 };
@@ -76,6 +79,8 @@ class RecordFile {
                     SyncMode mode = SyncMode::kImmediate, bool is_final = false);
   /// Reports that the whole file system was synced after a save with SyncMode::kDeferred.
   void mark_synced();
+  /// Makes all later saves have no effect.
+  void mark_final();
   Result<void> remove(FileSystem& file_system, SyncMode mode = SyncMode::kImmediate);
 
  private:

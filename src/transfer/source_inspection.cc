@@ -8,8 +8,7 @@ namespace roamlink {
 
 Inspection inspect_record(FileSystem& file_system, const TransferRecord& record,
                           bool is_submission) {
-  const bool needs_save =
-      !record.is_inspected || (is_submission && record.phase != RecordPhase::kCompleted);
+  const bool needs_save = !record.is_inspected || is_submission;
   if (record.kind == TransferKind::kStream) return {record, std::nullopt, needs_save};
   const TransferResult<TransferRecord> source = inspect_source(file_system, record);
   // If the process ends before it reports the error, the next start tries again.

@@ -56,8 +56,8 @@ class StoredTransfer {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
   [[nodiscard]] virtual std::optional<TransferState> get_state() const = 0;
-  /// Returns whether the delivery has started and can no longer be prevented.
-  [[nodiscard]] virtual bool is_delivering() const = 0;
+  /// Returns whether this end has started the delivery and can no longer prevent it.
+  [[nodiscard]] virtual bool is_delivering() const { return false; }
   /// Precondition: the state is neither `std::nullopt` nor TransferState::kCompleted, and
   /// `is_delivering()` is false.
   virtual void cancel(TimePoint now) = 0;
@@ -72,6 +72,10 @@ class StoredTransfer {
   [[nodiscard]] virtual bool is_retired(TimePoint now) const = 0;
   /// Deletes the record.
   virtual void remove(TimePoint now) = 0;
+  /// Repeats the save that TransferContext::save_errors names.
+  virtual void retry_save(TimePoint now) = 0;
+  /// Saves all that is unsaved, for a shutdown that runs no more callbacks.
+  virtual void store_at_shutdown(TimePoint now) = 0;
 
  protected:
   void request_advance() { context_.ready_peers.insert(peer_id_); }

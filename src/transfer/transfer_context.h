@@ -45,6 +45,12 @@ struct RetiredTransfers {
   std::uint64_t insertion_count = 0;
 };
 
+/// The removal of an outgoing transfer's record, and the event that follows it.
+struct RecordRemoval {
+  std::shared_ptr<RecordFile> file;
+  std::optional<TransferFailedEvent> event;
+};
+
 /// What the transfers of one Endpoint share, and their requests to the TransferManager.
 struct TransferContext {
   TransferSettings settings;
@@ -56,7 +62,8 @@ struct TransferContext {
   SyncToken sync_token = std::make_shared<std::monostate>();
   UnreadRecords unread_records;
   bool is_load_failure_persistent = false;
-  std::map<TransferId, Error> save_errors;  ///< Of the outgoing transfers whose last save failed.
+  std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
+  std::deque<std::pair<RecordRemoval, Error>> failed_removals;
   std::map<DeviceId, RetiredTransfers> retired_transfers;
 
   std::list<TransferEvent> events;

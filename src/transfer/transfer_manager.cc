@@ -12,6 +12,7 @@
 #include "transfer/file_names.h"
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
+#include "transfer/record_removal.h"
 
 namespace roamlink {
 namespace {
@@ -72,7 +73,7 @@ class TransferManager::Implementation {
     }
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
-    if (!transfer || !transfer->get_state()) {
+    if (!transfer || !transfer->accepts_submission()) {
       if (const std::optional<Error>& error = context_.unread_records.error) {
         return make_error(ErrorCode::kIo,
                           fmt::format("a stored transfer is unreadable, so a new one could deliver "
@@ -100,10 +101,8 @@ class TransferManager::Implementation {
   }
 
   void store_at_shutdown(TimePoint now) {
-    for (const auto& [id, transfer] : table_.get_transfers()) {
-      auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
-      if (outgoing != nullptr) outgoing->store_at_shutdown(now);
-    }
+    for (const auto& [id, transfer] : table_.get_transfers()) transfer->store_at_shutdown(now);
+    retry_removals(context_.failed_removals.size());
     context_.batcher.flush(now);
     expiry_timer_->save_uptime(now);
   }
@@ -216,11 +215,14 @@ class TransferManager::Implementation {
     return !pending_syncs_.empty() && pending_syncs_.front().first.expired();
   }
 
-  /// Fails if the record of a transfer that is still to be delivered is not durable.
+  /// Fails if a submission, a cancellation or a confirmation is not durable.
   [[nodiscard]] Result<void> check_saves() const {
+    if (!context_.failed_removals.empty()) {
+      return make_error(ErrorCode::kIo, context_.failed_removals.front().second.message);
+    }
     for (const auto& [id, error] : context_.save_errors) {
       const TransferRecord& record = table_.find_transfer(id)->get_record();
-      if (record.phase == RecordPhase::kCompleted) continue;
+      if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
       return make_error(ErrorCode::kIo,
                         fmt::format(R"(cannot store the transfer of "{}": {})",
                                     escape_transfer_name(record.name), error.message));
@@ -233,11 +235,19 @@ class TransferManager::Implementation {
       retry_time_ = kNever;
       if (context_.unread_records.error && !is_loading_) repeat_load(now);
       for (const auto& [id, error] : context_.save_errors | std::views::take(kMaxSaveRetryCount)) {
-        table_.find_transfer<OutgoingTransfer>(id)->retry_save(now);
+        table_.find_transfer(id)->retry_save(now);
       }
+      retry_removals(kMaxSaveRetryCount);
     }
-    if (context_.unread_records.error || !context_.save_errors.empty()) {
+    if (context_.unread_records.error || !context_.save_errors.empty() || !context_.failed_removals.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
+    }
+  }
+
+  void retry_removals(std::size_t max_count) {
+    auto& removals = context_.failed_removals;
+    for (; max_count > 0 && !removals.empty(); --max_count, removals.pop_front()) {
+      enqueue_removal(context_, std::move(removals.front().first), context_.sync_token);
     }
   }
 
@@ -266,7 +276,7 @@ class TransferManager::Implementation {
       return;
     }
     const bool should_resume = context_.settings.resumes_stored_transfers &&
-                               loaded.record.phase == RecordPhase::kTransferring;
+                               (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
     const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
     table_.insert_transfer(transfer);
     if (should_resume) enqueue_transfer(transfer, now);
@@ -394,11 +404,13 @@ Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
 
 void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoint now) {
   std::vector<TransferId> detached_ids;
+  std::vector<std::shared_ptr<RecordFile>> files;
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer(id);
     if (!transfer || transfer->get_state() != TransferState::kCompleted) continue;
     auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
-    if (outgoing != nullptr && outgoing->detach_record()) {
+    if (auto file = outgoing != nullptr ? outgoing->detach_record() : nullptr) {
+      files.push_back(std::move(file));
       detached_ids.push_back(id);
     } else {
       transfer->confirm(now);
@@ -409,8 +421,9 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
   // In the batcher's order, so that a later record of the same file is not durable earlier.
   context.batcher.add_change(
       {nullptr,
-       [store = context.store, removed_ids = std::move(detached_ids)](FileSystem& file_system,
+       [store = context.store, removed_ids = std::move(detached_ids), files = std::move(files)](FileSystem& file_system,
                                                                       SyncMode /*mode*/) {
+         for (const auto& file : files) file->mark_final();
          remove_records_atomically(file_system, store, removed_ids);
          return Result<bool>(false);
        },

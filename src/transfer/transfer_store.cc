@@ -42,7 +42,7 @@ Duration TransferStore::read_uptime(FileSystem& file_system) const {
 }
 
 void TransferStore::save_uptime(FileSystem& file_system) const {
-  const auto seconds = static_cast<std::uint32_t>(get_uptime() / std::chrono::seconds(1));
+  const auto seconds = static_cast<std::uint32_t>(std::chrono::round<std::chrono::seconds>(get_uptime()).count());
   UptimeBytes bytes{};
   ByteWriter writer(bytes);
   writer.write(kUptimeMagic);

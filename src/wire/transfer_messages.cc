@@ -139,10 +139,15 @@ void read_body(ByteReader& reader, TransferAbort& message) {
   message = {reader.read<TransferId>(), read_enumerator(reader, kLastTransferFailure)};
 }
 
-void write_body(const AbortConfirmation& message, ByteWriter& writer) { writer.write(message.id); }
+void write_body(const AbortConfirmation& message, ByteWriter& writer) {
+  writer.write(message.id);
+  writer.write(message.delivered.has_value());
+  if (message.delivered) write_digest(*message.delivered, writer);
+}
 
 void read_body(ByteReader& reader, AbortConfirmation& message) {
   message.id = reader.read<TransferId>();
+  if (read_flag(reader)) message.delivered = read_digest(reader);
 }
 
 void write_body(const RecordQuery& message, ByteWriter& writer) {

@@ -133,6 +133,7 @@ struct TransferAbort {
 
 struct AbortConfirmation {
   TransferId id{};
+  std::optional<PrefixDigest> delivered;  ///< Present if the abort came too late.
 
   friend bool operator==(const AbortConfirmation&, const AbortConfirmation&) = default;
 };

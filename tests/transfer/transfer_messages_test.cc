@@ -37,6 +37,7 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
       TransferRejection{kHandle},
       TransferAbort{TransferId{7}, TransferFailure::kSourceChanged},
       AbortConfirmation{TransferId{7}},
+      AbortConfirmation{TransferId{7}, digest},
       RecordQuery{std::vector(kMaxQueriedIdCount, TransferId{7})},
       RecordReply{2, {{TransferId{7}, TransferId{8}}}},
       OfferPart{1, 3, {.handle = kHandle, .name = std::string(kNamePartSize, 'x')}}};

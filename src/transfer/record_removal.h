@@ -1,0 +1,14 @@
+#pragma once
+
+#include "transfer/transfer_context.h"
+
+namespace roamlink {
+
+/// Removes a record in the next batch, and holds `token` until then.
+void enqueue_removal(TransferContext& context, RecordRemoval removal, SyncToken token);
+
+/// Raises the event of `removal`, or adds it to TransferContext::failed_removals.
+void finish_removal(TransferContext& context, const RecordRemoval& removal,
+                    const Result<void>& result);
+
+}  // namespace roamlink
