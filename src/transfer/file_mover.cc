@@ -20,12 +20,11 @@ Result<bool> FileMover::move_next_part(FileSystem& file_system) {
   has_source_failed_ = !has_source;
   if (!has_source.value_or(false)) return has_source.map([](bool /*exists*/) { return true; });
   const auto sync_directories = [&] {
-    return file_system.sync_directory(get_parent_path(target_))
-        .map([&] {
-          std::ignore = file_system.remove_file(source_);
-          std::ignore = file_system.sync_directory(get_parent_path(source_));
-          return true;
-        });
+    return file_system.sync_directory(get_parent_path(target_)).map([&] {
+      std::ignore = file_system.remove_file(source_);
+      std::ignore = file_system.sync_directory(get_parent_path(source_));
+      return true;
+    });
   };
   if (copied_size_ == 0 && file_system.rename_file(source_, target_)) return sync_directories();
   const std::string copy_path = target_ + kCopyExtension;

@@ -633,11 +633,12 @@ bool OutgoingTransfer::needs_abort() const {
   return !has_ended_ && record_.phase == RecordPhase::kFailed && record_.is_offered;
 }
 
-void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDigest>& delivered, TimePoint now) {
+void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDigest>& delivered,
+                                                 TimePoint now) {
   if (!needs_abort()) return;
-  const bool is_delivered =
-      delivered && record_.is_size_final && delivered->size == record_.size &&
-      (record_.kind != TransferKind::kStream || record_.size == 0 || delivered->hash == record_.acknowledged.hash);
+  const bool is_delivered = delivered && record_.is_size_final && delivered->size == record_.size &&
+                            (record_.kind != TransferKind::kStream || record_.size == 0 ||
+                             delivered->hash == record_.acknowledged.hash);
   if (is_delivered && std::exchange(cancellation_event_, std::nullopt)) {
     record_.phase = RecordPhase::kCompleted;
     record_.acknowledged = *delivered;
@@ -686,10 +687,8 @@ void OutgoingTransfer::remove_files(TimePoint now) {
       record_.id,
       [&context = context_, removal, token, path = record_.path](FileSystem& file_system) {
         std::ignore = file_system.remove_file(path);
-        return [&context, removal, token,
-                result = removal.file->remove(file_system)](TimePoint /*time*/) {
-          finish_removal(context, removal, result);
-        };
+        return [&context, removal, token, result = removal.file->remove(file_system)](
+                   TimePoint /*time*/) { finish_removal(context, removal, result); };
       },
       now);
 }

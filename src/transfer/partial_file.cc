@@ -304,12 +304,14 @@ Result<void> PartialFile::finish_rename(FileSystem& file_system,
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }
 
-Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes) {
+Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failure,
+                                  bool keeps_bytes) {
   close();
   const bool prevents_rename =
       failure == TransferFailure::kCancelled && !check_rename(file_system).value_or(false);
   if (!prevents_rename) std::ignore = finish_publishing(file_system);
-  if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed) return {};
+  if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed)
+    return {};
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;

@@ -40,7 +40,8 @@ class PartialFile {
   /// Completes the delivery of a record in RecordPhase::kPublishing in one call.
   TransferResult<void> finish_publishing(FileSystem& file_system);
 
-  /// Moves an undelivered transfer to RecordPhase::kFailed. Fails if an earlier phase stays on disk.
+  /// Moves an undelivered transfer to RecordPhase::kFailed. Fails if an earlier phase stays on
+  /// disk.
   Result<void> abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
   void confirm(FileSystem& file_system);
   /// Deletes the partial file.

@@ -207,8 +207,9 @@ std::size_t PeerSender::get_sendable_abort_count() const {
 
 void PeerSender::confirm_abort(const AbortConfirmation& confirmation, TimePoint now) {
   const auto end = aborts_.begin() + static_cast<std::ptrdiff_t>(get_sendable_abort_count());
-  const auto found = std::ranges::find(
-      aborts_.begin(), end, confirmation.id, [](const Abort& abort) { return abort.transfer->get_record().id; });
+  const auto found =
+      std::ranges::find(aborts_.begin(), end, confirmation.id,
+                        [](const Abort& abort) { return abort.transfer->get_record().id; });
   if (found == end) return;
   // The confirmation of an earlier failure says nothing about a later one.
   if (found->reason == found->transfer->get_record().failure) {

@@ -26,7 +26,8 @@ std::vector<Result<void>> write_batch(const std::vector<RecordBatcher::Change>& 
   const Result<void> synced = saved_indices.empty() ? file_system.sync_directory(directory)
                                                     : file_system.sync_file_system(directory);
   if (!synced) {
-    std::ranges::replace_if(results, [](const Result<void>& result) { return result.has_value(); }, synced);
+    std::ranges::replace_if(
+        results, [](const Result<void>& result) { return result.has_value(); }, synced);
     return results;
   }
   for (const std::size_t index : saved_indices) changes[index].file->mark_synced();

@@ -239,7 +239,8 @@ class TransferManager::Implementation {
       }
       retry_removals(kMaxSaveRetryCount);
     }
-    if (context_.unread_records.error || !context_.save_errors.empty() || !context_.failed_removals.empty()) {
+    if (context_.unread_records.error || !context_.save_errors.empty() ||
+        !context_.failed_removals.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }
@@ -275,8 +276,9 @@ class TransferManager::Implementation {
       table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
       return;
     }
-    const bool should_resume = context_.settings.resumes_stored_transfers &&
-                               (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
+    const bool should_resume =
+        context_.settings.resumes_stored_transfers &&
+        (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
     const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
     table_.insert_transfer(transfer);
     if (should_resume) enqueue_transfer(transfer, now);
@@ -421,8 +423,8 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
   // In the batcher's order, so that a later record of the same file is not durable earlier.
   context.batcher.add_change(
       {nullptr,
-       [store = context.store, removed_ids = std::move(detached_ids), files = std::move(files)](FileSystem& file_system,
-                                                                      SyncMode /*mode*/) {
+       [store = context.store, removed_ids = std::move(detached_ids), files = std::move(files)](
+           FileSystem& file_system, SyncMode /*mode*/) {
          for (const auto& file : files) file->mark_final();
          remove_records_atomically(file_system, store, removed_ids);
          return Result<bool>(false);

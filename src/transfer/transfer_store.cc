@@ -42,7 +42,8 @@ Duration TransferStore::read_uptime(FileSystem& file_system) const {
 }
 
 void TransferStore::save_uptime(FileSystem& file_system) const {
-  const auto seconds = static_cast<std::uint32_t>(std::chrono::round<std::chrono::seconds>(get_uptime()).count());
+  const auto seconds =
+      static_cast<std::uint32_t>(std::chrono::round<std::chrono::seconds>(get_uptime()).count());
   UptimeBytes bytes{};
   ByteWriter writer(bytes);
   writer.write(kUptimeMagic);

@@ -214,7 +214,8 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
       const std::size_t completed_count = device.count_events<TransferCompletedEvent>();
       cancelled_count += 1 - completed_count;
       ASSERT_EQ(world.list_inbox().size(), completed_count);
-      ASSERT_EQ(list_failures(device), std::vector(1 - completed_count, TransferFailure::kCancelled));
+      ASSERT_EQ(list_failures(device),
+                std::vector(1 - completed_count, TransferFailure::kCancelled));
     }
     EXPECT_GT(cancelled_count, 10);
   }

@@ -219,7 +219,8 @@ TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceSurvivesARestart) {
 }
 
 TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {
-  const std::array ids{create_and_send("0", 10), create_and_send("1", 10), create_and_send("2", 10)};
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
+                       create_and_send("2", 10)};
   ASSERT_TRUE(wait_for_completion(3));
   bob.kill();
   for (const char* name : {"0", "1", "2"}) send_file(name);
