@@ -15,14 +15,7 @@ class PathChecker {
  public:
   PathChecker(const PathContext& context, const PathTable& table, const PathSelector& selector,
               ChallengeTracker& challenges, StateAnnouncer& announcer, PacketSender& sender,
-              bool follows_peer)
-      : context_(context),
-        table_(table),
-        selector_(selector),
-        challenges_(challenges),
-        announcer_(announcer),
-        sender_(sender),
-        follows_peer_(follows_peer) {}
+              bool follows_peer);
 
   /// Makes the next `advance` plan again, because a path or the selection changed.
   void invalidate_plan() { plan_time_ = kDistantPast; }
@@ -32,7 +25,9 @@ class PathChecker {
   void handle_new_link(TimePoint now);
 
   void advance(const PathDemand& demand, TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return std::min(plan_time_, search_time_); }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min({plan_time_, search_time_, early_request_time_});
+  }
 
  private:
   void send_planned_checks(const PathDemand& demand, TimePoint now);
@@ -44,7 +39,11 @@ class PathChecker {
 
   void advance_search(const PathDemand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
+  /// Returns from when the search of a silent connection no longer waits for links to settle.
+  [[nodiscard]] TimePoint get_overdue_time() const;
   void probe_links(bool has_voice, TimePoint now);
+  /// Sends one addressed request ahead of the background search, when `early_request_time_` is due.
+  void send_early_request(TimePoint now);
   void search_for_voice(TimePoint now);
   void search_in_background(TimePoint now);
   /// Asks the peer, wherever it is bound now, to challenge `link`.
@@ -60,14 +59,18 @@ class PathChecker {
   StateAnnouncer& announcer_;
   PacketSender& sender_;
   bool follows_peer_;
+  Duration exploration_jitter_;
   bool is_voice_search_ = false;
   std::uint32_t challenge_count_ = 0;
   std::uint32_t search_round_count_ = 0;
+  std::uint32_t background_round_count_ = 0;  ///< Counts the rounds that the pacer admitted.
+  TimePoint new_link_time_ = kDistantPast;    ///< Of the first new link during a recovery.
   TimePoint probed_recovery_time_ = kNever;
   TimePoint background_search_time_ = kDistantPast;
   TimePoint relay_challenge_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   TimePoint search_time_ = kNever;
+  TimePoint early_request_time_ = kNever;
 };
 
 }  // namespace roamlink

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace roamlink {
 namespace {
 
@@ -11,11 +13,16 @@ constexpr Duration kAdditionDelay = 150ms;
 constexpr Duration kAdditionDelayAfterMove = 2s;
 // A lost announcement delays a peer that waits to talk by this much. The next takes another relay.
 constexpr Duration kHedgeDelay = 100ms;
+// The bindings and registry updates of a crew's new links go before announcements to silent peers.
+constexpr Duration kMinSilentDelay = 300ms;
+constexpr Duration kMaxSilentJitter = 400ms;
 constexpr Duration kRetryInterval = 220ms;
 constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
 // With no session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
+// With the largest headers, a payload of this size fits an MTU of 576 bytes.
+constexpr std::size_t kMinMtuPayloadSize = 476;
 
 }  // namespace
 
@@ -49,12 +56,18 @@ void StateAnnouncer::handle_candidate_change(CandidateChange change, TimePoint n
   }
   schedule_announcement(now);
   candidate_send_time_ = kDistantPast;
+  silent_announce_time_ =
+      now + kMinSilentDelay + generate_jitter(context_.random, kMaxSilentJitter);
   reachable_version_ = context_.links.get_candidate_set().version;
 }
 
-void StateAnnouncer::set_call_list(std::uint32_t version, Bytes encoded, TimePoint now) {
-  call_version_ = version;
-  call_list_ = std::move(encoded);
+void StateAnnouncer::set_call_list(const CallList& list, TimePoint now) {
+  call_version_ = list.version;
+  call_list_ = encode_call_list(list);
+  offered_numbers_.clear();
+  for (const CallEntry& entry : list.calls) {
+    if (entry.is_offer) offered_numbers_.push_back(entry.number);
+  }
   schedule_announcement(now);
 }
 
@@ -75,6 +88,21 @@ void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowle
   has_deferred_addition_ = has_new_candidates();
 }
 
+void StateAnnouncer::send_call_list(Path& path, RealtimePayload& payload, TimePoint now) {
+  if (!has_new_calls()) return;
+  const bool is_required = std::ranges::any_of(payload.frames, [this](const VoiceFrame& frame) {
+    return std::ranges::count(offered_numbers_, frame.call) > 0;
+  });
+  // A packet with a list cannot be shared with other listeners.
+  if (prefers_fan_out_ && !is_required) return;
+  if (estimate_encoded_size(payload) + call_list_.size() <= kMinMtuPayloadSize) {
+    payload.call_list = call_list_;
+  } else if (is_required) {
+    RealtimePayload announcement{.call_list = call_list_};
+    sender_.send_realtime(path, announcement, now);
+  }
+}
+
 void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
   if (has_new_calls() &&
       estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize) {
@@ -86,6 +114,12 @@ void StateAnnouncer::attach_state(RealtimePayload& payload, TimePoint now) {
   attach_call_list(payload);
   if (!has_new_candidates() || now - candidate_send_time_ < kRetryInterval) return;
   const ByteView candidate_set = encode_candidate_update();
+  if (!payload.call_list.empty() &&
+      estimate_encoded_size(payload) + candidate_set.size() > kMinMtuPayloadSize) {
+    omits_call_list_ = !omits_call_list_;
+    if (!omits_call_list_) return;
+    payload.call_list = {};
+  }
   if (estimate_encoded_size(payload) + candidate_set.size() <= kMaxRealtimePayloadSize) {
     payload.candidate_set = candidate_set;
     candidate_send_time_ = now;
@@ -105,6 +139,13 @@ bool StateAnnouncer::is_unreachable() const {
          });
 }
 
+bool StateAnnouncer::has_unrouted_link() const {
+  return std::ranges::any_of(context_.links.get_links(), [this](const LocalLink* link) {
+    return is_unannounced(*link) && !routed_links_.test(to_underlying(link->get_id())) &&
+           !is_virtual_link(link->get_id());
+  });
+}
+
 bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
   return link.move_version > acknowledged_.candidate_version && link.reaches_pool() &&
          !link.is_silent();
@@ -112,14 +153,18 @@ bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
 
 void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
                              TimePoint now) {
+  prefers_fan_out_ = demand.prefers_fan_out && !selector.is_recovering();
   if (has_deferred_addition_ && demand.has_media()) {
     has_deferred_addition_ = false;
     const TimePoint move_time = selector.is_recovering() ? now : selector.get_move_time();
     announce_time_ = std::min(announce_time_,
                               std::max(now + kAdditionDelay, move_time + kAdditionDelayAfterMove));
   }
+  if (is_paced_ && demand.has_media() && announce_time_ != kNever) announce_time_ = now;
   if (now < announce_time_) return;
-  const bool needs_candidates = has_new_candidates() && (demand.has_media() || is_unreachable());
+  is_paced_ = false;
+  const bool needs_candidates =
+      has_new_candidates() && (demand.has_media() || is_unreachable() || has_unrouted_link());
   const bool is_needed = demand.has_sessions
                              ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;
@@ -130,17 +175,32 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   }
   const bool is_urgent = demand.has_voice || has_new_calls();
   // While paths are searched, those packets carry the state.
-  if (attempt_count_ < 2 || is_urgent || !selector.is_recovering())
-    send_announcement(selector, now);
+  if (attempt_count_ < 2 || is_urgent || !selector.is_recovering()) {
+    const ControlClass control_class =
+        is_urgent || demand.has_transfers ? ControlClass::kUrgent : ControlClass::kOverdue;
+    const bool is_silent = control_class == ControlClass::kOverdue;
+    announce_time_ = is_silent && now < silent_announce_time_
+                         ? silent_announce_time_
+                         : send_announcement(selector, control_class, now);
+    is_paced_ = is_silent && announce_time_ > now;
+    if (is_paced_) return;
+  }
   const Duration interval =
       is_urgent ? kRetryInterval * (1 + attempt_count_ / 3) : kSilentRetryInterval;
   const bool is_hedged = attempt_count_++ == 0 && demand.has_voice && !demand.is_talking;
   announce_time_ = now + (is_hedged ? kHedgeDelay : std::min(interval, kMaxRetryInterval));
 }
 
-void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint now) {
+TimePoint StateAnnouncer::send_announcement(const PathSelector& selector,
+                                            ControlClass control_class, TimePoint now) {
   RealtimePayload payload;
-  attach_all_state(payload, now);
+  TimePoint retry_time = kNever;
+  const auto admit_packet = [&](LocalLink& link) {
+    const TimePoint time = sender_.reserve_control(link, control_class, now);
+    if (time <= now && retry_time > now) attach_all_state(payload, now);
+    retry_time = std::min(retry_time, time);
+    return time <= now;
+  };
   // A new link suggests that the old ones have failed, so it announces itself. The home servers
   // copy the packet to all of the peer's links, which may have changed too.
   const auto& links = context_.links.get_links();
@@ -149,20 +209,20 @@ void StateAnnouncer::send_announcement(const PathSelector& selector, TimePoint n
   Path* active = selector.get_active();
   if (has_new_link && (attempt_count_ % 3 != 2 || active == nullptr)) {
     for (LocalLink* link : links) {
-      if (is_unannounced(*link) &&
-          sender_.reserve_control(*link, ControlClass::kUrgent, now) <= now)
+      if (is_unannounced(*link) && admit_packet(*link))
         sender_.send_addressed_realtime(*link, payload, now);
     }
   } else if (active != nullptr) {
     const PathSelector::Paths& standbys = selector.get_standbys();
     const bool uses_standby = attempt_count_ % 2 == 1 && !standbys.empty();
     Path& path = uses_standby ? *standbys.front() : *active;
-    if (sender_.reserve_control(*path.local, ControlClass::kUrgent, now) <= now)
-      sender_.send_realtime(path, payload, now);
+    if (admit_packet(*path.local)) sender_.send_realtime(path, payload, now);
   } else {
     // The packets of the search for a path carry the state instead.
     candidate_send_time_ = kDistantPast;
+    return now;
   }
+  return retry_time;
 }
 
 }  // namespace roamlink
