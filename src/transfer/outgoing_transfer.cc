@@ -558,8 +558,9 @@ void OutgoingTransfer::read_ahead(TimePoint now) {
   if (size == 0 && !is_last) return;
   attempt_->is_reading = true;
   attempt_->tasks.run_task(
-      [reader = attempt_->reader, size, is_last](FileSystem& /*file_system*/) {
-        return reader->read_chunk(size, is_last);
+      [reader = attempt_->reader, size, is_last,
+       stored = PrefixDigest{saved.size, saved.acknowledged.hash}](FileSystem& /*file_system*/) {
+        return reader->read_chunk(size, is_last, stored);
       },
       std::bind_front(&OutgoingTransfer::handle_chunk, this), now);
 }

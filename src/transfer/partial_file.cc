@@ -307,8 +307,9 @@ Result<void> PartialFile::finish_rename(FileSystem& file_system,
 Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failure,
                                   bool keeps_bytes) {
   close();
-  const bool prevents_rename =
-      failure == TransferFailure::kCancelled && !check_rename(file_system).value_or(false);
+  const bool is_cancelled =
+      failure == TransferFailure::kCancelled || failure == TransferFailure::kCancelledByPeer;
+  const bool prevents_rename = is_cancelled && !check_rename(file_system).value_or(false);
   if (!prevents_rename) std::ignore = finish_publishing(file_system);
   if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed)
     return {};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 namespace roamlink {
@@ -75,14 +76,19 @@ TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
   return is_done;
 }
 
-TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, bool is_last) {
+TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, bool is_last,
+                                                             const PrefixDigest& stored) {
   if (!file_) return Chunk{{}, hasher_.get_digest()};
   const SharedBuffer buffer = allocate_shared_bytes(size);
   const MutableByteView data(buffer.get(), size);
-  const auto read =
-      read_exactly(*file_, hasher_.get_size(), data).map_error(to_source_error).and_then([&] {
-        return check_metadata();
-      });
+  const std::uint64_t offset = hasher_.get_size();
+  const Result<void> result =
+      record_.kind == TransferKind::kStream && stored.hash != ContentHash{}
+          ? spool_reader_.read(*file_, stored, offset, size).map([&](const Bytes& bytes) {
+              std::ranges::copy(bytes, data.begin());
+            })
+          : read_exactly(*file_, offset, data);
+  const auto read = result.map_error(to_source_error).and_then([&] { return check_metadata(); });
   if (!read) return tl::unexpected(read.error());
   hasher_.append(data);
   if (!is_last) return Chunk{{buffer, data}, std::nullopt};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "transfer/file_operations.h"
+#include "transfer/spool_reader.h"
 #include "transfer/transfer_error.h"
 
 namespace roamlink {
@@ -28,8 +29,9 @@ class SourceReader {
   /// Compares the start of the source with `prefix`. Returns false if it must be called again.
   TransferResult<bool> verify_prefix(FileSystem& file_system, const PrefixDigest& prefix);
   /// With `is_last`, it must be called again with a `size` of 0 until the chunk has the digest.
+  /// A stream's bytes are compared with `stored`, unless its hash is zero.
   /// Precondition: `verify_prefix` returned true.
-  TransferResult<Chunk> read_chunk(std::size_t size, bool is_last);
+  TransferResult<Chunk> read_chunk(std::size_t size, bool is_last, const PrefixDigest& stored);
   void close() { file_.reset(); }
 
  private:
@@ -42,6 +44,7 @@ class SourceReader {
   std::unique_ptr<File> file_;  ///< Null for a directory.
   ContentHasher hasher_;
   ContentHasher verification_hasher_;
+  SpoolReader spool_reader_;
 };
 
 }  // namespace roamlink

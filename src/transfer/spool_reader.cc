@@ -11,9 +11,8 @@ namespace {
 constexpr std::uint64_t kBlockSize = 64 << 10;
 
 tl::unexpected<Error> make_damage_error(std::uint64_t end) {
-  return make_error(
-      ErrorCode::kCorruptData,
-      fmt::format("the stored bytes below offset {} differ from those received", end));
+  return make_error(ErrorCode::kCorruptData,
+                    fmt::format("the stored bytes below offset {} differ from their hash", end));
 }
 
 }  // namespace

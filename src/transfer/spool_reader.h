@@ -6,7 +6,7 @@
 
 namespace roamlink {
 
-/// Reads the spool file of an incoming stream, and returns only bytes that match its record. It
+/// Reads the spool file of a stream, and returns only bytes that match its record. It
 /// compares each byte once with the record's hash, and then with a hash of its block.
 class SpoolReader {
  public:

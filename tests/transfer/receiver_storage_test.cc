@@ -272,6 +272,17 @@ TEST_F(ReceiverStorageTest, CancellationDeletesTheBytesOfAnInterruptedMove) {
   }
 }
 
+TEST_F(ReceiverStorageTest, SendersCancellationDoesNotRepeatAFailedRename) {
+  const TransferId id = create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  bob.get_disk().set_forbidden_characters("m");
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  bob.get_disk().set_forbidden_characters("");
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(5s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
 TEST_F(ReceiverStorageTest, ReleasesAPeerWhoseNewHandshakeEndedItsAttempts) {
   create_and_send("map", kFileSize);
   ASSERT_TRUE(wait_for_progress(1));

@@ -213,6 +213,17 @@ TEST_F(StreamStorageTest, ConfirmationCountsAfterTheStreamIsOpenedAgain) {
   EXPECT_NE(open_stream(), id_);
 }
 
+TEST_F(StreamStorageTest, SenderSendsNoDamagedBytesOfAnOpenStream) {
+  bob.kill();
+  write_part(2);
+  network.run_for(1s);
+  alice.get_disk().invert_byte(spool_path_, kPartSize + 10);
+  bob.start();
+  network.run_for(20s);
+  EXPECT_EQ(acknowledged_size, kPartSize);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
 TEST(FirstStreamTest, ShutdownStoresItsBytesWithoutARecordDirectory) {
   TransferWorld world;
   TransferManager& manager = world.alice.get_manager();
