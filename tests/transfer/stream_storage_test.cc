@@ -104,7 +104,9 @@ TEST_F(StreamStorageTest, RestoredSenderGetsNoCompletionForOtherBytes) {
   restart_device(alice);
   network.run_for(1h);
   ASSERT_NE(alice.get_disk().find_node(spool_path_), nullptr);
-  EXPECT_NE(open_stream(), id_);
+  const TransferId new_id = open_stream();
+  EXPECT_NE(new_id, id_);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(new_id, get_time()), IsOk());
   network.run_for(8 * 24h);
   EXPECT_EQ(alice.get_disk().find_node(spool_path_), nullptr);
 }
