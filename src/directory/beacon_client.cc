@@ -1,6 +1,7 @@
 #include "directory/beacon_client.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/random.h"
@@ -12,6 +13,9 @@ namespace {
 // covers a large crew whose members all call each other at once.
 constexpr double kMulticastsPerSecond = 30;
 constexpr double kMulticastBurstCount = 200;
+// All neighbors answer a member solicitation with a query at one instant. Queries leave this many
+// tokens, so that such a round does not displace announcements and solicitations.
+constexpr double kReservedMulticastCount = 32;
 // Periodic announcements only reveal links that merge with no event, so they are rare.
 constexpr Duration kAnnouncementInterval = 60s;
 constexpr double kPeriodicPerSecond = 0.5;
@@ -120,23 +124,40 @@ void BeaconClient::multicast_beacon(Link& link, const Beacon& beacon, bool uses_
       std::ranges::min(link.addresses, {}, [](const SocketAddress& address) {
         return std::pair(is_wildcard_address(address), address.get_family());
       }).get_family();
+  if (beacon.kind == BeaconKind::kQuery &&
+      link.multicast_budget.get_available_time(kReservedMulticastCount + 1, now) > now) {
+    return;
+  }
   for (const SocketAddress& address : link.addresses) {
     if ((uses_every_family || address.get_family() == preferred_family) &&
         link.multicast_budget.try_consume(1, now)) {
-      send_beacon({link.id, get_beacon_group(address.get_family())}, beacon);
+      send_beacon({link.id, get_beacon_group(address.get_family())}, beacon, now);
     }
   }
 }
 
-void BeaconClient::send_beacon(const Route& route, Beacon beacon) {
+void BeaconClient::send_beacon(const Route& route, Beacon beacon, TimePoint now) {
+  // The time separates the starts of one device, and the device id the devices.
+  std::array<std::uint8_t, sizeof(DeviceId) + sizeof(std::uint64_t) + sizeof(sent_count_)> input{};
+  ByteWriter writer(input);
+  writer.write(context_.get_identity().device_id);
+  writer.write(static_cast<std::uint64_t>(now.time_since_epoch().count()));
+  writer.write(++sent_count_);
+  beacon.nonce =
+      static_cast<std::uint32_t>(compute_short_mac(context_.get_identity().beacon_key, input));
   beacon.pool_map_epoch = context_.get_pool_map().get_epoch();
   beacon.certificate = context_.get_encoded_certificate();
   context_.send_local_message(route, beacon);
 }
 
 void BeaconClient::record_traffic(Link& link, const Beacon& beacon, TimePoint now) {
-  // The budgets never go into debt, so this device keeps a chance however many others send.
-  (void)link.multicast_budget.try_consume(1, now);
+  // Devices that send at one instant all have a token, so the excess is a debt. An announcement may
+  // have come by unicast, and causes none.
+  if (beacon.kind == BeaconKind::kAnnouncement) {
+    (void)link.multicast_budget.try_consume(1, now);
+  } else {
+    link.multicast_budget.consume(1, now);
+  }
   if (beacon.kind == BeaconKind::kUplinkSolicitation) link.solicitation_time = now;
   if (now - link.census_time > kCensusInterval) {
     link.census.reset();
@@ -174,6 +195,11 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   const bool is_loopback =
       std::ranges::equal(beacon.certificate, context_.get_encoded_certificate());
   if (link == nullptr || is_loopback) return false;
+  if (link->nonces.contains_value(beacon.nonce)) {
+    ++context_.get_drop_counters().replayed_count;
+    return false;
+  }
+  link->nonces.add_value(beacon.nonce);
   record_traffic(*link, beacon, now);
   const bool is_answered = should_answer(*link, beacon);
   const bool seeks_member = beacon.kind == BeaconKind::kMemberSolicitation && !is_answered;
@@ -190,7 +216,7 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   if (!certificate) return false;
   if (beacon.kind == BeaconKind::kAnnouncement) charge_announcement(*link, *certificate, now);
   if (is_answered) {
-    send_beacon(route, {.uplinks = link->uplinks});
+    send_beacon(route, {.uplinks = link->uplinks}, now);
   } else if (beacon.pool_map_epoch < epoch) {
     schedule_announcements(*link, /*is_optional=*/true, now);
   }

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <vector>
 
+#include "base/recent_values.h"
 #include "base/token_bucket.h"
 #include "directory/directory_context.h"
 
@@ -61,6 +62,8 @@ class BeaconClient {
     /// `charge_time`.
     std::bitset<256> charged_devices;
     TimePoint charge_time = kDistantPast;
+    /// A replayed beacon must not be charged to the budgets.
+    RecentValues<std::uint32_t, 1024> nonces;
   };
 
   [[nodiscard]] Link* find_link(LinkId id);
@@ -68,7 +71,7 @@ class BeaconClient {
   void announce_link(Link& link, TimePoint now);
   /// Uses IPv4 if the link has it, or both families if `uses_every_family`.
   void multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family, TimePoint now);
-  void send_beacon(const Route& route, Beacon beacon);
+  void send_beacon(const Route& route, Beacon beacon, TimePoint now);
   static void record_traffic(Link& link, const Beacon& beacon, TimePoint now);
   /// Charges each device once per interval, so that no single one can silence the others.
   static void charge_announcement(Link& link, const Certificate& certificate, TimePoint now);
@@ -76,6 +79,7 @@ class BeaconClient {
 
   DirectoryContext& context_;
   std::vector<Link> links_;
+  std::uint32_t sent_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -16,7 +16,7 @@ class BindingState {
   struct Request {
     TimePoint send_time;
     std::uint32_t route_revision = 0;
-    std::uint16_t sequence = 0;
+    std::uint32_t sequence = 0;
   };
 
   [[nodiscard]] AddressCookie get_cookie() const { return cookie_; }

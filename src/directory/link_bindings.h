@@ -26,7 +26,7 @@ struct PoolAccess {
   std::optional<PoolKeys> keys;
   std::vector<HomeRelay> relays;
   /// Shared, so that a relay can order the requests of a link across a change of network.
-  std::uint16_t next_sequence = 0;
+  std::uint32_t next_sequence = 0;
 
   /// Returns null if `server` is not a home server.
   [[nodiscard]] HomeRelay* find_relay(ServerId server);
@@ -81,7 +81,7 @@ class LinkBindings {
     AddressFamily family{};
     /// Advertised before its proof, since that will probably succeed.
     bool is_speculative = false;
-    std::optional<std::uint16_t> probe_sequence;
+    std::optional<std::uint32_t> probe_sequence;
     TimePoint answer_time = kDistantPast;
     BindingState state;
   };

@@ -183,7 +183,8 @@ bool Channel::has_lost_mesh_path(TimePoint now) const {
   const TimePoint recovery_time = selector.get_recovery_time();
   return std::ranges::any_of(paths_.get_table().get_paths(), [&](const Path& path) {
     return path.local->config.kind == LinkKind::kMesh && !path.is_relayed() &&
-           path.was_answered() && path.is_overdue() && path.overdue_time >= recovery_time;
+           path.was_answered() && path.is_overdue() &&
+ (&path == selector.get_active() || path.overdue_time >= recovery_time);
   });
 }
 

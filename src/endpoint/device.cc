@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "base/automatic_address.h"
 #include "base/overloaded.h"
 
 namespace roamlink {
@@ -14,7 +15,7 @@ namespace {
 bool keeps_paths(const LinkConfig& before, const LinkConfig& after) {
   const auto is_kept = [&](const SocketAddress& address) {
     return std::ranges::count(after.addresses, address) > 0 &&
-           (after.is_relay_only || !is_wildcard_address(address));
+           (after.is_relay_only || !is_wildcard_address(address)) && !is_automatic_address(address);
   };
   return before.kind == after.kind &&
          (before.addresses == after.addresses || std::ranges::any_of(before.addresses, is_kept));

@@ -45,6 +45,7 @@ class Device : private PeerConnector, private GatewayHost {
     links_.get_input_clock().end_datagram();
   }
 
+  void stop_forwarding(TimePoint now) { gateway_.stop_forwarding(now); }
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] std::optional<Event> poll_event();

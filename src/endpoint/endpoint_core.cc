@@ -285,6 +285,7 @@ void EndpointCore::close_connections(TimePoint now) {
     connection->close(CloseReason::kLocalClose, now);
     connections.request_advance(*connection);
   }
+  implementation_->stop_forwarding(now);
 }
 
 }  // namespace roamlink

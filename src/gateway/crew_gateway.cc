@@ -59,6 +59,7 @@ std::optional<CrewGateway::Delivery> CrewGateway::handle_message(const Tunnel& t
                         },
                         [&](const tunnel::UplinkStatus& status) {
                           if (link != nullptr) link->handle_status(tunnel, status, now_);
+                          uplink_forwarder_.remove_client(tunnel.id);
                           request_review();
                         },
                         [&](const tunnel::MemberFound& found) {
@@ -91,6 +92,11 @@ void CrewGateway::handle_beacon(const directory_event::CertificateFound& beacon,
 void CrewGateway::set_has_sessions(bool has_sessions) {
   has_sessions_ = has_sessions;
   request_review();
+}
+
+void CrewGateway::stop_forwarding(TimePoint now) {
+  context_.settings.forwards_for_neighbors = false;
+  uplink_forwarder_.set_uplinks({}, now);
 }
 
 void CrewGateway::advance(TimePoint now) {

@@ -34,6 +34,8 @@ class CrewGateway final : public DatagramSink {
   /// Reports a change of a link, its reachability or the pool map.
   void request_review() { needs_review_ = true; }
   void set_has_sessions(bool has_sessions);
+  /// Tells the clients to find another gateway, and accepts no new ones.
+  void stop_forwarding(TimePoint now);
   /// See MemberClient.
   void seek_member(DeviceId peer, bool was_neighbor, TimePoint now) {
     member_client_.seek_member(peer, was_neighbor, now);

@@ -43,6 +43,7 @@ struct Uplink {
   bool is_confirmed = false;
   /// It runs over another link.
   bool is_dependent = false;
+  Duration server_rtt{};  ///< Without queues. 0 until it is confirmed.
 };
 using Uplinks = absl::InlinedVector<Uplink, 4>;
 

@@ -9,6 +9,8 @@ namespace {
 // Longer than a round trip on a local link, and than a burst of loss.
 constexpr Duration kRequestInterval = 60ms;
 constexpr unsigned kMaxRequestCount = 5;
+// A neighbor that was heard this recently has not restarted.
+constexpr Duration kMaxUnverifiedSilence = 500ms;
 
 LinkConfig make_link_config(const Tunnel& tunnel, const LinkConfig& carrier,
                             const UplinkOffer& uplink, std::uint8_t generation) {
@@ -56,6 +58,21 @@ void GatewayLink::send_request(TimePoint now) {
   if (!is_refused_) tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_}, now);
 }
 
+void GatewayLink::verify_gateway(TimePoint now) {
+  const Tunnel* tunnel = tunnels_.find_tunnel(tunnel_);
+  if (has_link_ && request_time_ == kNever && tunnel != nullptr &&
+      now - tunnel->receive_time > kMaxUnverifiedSilence) {
+    request_count_ = 0;
+    request_time_ = now;
+  }
+}
+
+void GatewayLink::close(TimePoint now) {
+  context_.host.remove_link(id_, now);
+  tunnels_.send_message(tunnel_, tunnel::UplinkStatus{}, now);
+  tunnels_.release_uplink(tunnel_);
+}
+
 void GatewayLink::handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status,
                                 TimePoint now) {
   request_time_ = kNever;
@@ -64,6 +81,8 @@ void GatewayLink::handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus
     is_refused_ = true;
     return;
   }
+  if (has_link_ && status.generation == generation_) return;
+  generation_ = status.generation;
   uplink_ = *status.uplink;
   has_link_ = true;
   context_.host.add_link(id_, make_link_config(tunnel, carrier->config, uplink_, status.generation),

@@ -27,7 +27,10 @@ class GatewayLink {
   /// Asks for forwarding, and repeats that until the neighbor answers.
   void send_request(TimePoint now);
   void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
-  void close(TimePoint now) { context_.host.remove_link(id_, now); }
+  /// Repeats the request if the tunnel is silent. The neighbor has sent a beacon, as after a restart.
+  void verify_gateway(TimePoint now);
+  /// Removes the link, and frees its slot at the neighbor.
+  void close(TimePoint now);
 
   /// Drops `datagram` unless `remote` is a server.
   void send_datagram(const SocketAddress& remote, TrafficClass traffic_class, ByteView datagram,
@@ -47,6 +50,7 @@ class GatewayLink {
   UplinkOffer uplink_;
   unsigned request_count_ = 0;
   TimePoint request_time_ = kNever;
+  std::uint8_t generation_ = 0;
   bool has_link_ = false;
   bool is_confirmed_ = false;
   bool is_refused_ = false;

@@ -17,15 +17,19 @@ constexpr Duration kMaxInterval = 4s;
 constexpr std::size_t kMaxMemberCount = 64;
 // A route that carried a datagram this recently is kept when the peer uses another gateway.
 constexpr Duration kRouteHoldTime = 100ms;
+// Until then the queries of a handshake and the announcement of a peer that has moved are due.
+constexpr Duration kMinQueryInterval = 800ms;
+
+bool has_neighbors(const LocalLink* link) {
+  return has_beacons(link->config.kind) && !link->config.is_relay_only &&
+         !is_virtual_link(link->get_id());
+}
 
 }  // namespace
 
 void MemberClient::seek_member(DeviceId peer, bool was_neighbor, TimePoint now) {
   const std::vector<LocalLink*>& links = context_.links.get_links();
-  const bool has_mesh = std::ranges::any_of(links, [](const LocalLink* link) {
-    return link->config.kind == LinkKind::kMesh && !is_virtual_link(link->get_id());
-  });
-  if (!context_.settings.uses_neighbors || !has_mesh || searches_.size() >= kMaxMemberCount) return;
+  if (std::ranges::none_of(links, has_neighbors) || searches_.size() >= kMaxMemberCount) return;
   const bool has_pool = std::ranges::any_of(
       links, [](const LocalLink* link) { return link->reaches_pool() && !link->is_silent(); });
   const Duration delay = has_pool ? kDelayWithPool : kDelayWithoutPool;
@@ -112,8 +116,17 @@ void MemberClient::advance(TimePoint now) {
   next_timeout_ = kNever;
   for (auto& [peer, search] : searches_) {
     if (now >= search.solicitation_time) {
-      context_.directory.solicit_member(peer, now);
-      search = {now + search.interval, std::min(2 * search.interval, kMaxInterval), true};
+      const bool uses_neighbors = context_.settings.uses_neighbors;
+      if (uses_neighbors) context_.directory.solicit_member(peer, now);
+      // Solicitations go only to a mesh, and the peer's announcement elsewhere may have been lost.
+      const auto needs_query = [&](const LocalLink* link) {
+        return has_neighbors(link) && (!uses_neighbors || link->config.kind != LinkKind::kMesh);
+      };
+      if (search.interval >= kMinQueryInterval &&
+          std::ranges::any_of(context_.links.get_links(), needs_query)) {
+        context_.directory.query_local_links(peer, now);
+      }
+      search = {now + search.interval, std::min(2 * search.interval, kMaxInterval), uses_neighbors};
     }
     next_timeout_ = std::min(next_timeout_, search.solicitation_time);
   }

@@ -13,7 +13,8 @@ class MemberClient {
   MemberClient(const GatewayContext& context, TunnelTable& tunnels)
       : context_(context), tunnels_(tunnels) {}
 
-  /// Solicits a gateway to `peer`, with backoff, for as long as the host needs a path to it.
+  /// Queries the local links for `peer` and solicits a gateway to it, with backoff, for as long as
+  /// the host needs a path to it.
   /// `was_neighbor` says that voice has just lost its path over the mesh, and cannot wait.
   void seek_member(DeviceId peer, bool was_neighbor, TimePoint now);
   void handle_found(const Tunnel& tunnel, const tunnel::MemberFound& found, TimePoint now);

@@ -10,8 +10,6 @@ namespace {
 // Covers a query and two tunnel handshakes with their retries.
 constexpr Duration kSolicitationLifetime = 600ms;
 constexpr std::size_t kMaxSolicitationCount = 32;
-// A neighbor that was heard less recently may have restarted and lost the tunnel.
-constexpr Duration kMaxReusedTunnelSilence = 1s;
 
 }  // namespace
 
@@ -29,20 +27,10 @@ void MemberForwarder::handle_beacon(const directory_event::CertificateFound& bea
   const DeviceId sender = compute_device_id(beacon.certificate.name);
   for (Solicitation& solicitation : solicitations_) {
     if (solicitation.member != sender || solicitation.member_tunnel) continue;
-    solicitation.member_tunnel = ensure_tunnel(beacon.certificate, *beacon.local_route, now);
-    solicitation.sender_tunnel = ensure_tunnel(solicitation.sender, solicitation.sender_route, now);
+    solicitation.member_tunnel = tunnels_.ensure_tunnel(beacon.certificate, *beacon.local_route, now);
+    solicitation.sender_tunnel = tunnels_.ensure_tunnel(solicitation.sender, solicitation.sender_route, now);
   }
   answer_solicitations(now);
-}
-
-std::optional<TunnelId> MemberForwarder::ensure_tunnel(const Certificate& peer, const Route& route,
-                                                       TimePoint now) {
-  const Tunnel* existing = tunnels_.find_tunnel(compute_device_id(peer.name));
-  if (existing != nullptr && existing->route == route &&
-      now - existing->receive_time < kMaxReusedTunnelSilence) {
-    return existing->id;
-  }
-  return tunnels_.open_tunnel(peer, route, now);
 }
 
 void MemberForwarder::answer_solicitations(TimePoint now) {

@@ -36,8 +36,6 @@ class MemberForwarder {
     std::optional<TunnelId> member_tunnel;
   };
 
-  std::optional<TunnelId> ensure_tunnel(const Certificate& peer, const Route& route, TimePoint now);
-
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   ForwardingLimiter limiter_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "base/random.h"
@@ -19,6 +20,10 @@ constexpr double kHellosPerSecond = 20;
 constexpr double kHelloBurstCount = 40;
 // Longer than the interval between the bursts of an idle device.
 constexpr Duration kMinEvictionAge = 30s;
+// Longer than the interval between the checks of a path.
+constexpr Duration kMinMemberEvictionAge = 5s;
+// A neighbor that was heard less recently may have restarted and lost the tunnel.
+constexpr Duration kMaxReusedTunnelSilence = 1s;
 
 TrafficClass get_traffic_class(const TunnelMessage& message) {
   return std::visit(
@@ -61,36 +66,97 @@ void TunnelTable::derive_packet_keys(Entry& entry) {
   if (!entry.is_initiator) std::swap(entry.send_key, entry.receive_key);
 }
 
+std::optional<SymmetricKey> TunnelTable::find_pair_key(ByteView encoded_certificate) const {
+  const std::optional<Certificate> certificate = decode_certificate(encoded_certificate);
+  const auto entry = std::ranges::find(entries_, certificate, &Entry::peer_certificate);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->pair_key);
+}
+
+std::uint64_t TunnelTable::compute_fleet_tag(TunnelHello hello) const {
+  hello.fleet_tag = 0;
+  DatagramBuffer buffer;
+  ByteWriter writer(buffer);
+  encode_tunnel_datagram(hello, writer);
+  return compute_short_mac(context_.identity.beacon_key, writer.get_written());
+}
+
+TunnelTable::Importance TunnelTable::rate_entry(const Entry& entry, TimePoint now) const {
+  const Duration silence = now - entry.receive_time;
+  if (!entry.is_established) {
+    if (silence > 2 * kMaxHelloCount * kHelloInterval) return Importance::kUnused;
+    return entry.is_for_uplink ? Importance::kOpeningUplink : Importance::kOpening;
+  }
+  const auto supersedes_entry = [&](const Entry& other) {
+    return other.peer == entry.peer && other.is_established &&
+           std::pair(other.receive_time, other.id) > std::pair(entry.receive_time, entry.id) &&
+           (!entry.is_for_uplink ||
+            (other.is_for_uplink && other.is_initiator == entry.is_initiator));
+  };
+  if (silence >= (entry.is_for_uplink ? kMinEvictionAge : kMinMemberEvictionAge) ||
+      std::ranges::any_of(entries_, supersedes_entry)) {
+    return Importance::kUnused;
+  }
+  return entry.is_for_uplink ? Importance::kUplink : Importance::kMember;
+}
+
 TunnelTable::Entry* TunnelTable::add_entry(const Certificate& peer, const Route& route,
-                                           const SymmetricKey& pair_key, TimePoint now) {
+                                           const SymmetricKey& pair_key, bool is_for_uplink,
+                                           TimePoint now) {
   if (entries_.size() >= kMaxTunnelCount) {
-    const auto get_eviction_time = [](const Entry& entry) {
-      return entry.receive_time + (entry.is_established ? kMinEvictionAge : Duration{});
-    };
-    const auto evicted = std::ranges::min_element(entries_, {}, get_eviction_time);
-    if (get_eviction_time(*evicted) > now) return nullptr;
+    const auto evicted = std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
+      return std::pair(rate_entry(entry, now), entry.receive_time);
+    });
+    if (rate_entry(*evicted, now) >
+        (is_for_uplink ? Importance::kOpeningUplink : Importance::kOpening)) {
+      return nullptr;
+    }
     entries_.erase(evicted);
+    has_evicted_ = true;
+    next_timeout_ = now;
   }
   Entry& entry = entries_.emplace_back();
   static_cast<Tunnel&>(entry) = {.id = TunnelId{++last_id_},
                                  .route = route,
                                  .peer_certificate = peer,
                                  .peer = compute_device_id(peer.name),
-                                 .receive_time = now};
+                                 .receive_time = now,
+ .is_for_uplink = is_for_uplink};
   entry.pair_key = pair_key;
   next_timeout_ = std::min(next_timeout_, now + kLifetime);
   return &entry;
 }
 
 std::optional<TunnelId> TunnelTable::open_tunnel(const Certificate& peer, const Route& route,
-                                                 TimePoint now) {
+                                                 TimePoint now, bool is_for_uplink) {
   const std::optional<SymmetricKey> pair_key = derive_pair_key(peer);
-  Entry* entry = pair_key ? add_entry(peer, route, *pair_key, now) : nullptr;
+  Entry* entry = pair_key ? add_entry(peer, route, *pair_key, is_for_uplink, now) : nullptr;
   if (entry == nullptr) return std::nullopt;
   entry->is_initiator = true;
   entry->initiator_nonce = generate_random<std::uint64_t>(context_.random);
   send_hello(*entry, now);
   return entry->id;
+}
+
+std::optional<TunnelId> TunnelTable::ensure_tunnel(const Certificate& peer, const Route& route,
+                                                   TimePoint now) {
+  const Tunnel* existing = find_tunnel(compute_device_id(peer.name));
+  if (existing != nullptr && existing->route == route &&
+      now - existing->receive_time < kMaxReusedTunnelSilence) {
+    return existing->id;
+  }
+  const auto opening = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.is_initiator && !entry.is_established && entry.route == route &&
+           entry.peer_certificate == peer;
+  });
+  if (opening == entries_.end()) return open_tunnel(peer, route, now);
+  // The neighbor has just been heard, so the hellos that were lost before do not count.
+  opening->hello_count = 0;
+  return opening->id;
+}
+
+void TunnelTable::release_uplink(TunnelId id) {
+  const auto entry = std::ranges::find(entries_, id, &Entry::id);
+  if (entry != entries_.end()) entry->is_for_uplink = false;
 }
 
 const Tunnel* TunnelTable::find_tunnel(TunnelId id) const {
@@ -137,8 +203,9 @@ void TunnelTable::send_hello(Entry& entry, TimePoint now) {
   entry.retry_time = now + kHelloInterval;
   next_timeout_ = std::min(next_timeout_, entry.retry_time);
   const Bytes certificate = encode_certificate(context_.identity.certificate);
-  send_datagram(entry.route, TrafficClass::kCheck, TunnelHello{entry.initiator_nonce, certificate},
-                entry.pair_key);
+  TunnelHello hello{entry.initiator_nonce, certificate, entry.is_for_uplink};
+  hello.fleet_tag = compute_fleet_tag(hello);
+  send_datagram(entry.route, TrafficClass::kCheck, hello, entry.pair_key);
 }
 
 void TunnelTable::send_message(TunnelId id, const TunnelMessage& message, TimePoint now) {
@@ -179,8 +246,8 @@ std::optional<TunnelTable::Reception> TunnelTable::handle_datagram(const Route& 
 
 void TunnelTable::handle_hello(const Route& route, const TunnelHello& hello, ByteView datagram,
                                TimePoint now) {
-  if (!hello_budget_.try_consume(1, now)) {
-    ++context_.drops.rate_limited_count;
+  if (hello.fleet_tag != compute_fleet_tag(hello)) {
+    ++context_.drops.unauthenticated_count;
     return;
   }
   const Entry* entry = find_entry(route, static_cast<std::uint16_t>(hello.initiator_nonce));
@@ -192,14 +259,25 @@ void TunnelTable::handle_hello(const Route& route, const TunnelHello& hello, Byt
 
 TunnelTable::Entry* TunnelTable::accept_hello(const Route& route, const TunnelHello& hello,
                                               ByteView datagram, TimePoint now) {
+  if (handled_nonces_.contains_value(hello.initiator_nonce)) {
+    ++context_.drops.replayed_count;
+    return nullptr;
+  }
+  std::optional<SymmetricKey> pair_key = find_pair_key(hello.certificate);
+  if (!pair_key && !hello_budget_.try_consume(1, now)) {
+    ++context_.drops.rate_limited_count;
+    return nullptr;
+  }
+  // Also if it is refused, since a hello that was meant for another neighbor has a valid fleet tag.
+  handled_nonces_.add_value(hello.initiator_nonce);
   const auto certificate = context_.directory.verify_device_certificate(hello.certificate);
   if (!certificate) return nullptr;
-  const std::optional<SymmetricKey> pair_key = derive_pair_key(*certificate);
+  if (!pair_key) pair_key = derive_pair_key(*certificate);
   if (!pair_key || !verify_relay_tag(datagram, *pair_key)) {
     ++context_.drops.unauthenticated_count;
     return nullptr;
   }
-  Entry* entry = add_entry(*certificate, route, *pair_key, now);
+  Entry* entry = add_entry(*certificate, route, *pair_key, hello.is_for_uplink, now);
   if (entry == nullptr) {
     ++context_.drops.rate_limited_count;
     return nullptr;
@@ -251,7 +329,7 @@ bool TunnelTable::advance(TimePoint now) {
     if (now >= entry.retry_time) send_hello(entry, now);
     next_timeout_ = std::min({next_timeout_, entry.retry_time, entry.receive_time + kLifetime});
   }
-  return removed_count > 0;
+  return std::exchange(has_evicted_, false) || removed_count > 0;
 }
 
 }  // namespace roamlink

@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 
+#include "base/recent_values.h"
 #include "base/token_bucket.h"
 #include "crypto/replay_window.h"
 #include "gateway/gateway_context.h"
@@ -23,6 +24,8 @@ struct Tunnel {
   bool is_established = false;
   /// The time of the neighbor's last fresh packet, or of the creation.
   TimePoint receive_time;
+  /// It carries a link to the pool, so tunnels between members cannot displace it.
+  bool is_for_uplink = false;
 };
 
 /// Opens and accepts tunnels, and authenticates their packets.
@@ -40,7 +43,12 @@ class TunnelTable {
   explicit TunnelTable(const GatewayContext& context);
 
   /// Starts a handshake with a neighbor whose certificate is verified, unless the table is full.
-  std::optional<TunnelId> open_tunnel(const Certificate& peer, const Route& route, TimePoint now);
+  std::optional<TunnelId> open_tunnel(const Certificate& peer, const Route& route, TimePoint now,
+                                      bool is_for_uplink = false);
+  /// Returns a tunnel to `peer` at `route` that was heard just now or is opening, or else opens one.
+  std::optional<TunnelId> ensure_tunnel(const Certificate& peer, const Route& route, TimePoint now);
+  /// Records that the tunnel no longer carries a link to the pool.
+  void release_uplink(TunnelId id);
   /// Returns null after the tunnel has failed or expired.
   [[nodiscard]] const Tunnel* find_tunnel(TunnelId id) const;
   /// Returns the established tunnel on which `peer` was heard last, or null.
@@ -57,6 +65,9 @@ class TunnelTable {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
  private:
+  /// The order in which a full table evicts its entries.
+  enum class Importance : std::uint8_t { kUnused, kOpening, kMember, kOpeningUplink, kUplink };
+
   struct Entry : Tunnel {
     bool is_initiator = false;
     std::uint64_t initiator_nonce = 0;
@@ -72,9 +83,13 @@ class TunnelTable {
 
   [[nodiscard]] std::optional<SymmetricKey> derive_pair_key(const Certificate& peer) const;
   static void derive_packet_keys(Entry& entry);
-  /// Returns null if the table is full of tunnels that are in use.
+  /// Returns the pair key of a tunnel to that certificate, which saves a key agreement.
+  [[nodiscard]] std::optional<SymmetricKey> find_pair_key(ByteView encoded_certificate) const;
+  [[nodiscard]] std::uint64_t compute_fleet_tag(TunnelHello hello) const;
+  [[nodiscard]] Importance rate_entry(const Entry& entry, TimePoint now) const;
+  /// Returns null if the table is full of tunnels that are more important.
   Entry* add_entry(const Certificate& peer, const Route& route, const SymmetricKey& pair_key,
-                   TimePoint now);
+                   bool is_for_uplink, TimePoint now);
   [[nodiscard]] Entry* find_entry(const Route& route, std::uint16_t tunnel_number);
   void send_hello(Entry& entry, TimePoint now);
   void send_datagram(const Route& route, TrafficClass traffic_class, const TunnelDatagram& datagram,
@@ -91,6 +106,8 @@ class TunnelTable {
   std::list<Entry> entries_;
   std::uint32_t last_id_ = 0;
   TokenBucket hello_budget_;
+  RecentValues<std::uint64_t, 1024> handled_nonces_;
+  bool has_evicted_ = false;  ///< Since the last `advance`.
   TimePoint next_timeout_ = kNever;
 };
 

@@ -142,8 +142,12 @@ unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) c
 }
 
 void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon, TimePoint now) {
-  if (!is_seeking() || solicitation_count_ == 0 || !beacon.local_route) return;
+  if (!beacon.local_route) return;
   const DeviceId neighbor = compute_device_id(beacon.certificate.name);
+  for (std::optional<GatewayLink>& link : links_) {
+    if (link && link->get_neighbor() == neighbor) link->verify_gateway(now);
+  }
+  if (!is_seeking() || solicitation_count_ == 0) return;
   const auto uses_neighbor = [&](const auto& link) {
     return link && link->get_neighbor() == neighbor;
   };
@@ -160,7 +164,7 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   const auto index =
       static_cast<std::size_t>(std::ranges::find_if_not(links_, is_open) - links_.begin());
   if (!is_seeking() || context_.links.find_link(candidate.route.link) == nullptr) return;
-  if (const auto tunnel = tunnels_.open_tunnel(candidate.certificate, candidate.route, now)) {
+  if (const auto tunnel = tunnels_.open_tunnel(candidate.certificate, candidate.route, now, /*is_for_uplink=*/true)) {
     links_.at(index).emplace(context_, tunnels_,
                              static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + index),
                              *tunnels_.find_tunnel(*tunnel), candidate.offer);

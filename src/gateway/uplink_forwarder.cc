@@ -19,6 +19,10 @@ constexpr Duration kBindRetryDelay = 110ms;
 constexpr Duration kAdaptationInterval = 400ms;
 // Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
 constexpr Duration kOwnVoiceMemory = 5s;
+// With the mesh and the peer's access link, a slower uplink misses the default deadline. A client
+// leaves it for one that is clearly faster.
+constexpr Duration kMaxVoiceRtt = 100ms;
+constexpr Duration kMinRttGain = 40ms;
 
 /// Relays add no traffic class to what they forward, so it is read from the packet's header.
 TrafficClass classify_relayed_packet(ByteView packet) {
@@ -91,8 +95,10 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const Uplinks usable = list_usable_uplinks(tunnel.route.link);
   const std::optional<Uplink> previous = std::exchange(client.uplink, std::nullopt);
   if (usable.empty()) return previous.has_value();
+  const Duration min_rtt = std::ranges::min(usable, {}, &Uplink::server_rtt).server_rtt;
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    return std::tuple(!previous || previous->id != uplink.id, uplink.offer != client.preferred,
+    const bool is_slow = uplink.server_rtt > std::max(kMaxVoiceRtt, min_rtt + kMinRttGain);
+    return std::tuple(is_slow, !previous || previous->id != uplink.id, uplink.offer != client.preferred,
                       uplink.is_dependent, uplink.offer.is_metered);
   });
   client.uplink = best;
@@ -118,6 +124,7 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
     });
     if (clients_.size() == kMaxClientCount) {
       tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);
+      tunnels_.release_uplink(tunnel.id);
       return;
     }
     const ForwardingLimiter limiter(get_forwarding_rate(context_.settings) / 2);
@@ -130,6 +137,11 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
     publish_offers(now);
   }
   send_status(*client, now);
+}
+
+void UplinkForwarder::remove_client(TunnelId tunnel) {
+  std::erase_if(clients_, [&](const Client& client) { return client.tunnel == tunnel; });
+  tunnels_.release_uplink(tunnel);
 }
 
 void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traffic_class,

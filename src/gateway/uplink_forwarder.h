@@ -25,6 +25,8 @@ class UplinkForwarder {
   void record_own_datagram(const Route& route, TrafficClass traffic_class, TimePoint now);
 
   void handle_request(const Tunnel& tunnel, const tunnel::UplinkRequest& request, TimePoint now);
+  /// Frees the slot of a client that has released the gateway. `set_uplinks` offers it again.
+  void remove_client(TunnelId tunnel);
   void forward_to_server(const Tunnel& tunnel, const tunnel::ServerDatagram& carried,
                          TimePoint now);
   void forward_from_relay(const Route& route, const GatewayEnvelope& envelope, TimePoint now);

@@ -15,7 +15,7 @@ bool has_address(const Binding& binding, const UdpFlow& flow) {
 /// Returns whether `request` was sent after the last one that changed `binding`, given that one
 /// process sent both.
 bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
-  return static_cast<std::int16_t>(request.sequence - binding.sequence) > 0;
+  return static_cast<std::int32_t>(request.sequence - binding.sequence) > 0;
 }
 
 }  // namespace

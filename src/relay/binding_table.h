@@ -28,7 +28,7 @@ struct Binding {
   DeviceId device{};
   std::uint32_t serial = 0;
   std::uint32_t route_revision = 0;  ///< The revision of `routes` that the last proof covered.
-  std::uint16_t sequence = 0;        ///< That of the last request that changed the binding.
+  std::uint32_t sequence = 0;        ///< That of the last request that changed the binding.
   LinkId link{};
   /// The device has sent from another address since, so `flow` may belong to somebody else.
   bool has_moved = false;

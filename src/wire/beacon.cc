@@ -23,6 +23,7 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   }
   writer.write_varint(beacon.pool_map_epoch);
   writer.write_sized_bytes(beacon.certificate);
+  writer.write(beacon.nonce);
 }
 
 Beacon decode_beacon(ByteReader& reader) {
@@ -37,6 +38,7 @@ Beacon decode_beacon(ByteReader& reader) {
   if (beacon.kind > BeaconKind::kUplinkSolicitation) reader.invalidate();
   beacon.pool_map_epoch = reader.read_varint();
   beacon.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
+  beacon.nonce = reader.read<std::uint32_t>();
   return beacon;
 }
 

@@ -43,6 +43,7 @@ struct Beacon {
   UplinkOffers uplinks;      ///< kAnnouncement.
   std::uint64_t pool_map_epoch = 0;
   ByteView certificate;  ///< The sender's.
+  std::uint32_t nonce = 0;  ///< Differs between any two beacons, so that replays are recognized.
 };
 
 struct PoolMapRequest {

@@ -100,7 +100,7 @@ BindRequest decode_bind_request(ByteReader& reader) {
   BindRequest request{.device = device,
                       .link = link,
                       .serial = reader.read<std::uint32_t>(),
-                      .sequence = reader.read<std::uint16_t>(),
+                      .sequence = reader.read<std::uint32_t>(),
                       .cookie = reader.read<AddressCookie>(kAddressCookieSize),
                       .route_proof = reader.read<std::uint64_t>(kRouteProofSize)};
   if (has_update) request.route_update = reader.read_sized_bytes(kMaxDatagramSize);
@@ -127,7 +127,7 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
 BindResponse decode_bind_response(ByteReader& reader) {
   const auto [link, covers_routes] = read_link(reader);
   const BindResponse response{.link = link,
-                              .sequence = reader.read<std::uint16_t>(),
+                              .sequence = reader.read<std::uint32_t>(),
                               .status = reader.read<BindStatus>(),
                               .cookie = reader.read<AddressCookie>(kAddressCookieSize),
                               .observed_address = reader.read_address(),

@@ -46,7 +46,7 @@ struct BindRequest {
   DeviceId device{};
   LinkId link{};
   std::uint32_t serial = 0;
-  std::uint16_t sequence = 0;  ///< Counts the requests of one process.
+  std::uint32_t sequence = 0;  ///< Counts the requests of one process.
   AddressCookie cookie{};
   std::uint64_t route_proof = 0;  ///< See crypto/route_key.h. 0 if the device has no route table.
   ByteView route_update;          ///< Sealed. Empty if the relay has acknowledged every update.
@@ -63,7 +63,7 @@ enum class BindStatus : std::uint8_t {
 
 struct BindResponse {
   LinkId link{};
-  std::uint16_t sequence = 0;  ///< That of the request.
+  std::uint32_t sequence = 0;  ///< That of the request.
   BindStatus status{};
   AddressCookie cookie{};
   SocketAddress observed_address;

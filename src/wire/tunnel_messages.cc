@@ -107,6 +107,8 @@ void encode_tunnel_datagram(const TunnelDatagram& datagram, ByteWriter& writer) 
                           writer.write(kHello);
                           writer.write(kWireVersion);
                           writer.write(hello.initiator_nonce);
+                          writer.write(hello.is_for_uplink ? 1 : 0, 1);
+                          writer.write(hello.fleet_tag);
                           writer.write_bytes(hello.certificate);
                         },
                         [&](const TunnelHelloReply& reply) {
@@ -134,7 +136,11 @@ std::optional<TunnelDatagram> decode_tunnel_datagram(ByteView datagram) {
   } else if (type == kHelloReply) {
     decoded = TunnelHelloReply{reader.read<std::uint64_t>(), reader.read<std::uint64_t>()};
   } else if (type == kHello && reader.read<std::uint8_t>() == kWireVersion) {
-    decoded = TunnelHello{reader.read<std::uint64_t>(), read_payload(reader)};
+    TunnelHello hello{.initiator_nonce = reader.read<std::uint64_t>()};
+    hello.is_for_uplink = reader.read<std::uint8_t>() != 0;
+    hello.fleet_tag = reader.read<std::uint64_t>();
+    hello.certificate = read_payload(reader);
+    decoded = hello;
   }
   if (!reader.is_complete()) decoded.reset();
   return decoded;

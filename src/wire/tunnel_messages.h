@@ -21,7 +21,7 @@ namespace tunnel {
 struct UplinkRequest {
   UplinkOffer preferred;
 };
-/// Answers an UplinkRequest, and reports every later change.
+/// Answers an UplinkRequest, and reports every later change. From a client, releases the gateway.
 struct UplinkStatus {
   std::uint8_t generation = 0;  ///< Changes whenever servers see the client at a new address.
   std::optional<UplinkOffer> uplink;
@@ -55,6 +55,9 @@ using TunnelMessage =
 struct TunnelHello {
   std::uint64_t initiator_nonce = 0;
   ByteView certificate;
+  bool is_for_uplink = false;
+  /// A MAC of the other fields under the beacon key, which is cheaper to verify than the tag.
+  std::uint64_t fleet_tag = 0;
 };
 struct TunnelHelloReply {
   std::uint64_t initiator_nonce = 0;

@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "crypto/random_sources.h"
+#include "gateway/gateway_link.h"
+#include "gateway/uplink_forwarder.h"
 #include "relay/test_packets.h"
 #include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
@@ -61,18 +65,31 @@ class TunnelTableTest : public ::testing::Test {
     return count;
   }
 
-  TunnelId exchange_hellos(Neighbor& client) {
+  TunnelId exchange_hellos(Neighbor& client, bool is_for_uplink = false) {
     const TunnelId id =
-        client.tunnels.open_tunnel(gateway_.identity->certificate, gateway_.route, now_).value();
+        client.tunnels.open_tunnel(gateway_.identity->certificate, gateway_.route, now_, is_for_uplink).value();
     deliver_datagrams(client, gateway_);
     deliver_datagrams(gateway_, client);
     return id;
+  }
+
+  /// Returns whether the gateway accepts a packet through a new tunnel.
+  bool try_tunnel(Neighbor& client, bool is_for_uplink) {
+    client.tunnels.send_message(exchange_hellos(client, is_for_uplink), tunnel::UplinkRequest{}, now_);
+    return deliver_datagrams(client, gateway_) == 1;
+  }
+
+  Neighbor& add_neighbor() {
+    const std::size_t index = neighbors_.size();
+    return neighbors_.emplace_back(fleet_.issue_device(fmt::format("phone{}", index), random_),
+                                   fmt::format("10.0.1.{}:4000", index + 1), random_);
   }
 
   SeededRandom random_{5};
   FleetAuthority fleet_ = create_test_fleet(random_);
   Neighbor alice_{fleet_.issue_device("alice", random_), "10.0.0.1:4000", random_};
   Neighbor gateway_{fleet_.issue_device("carol", random_), "10.0.0.2:4000", random_};
+  std::deque<Neighbor> neighbors_;
   TimePoint now_ = kStartTime;
 };
 
@@ -117,17 +134,54 @@ TEST_F(TunnelTableTest, RefusesARevokedMember) {
 }
 
 TEST_F(TunnelTableTest, KeepsThirtyTwoTunnelsAndEvictsOnlyASilentOne) {
-  const auto try_tunnel = [&] {
-    const TunnelId id = exchange_hellos(alice_);
-    alice_.tunnels.send_message(id, tunnel::UplinkRequest{}, now_);
-    return deliver_datagrams(alice_, gateway_) == 1;
+  for (std::size_t index = 0; index < TunnelTable::kMaxTunnelCount; ++index) {
+    ASSERT_TRUE(try_tunnel(add_neighbor(), /*is_for_uplink=*/true));
+  }
+  Neighbor& dave = add_neighbor();
+  now_ += 29s;
+  EXPECT_FALSE(try_tunnel(dave, /*is_for_uplink=*/true));
+  now_ += 1s;
+  EXPECT_TRUE(try_tunnel(dave, /*is_for_uplink=*/true));
+}
+
+TEST_F(TunnelTableTest, EarlierTunnelsOfOneNeighborDoNotFillTheTable) {
+  for (std::size_t index = 0; index < 2 * TunnelTable::kMaxTunnelCount; ++index) {
+    ASSERT_TRUE(try_tunnel(alice_, /*is_for_uplink=*/false));
+  }
+  EXPECT_TRUE(try_tunnel(add_neighbor(), /*is_for_uplink=*/false));
+}
+
+TEST_F(TunnelTableTest, TunnelsBetweenMembersYieldToUplinksInBothRoles) {
+  for (std::size_t index = 0; index < TunnelTable::kMaxTunnelCount; ++index) {
+    ASSERT_TRUE(try_tunnel(add_neighbor(), /*is_for_uplink=*/false));
+  }
+  EXPECT_FALSE(try_tunnel(add_neighbor(), /*is_for_uplink=*/false));
+  EXPECT_TRUE(try_tunnel(add_neighbor(), /*is_for_uplink=*/true));
+  EXPECT_TRUE(gateway_.tunnels.open_tunnel(alice_.identity->certificate, alice_.route, now_,
+                                           /*is_for_uplink=*/true));
+}
+
+TEST_F(TunnelTableTest, ReusesATunnelThatIsOpening) {
+  const auto ensure_tunnel = [&] {
+    return alice_.tunnels.ensure_tunnel(gateway_.identity->certificate, gateway_.route, now_);
   };
-  for (std::size_t index = 0; index < TunnelTable::kMaxTunnelCount; ++index)
-    ASSERT_TRUE(try_tunnel());
-  Neighbor dave(fleet_.issue_device("dave", random_), "10.0.0.3:4000", random_);
-  EXPECT_FALSE(dave.tunnels.find_tunnel(exchange_hellos(dave))->is_established);
-  now_ += 30s;
-  EXPECT_TRUE(dave.tunnels.find_tunnel(exchange_hellos(dave))->is_established);
+  const std::optional<TunnelId> id = ensure_tunnel();
+  ASSERT_TRUE(id);
+  EXPECT_EQ(ensure_tunnel(), id);
+}
+
+TEST_F(TunnelTableTest, ForgedAndReplayedHellosLeaveTheBudgetAlone) {
+  Neighbor& dave = add_neighbor();
+  ASSERT_TRUE(alice_.tunnels.open_tunnel(dave.identity->certificate, dave.route, now_));
+  const Bytes overheard = alice_.sink.take_datagrams().at(0).payload;
+  for (std::uint8_t index = 1; index <= 100; ++index) {
+    const Route route{kLink, alice_.route.remote.with_port(index)};
+    Bytes forged = overheard;
+    forged.at(2) ^= index;
+    EXPECT_FALSE(gateway_.tunnels.handle_datagram(route, forged, now_));
+    EXPECT_FALSE(gateway_.tunnels.handle_datagram(route, overheard, now_));
+  }
+  EXPECT_TRUE(try_tunnel(dave, /*is_for_uplink=*/true));
 }
 
 TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfterSixty) {
@@ -144,6 +198,64 @@ TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfter
   EXPECT_THAT(send_packet(false, 50s), SizeIs(1));
   EXPECT_TRUE(gateway_.tunnels.advance(now_ + 60s));
   EXPECT_THAT(send_packet(false, 60s), IsEmpty());
+}
+
+class UplinkForwarderTest : public TunnelTableTest {
+ protected:
+  static Uplink make_uplink(std::uint8_t id, Duration rtt) {
+    return {.id = LinkId{id}, .offer = {.network_hash = id}, .is_confirmed = true, .server_rtt = rtt};
+  }
+
+  void deliver_messages(Neighbor& client) {
+    for (const RecordedDatagram& datagram : client.sink.take_datagrams()) {
+      const auto reception = gateway_.tunnels.handle_datagram(client.route, datagram.payload, now_);
+      const TunnelMessage& message = reception.value().message.value();
+      if (const auto* request = std::get_if<tunnel::UplinkRequest>(&message)) {
+        forwarder_.handle_request(reception->tunnel, *request, now_);
+      } else {
+        forwarder_.remove_client(reception->tunnel.id);
+      }
+    }
+  }
+
+  /// Returns the uplink in the gateway's next status.
+  std::optional<UplinkOffer> receive_uplink(Neighbor& client) {
+    const Bytes datagram = gateway_.sink.take_datagrams().at(0).payload;
+    const auto reception = client.tunnels.handle_datagram(gateway_.route, datagram, now_);
+    return std::get<tunnel::UplinkStatus>(reception.value().message.value()).uplink;
+  }
+
+  std::optional<UplinkOffer> request_uplink(Neighbor& client) {
+    const TunnelId id = exchange_hellos(client, /*is_for_uplink=*/true);
+    links_.emplace_back(client.context, client.tunnels, kFirstGatewayLinkId,
+                        *client.tunnels.find_tunnel(id), UplinkOffer{})
+        .send_request(now_);
+    deliver_messages(client);
+    return receive_uplink(client);
+  }
+
+  UplinkForwarder forwarder_{gateway_.context, gateway_.tunnels};
+  std::deque<GatewayLink> links_;
+};
+
+TEST_F(UplinkForwarderTest, ClosedLinkFreesItsSlot) {
+  forwarder_.set_uplinks({make_uplink(1, 40ms)}, now_);
+  for (std::size_t index = 0; index < UplinkForwarder::kMaxClientCount; ++index) {
+    ASSERT_TRUE(request_uplink(add_neighbor()));
+  }
+  EXPECT_FALSE(request_uplink(alice_));
+  links_.front().close(now_);
+  deliver_messages(neighbors_.front());
+  EXPECT_TRUE(request_uplink(alice_));
+}
+
+TEST_F(UplinkForwarderTest, LeavesAnUplinkOnlyIfItIsTooSlowForVoice) {
+  forwarder_.set_uplinks({make_uplink(1, 90ms)}, now_);
+  ASSERT_TRUE(request_uplink(alice_));
+  forwarder_.set_uplinks({make_uplink(1, 90ms), make_uplink(2, 20ms)}, now_);
+  EXPECT_THAT(gateway_.sink.get_datagrams(), IsEmpty());
+  forwarder_.set_uplinks({make_uplink(1, 200ms), make_uplink(2, 20ms)}, now_);
+  EXPECT_EQ(receive_uplink(alice_), make_uplink(2, 20ms).offer);
 }
 
 }  // namespace

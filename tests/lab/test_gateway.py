@@ -273,3 +273,20 @@ def test_revocation_spreads_over_a_mesh_to_phones_with_no_uplink(lab, fleet):
 
     fleet.run_command("revoke", "lost")
     assert call.process.wait_for_event("call_closed")["reason"] == "revoked"
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_idle_phone_replaces_a_gateway_that_stops_or_restarts(lab, fleet, crashes):
+    mesh = lab.add_mesh()
+    bob = fleet.add_phone("bob", wifi=lab.add_wifi())
+    carol = fleet.add_phone("carol", mesh=mesh, lte=lab.add_lte())
+    fleet.add_phone("alice", mesh=mesh)
+    fleet.add_phone("dave", mesh=mesh, lte=lab.add_lte())
+    time.sleep(2)
+    if crashes:
+        carol.process.kill()
+        carol.start()
+    else:
+        carol.process.terminate()
+    time.sleep(1)
+    bob.start_command("call", "alice", "--silent").wait_for_event("call_connected")

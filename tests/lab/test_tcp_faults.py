@@ -69,8 +69,7 @@ def test_proof_requests_do_not_hide_a_block_of_outgoing_udp(lab, fleet):
     call.wait_for_audio()
     time.sleep(2)
     insert_forward_rule(network, "iifname lan meta l4proto udp drop")
-    # The relays ask for proofs, which are lost, for 13 s.
-    time.sleep(4)
+    time.sleep(8)  # The relays ask for proofs once the last one is 4.7 s old.
     call.wait_for_audio(timeout_s=5)
     assert "wlan0/tcp" in get_link_names(alice)
     assert_call_continues(call)

@@ -119,6 +119,12 @@ TEST_F(LinkSelectionTest, SelectsOneRoutableAddressPerFamily) {
                   ElementsAre(parse_address("[fe80::5]:0"))));
 }
 
+TEST_F(LinkSelectionTest, KeepsLinkLocalIpv6ForNeighborsWithoutIpv4) {
+  add_interface("wlan0", "169.254.1.1").addresses.push_back(make_address("[fe80::2]"));
+  EXPECT_THAT(select_field(&LinkConfig::addresses),
+              ElementsAre(ElementsAre(parse_address("169.254.1.1:0"), parse_address("[fe80::2]:0"))));
+}
+
 TEST_F(LinkSelectionTest, PrefersTemporaryAddressAndLeavesUnroutedIpv4ToNat64) {
   for (const char* ipv4 : {"169.254.7.7", "10.9.0.2"}) {
     NetworkInterface& wifi = add_interface("wlan0", ipv4);

@@ -141,6 +141,36 @@ TEST_F(BeaconClientTest, MulticastRateOfACrowdedLinkDoesNotGrowWithItsPhones) {
   EXPECT_LE(multicast_count_, 200 + 10 * 30);
 }
 
+TEST_F(BeaconClientTest, SimultaneousQueriesKeepToTheRateAndLeaveRoomForSolicitations) {
+  for (int count = 0; count < 18; ++count) add_phone(fleet_, LinkKind::kMesh);
+  for (int step = 0; step < 300; ++step, now_ += 100ms) {
+    for (Phone& phone : phones_) phone.beacons.send_query(DeviceId{1}, now_);
+    for (Phone& phone : phones_) deliver_datagrams(phone);
+  }
+  EXPECT_LE(multicast_count_, 200 + 30 * 30);
+  phones_[0].beacons.solicit_uplinks(0, now_);
+  EXPECT_THAT(phones_[0].sink.get_datagrams(), SizeIs(1));
+}
+
+TEST_F(BeaconClientTest, ReplayedBeaconsAreCountedAndLeaveTheBudgetsAlone) {
+  Phone& alice = add_phone(fleet_);
+  Phone& bob = add_phone(fleet_);
+  Phone& carol = add_phone(fleet_);
+  carol.beacons.send_query(compute_device_id("phone1"), now_);
+  const Bytes query = carol.sink.take_datagrams().at(0).payload;
+  for (int count = 0; count < 500; ++count) {
+    for (Phone* phone : {&alice, &bob}) phone->handle_datagram({kLink, carol.address}, query, now_);
+  }
+  EXPECT_THAT(bob.sink.take_datagrams(), SizeIs(1));
+  EXPECT_EQ(bob.drops.replayed_count, 499);
+  for (int count = 0; count < 2; ++count) {
+    alice.beacons.send_query(compute_device_id("phone1"), now_);
+    deliver_datagrams(alice);
+    deliver_datagrams(bob);
+    EXPECT_THAT(alice.take_events(), SizeIs(1));
+  }
+}
+
 TEST_F(BeaconClientTest, OneNeighborCannotSuppressAnnouncementOfNewMap) {
   Phone& informed = add_phone(fleet_, LinkKind::kMesh);
   Phone& flooder = add_phone(fleet_, LinkKind::kMesh);
@@ -149,7 +179,7 @@ TEST_F(BeaconClientTest, OneNeighborCannotSuppressAnnouncementOfNewMap) {
     informed.beacons.advance(now_);
     flooder.context.send_local_message(
         {kLink, informed.address},
-        Beacon{.pool_map_epoch = 1, .certificate = flooder.context.get_encoded_certificate()});
+        Beacon{.pool_map_epoch = 1, .certificate = flooder.context.get_encoded_certificate(), .nonce = static_cast<std::uint32_t>(round)});
     deliver_datagrams(flooder);
   }
   std::ignore = informed.sink.take_datagrams();

@@ -242,7 +242,7 @@ TEST_F(RelayClientTest, KeepsMediaFlowingWithOneSmallProofPerBindingAndInterval)
   run_for(400s);
   EXPECT_THAT(send_times_, SizeIs(300));
   EXPECT_THAT(std::set(send_times_.begin(), send_times_.end()), SizeIs(100));
-  EXPECT_EQ(sent_byte_count_, 300 * 61);
+  EXPECT_EQ(sent_byte_count_, 300 * 63);
   for (int count = 0; count < 200; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_THAT(take_events<directory_event::ReachabilityChanged>(), IsEmpty());
 }
@@ -303,7 +303,7 @@ TEST_F(RelayClientTest, MoveCostsTheSameWithThousandsOfRoutes) {
   sent_byte_count_ = 0;
   add_link();
   run_for(100ms);
-  EXPECT_EQ(sent_byte_count_, 6 * 61) << "two requests per relay";
+  EXPECT_EQ(sent_byte_count_, 6 * 63) << "two requests per relay";
   EXPECT_EQ(count_working_bindings(ConnectionId{2199}), 3);
 }
 

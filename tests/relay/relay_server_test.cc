@@ -288,6 +288,17 @@ TEST_F(RelayServerTest, ReplayedProofDoesNotExtendTheMediaLease) {
   EXPECT_EQ(relay_.get_stats().replayed_count, 1);
 }
 
+TEST_F(RelayServerTest, RequestReplayedAfterFortyThousandOthersChangesNothing) {
+  bind_member(bob_);
+  const Bytes old_request = create_bind_request(bob_);
+  bob_.request.sequence += 20'000;
+  send_bind_request(bob_);
+  bob_.request.sequence += 20'000;
+  send_bind_request(bob_);
+  EXPECT_THAT(exchange_datagram(parse_address("198.51.100.77:9"), old_request), IsEmpty());
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
+}
+
 TEST_F(RelayServerTest, DropsMediaThatWaitedInTheReceiveBuffer) {
   bind_member(bob_);
   const auto is_forwarded = [&](const Bytes& packet, TrafficClass traffic_class, Duration delay) {

@@ -109,7 +109,7 @@ class Model {
     Bytes datagram;
     SocketAddress source;
     TimePoint send_time;
-    std::uint16_t sequence = 0;
+    std::uint32_t sequence = 0;
     std::uint32_t revision = 0;
   };
 

@@ -6,6 +6,9 @@
 #include <array>
 #include <string_view>
 
+#include "base/automatic_address.h"
+#include "roamlink/beacon_group.h"
+
 namespace roamlink {
 namespace {
 
@@ -76,18 +79,23 @@ unsigned rank_address(const InterfaceAddress& entry, const NetworkInterface& int
   return rank;
 }
 
-std::vector<RankedAddress> rank_addresses(const NetworkInterface& interface,
+std::vector<RankedAddress> rank_addresses(const NetworkInterface& interface, bool has_neighbors,
                                           std::span<const SocketAddress> server_addresses) {
   std::vector<RankedAddress> ranked;
   for (const InterfaceAddress& entry : interface.addresses) {
     if (interface.is_loopback && !has_any_in_subnet(entry, server_addresses)) continue;
     ranked.push_back({entry, rank_address(entry, interface, server_addresses)});
   }
-  // Every interface has a link-local IPv6 address, which adds nothing to another address.
+  // Every interface has a link-local IPv6 address. Beside another address, it serves only for
+  // neighbors that have no IPv4.
   const auto is_automatic = [](const RankedAddress& entry) {
-    return entry.address.get_family() == AddressFamily::kIpv6 && is_link_local(entry.address);
+    return is_automatic_address(entry.address);
   };
-  if (!std::ranges::all_of(ranked, is_automatic)) std::erase_if(ranked, is_automatic);
+  const auto replaces_automatic = [&](const RankedAddress& entry) {
+    return !is_automatic(entry) &&
+           (!has_neighbors || entry.address.get_family() == AddressFamily::kIpv6);
+  };
+  if (std::ranges::any_of(ranked, replaces_automatic)) std::erase_if(ranked, is_automatic);
   std::ranges::stable_sort(ranked, {}, &RankedAddress::rank);
   return ranked;
 }
@@ -151,7 +159,8 @@ std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfa
     const std::optional<LinkKind> kind = find_link_kind(interface, options);
     const Usefulness usefulness =
         kind ? Usefulness::kPhysical : classify_interface(interface, interfaces, server_addresses);
-    std::vector<RankedAddress> ranked = rank_addresses(interface, server_addresses);
+    std::vector<RankedAddress> ranked = rank_addresses(
+        interface, usefulness == Usefulness::kPhysical && has_beacons(kind.value_or(LinkKind::kWired)), server_addresses);
     LinkConfig config{
         .name = interface.name,
         .kind = kind.value_or(LinkKind::kWired),
