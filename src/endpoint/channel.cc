@@ -192,7 +192,7 @@ bool Channel::has_lost_mesh_path(TimePoint now) const {
   return std::ranges::any_of(paths_.get_table().get_paths(), [&](const Path& path) {
     return path.local->config.kind == LinkKind::kMesh && !path.is_relayed() &&
            path.was_answered() && path.is_overdue() &&
- (&path == selector.get_active() || path.overdue_time >= recovery_time);
+           (&path == selector.get_active() || path.overdue_time >= recovery_time);
   });
 }
 

@@ -24,7 +24,8 @@ Uplinks list_uplinks(const GatewayContext& context) {
           context.identity.beacon_key, reachability.reflexive_addresses.front().get_ip()));
     }
     uplinks.push_back({link->get_id(), offer, reachability.server_rtt.has_value(),
-                       link->config.is_tunnel || link->config.is_relay_only, reachability.min_server_rtt});
+                       link->config.is_tunnel || link->config.is_relay_only,
+                       reachability.min_server_rtt});
   }
   return uplinks;
 }

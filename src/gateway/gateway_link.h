@@ -27,7 +27,8 @@ class GatewayLink {
   /// Asks for forwarding, and repeats that until the neighbor answers.
   void send_request(TimePoint now);
   void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
-  /// Repeats the request if the tunnel is silent. The neighbor has sent a beacon, as after a restart.
+  /// Repeats the request if the tunnel is silent. The neighbor has sent a beacon, as after a
+  /// restart.
   void verify_gateway(TimePoint now);
   /// Removes the link, and frees its slot at the neighbor.
   void close(TimePoint now);

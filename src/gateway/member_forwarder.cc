@@ -27,8 +27,10 @@ void MemberForwarder::handle_beacon(const directory_event::CertificateFound& bea
   const DeviceId sender = compute_device_id(beacon.certificate.name);
   for (Solicitation& solicitation : solicitations_) {
     if (solicitation.member != sender || solicitation.member_tunnel) continue;
-    solicitation.member_tunnel = tunnels_.ensure_tunnel(beacon.certificate, *beacon.local_route, now);
-    solicitation.sender_tunnel = tunnels_.ensure_tunnel(solicitation.sender, solicitation.sender_route, now);
+    solicitation.member_tunnel =
+        tunnels_.ensure_tunnel(beacon.certificate, *beacon.local_route, now);
+    solicitation.sender_tunnel =
+        tunnels_.ensure_tunnel(solicitation.sender, solicitation.sender_route, now);
   }
   answer_solicitations(now);
 }

@@ -120,7 +120,7 @@ TunnelTable::Entry* TunnelTable::add_entry(const Certificate& peer, const Route&
                                  .peer_certificate = peer,
                                  .peer = compute_device_id(peer.name),
                                  .receive_time = now,
- .is_for_uplink = is_for_uplink};
+                                 .is_for_uplink = is_for_uplink};
   entry.pair_key = pair_key;
   next_timeout_ = std::min(next_timeout_, now + kLifetime);
   return &entry;

@@ -45,7 +45,8 @@ class TunnelTable {
   /// Starts a handshake with a neighbor whose certificate is verified, unless the table is full.
   std::optional<TunnelId> open_tunnel(const Certificate& peer, const Route& route, TimePoint now,
                                       bool is_for_uplink = false);
-  /// Returns a tunnel to `peer` at `route` that was heard just now or is opening, or else opens one.
+  /// Returns a tunnel to `peer` at `route` that was heard just now or is opening, or else opens
+  /// one.
   std::optional<TunnelId> ensure_tunnel(const Certificate& peer, const Route& route, TimePoint now);
   /// Records that the tunnel no longer carries a link to the pool.
   void release_uplink(TunnelId id);

@@ -164,7 +164,8 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   const auto index =
       static_cast<std::size_t>(std::ranges::find_if_not(links_, is_open) - links_.begin());
   if (!is_seeking() || context_.links.find_link(candidate.route.link) == nullptr) return;
-  if (const auto tunnel = tunnels_.open_tunnel(candidate.certificate, candidate.route, now, /*is_for_uplink=*/true)) {
+  if (const auto tunnel = tunnels_.open_tunnel(candidate.certificate, candidate.route, now,
+                                               /*is_for_uplink=*/true)) {
     links_.at(index).emplace(context_, tunnels_,
                              static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + index),
                              *tunnels_.find_tunnel(*tunnel), candidate.offer);

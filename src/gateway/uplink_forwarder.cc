@@ -98,8 +98,9 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const Duration min_rtt = std::ranges::min(usable, {}, &Uplink::server_rtt).server_rtt;
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
     const bool is_slow = uplink.server_rtt > std::max(kMaxVoiceRtt, min_rtt + kMinRttGain);
-    return std::tuple(is_slow, !previous || previous->id != uplink.id, uplink.offer != client.preferred,
-                      uplink.is_dependent, uplink.offer.is_metered);
+    return std::tuple(is_slow, !previous || previous->id != uplink.id,
+                      uplink.offer != client.preferred, uplink.is_dependent,
+                      uplink.offer.is_metered);
   });
   client.uplink = best;
   if (previous && previous->id == best.id && previous->offer == best.offer) return false;

@@ -42,7 +42,7 @@ struct Beacon {
   std::uint8_t attempt = 0;  ///< kUplinkSolicitation: how many before this one had no answer.
   UplinkOffers uplinks;      ///< kAnnouncement.
   std::uint64_t pool_map_epoch = 0;
-  ByteView certificate;  ///< The sender's.
+  ByteView certificate;     ///< The sender's.
   std::uint32_t nonce = 0;  ///< Differs between any two beacons, so that replays are recognized.
 };
 

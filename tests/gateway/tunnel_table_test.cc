@@ -67,7 +67,9 @@ class TunnelTableTest : public ::testing::Test {
 
   TunnelId exchange_hellos(Neighbor& client, bool is_for_uplink = false) {
     const TunnelId id =
-        client.tunnels.open_tunnel(gateway_.identity->certificate, gateway_.route, now_, is_for_uplink).value();
+        client.tunnels
+            .open_tunnel(gateway_.identity->certificate, gateway_.route, now_, is_for_uplink)
+            .value();
     deliver_datagrams(client, gateway_);
     deliver_datagrams(gateway_, client);
     return id;
@@ -75,7 +77,8 @@ class TunnelTableTest : public ::testing::Test {
 
   /// Returns whether the gateway accepts a packet through a new tunnel.
   bool try_tunnel(Neighbor& client, bool is_for_uplink) {
-    client.tunnels.send_message(exchange_hellos(client, is_for_uplink), tunnel::UplinkRequest{}, now_);
+    client.tunnels.send_message(exchange_hellos(client, is_for_uplink), tunnel::UplinkRequest{},
+                                now_);
     return deliver_datagrams(client, gateway_) == 1;
   }
 
@@ -203,7 +206,8 @@ TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfter
 class UplinkForwarderTest : public TunnelTableTest {
  protected:
   static Uplink make_uplink(std::uint8_t id, Duration rtt) {
-    return {.id = LinkId{id}, .offer = {.network_hash = id}, .is_confirmed = true, .server_rtt = rtt};
+    return {
+        .id = LinkId{id}, .offer = {.network_hash = id}, .is_confirmed = true, .server_rtt = rtt};
   }
 
   void deliver_messages(Neighbor& client) {
@@ -227,8 +231,9 @@ class UplinkForwarderTest : public TunnelTableTest {
 
   std::optional<UplinkOffer> request_uplink(Neighbor& client) {
     const TunnelId id = exchange_hellos(client, /*is_for_uplink=*/true);
-    links_.emplace_back(client.context, client.tunnels, kFirstGatewayLinkId,
-                        *client.tunnels.find_tunnel(id), UplinkOffer{})
+    links_
+        .emplace_back(client.context, client.tunnels, kFirstGatewayLinkId,
+                      *client.tunnels.find_tunnel(id), UplinkOffer{})
         .send_request(now_);
     deliver_messages(client);
     return receive_uplink(client);

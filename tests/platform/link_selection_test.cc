@@ -121,8 +121,9 @@ TEST_F(LinkSelectionTest, SelectsOneRoutableAddressPerFamily) {
 
 TEST_F(LinkSelectionTest, KeepsLinkLocalIpv6ForNeighborsWithoutIpv4) {
   add_interface("wlan0", "169.254.1.1").addresses.push_back(make_address("[fe80::2]"));
-  EXPECT_THAT(select_field(&LinkConfig::addresses),
-              ElementsAre(ElementsAre(parse_address("169.254.1.1:0"), parse_address("[fe80::2]:0"))));
+  EXPECT_THAT(
+      select_field(&LinkConfig::addresses),
+      ElementsAre(ElementsAre(parse_address("169.254.1.1:0"), parse_address("[fe80::2]:0"))));
 }
 
 TEST_F(LinkSelectionTest, PrefersTemporaryAddressAndLeavesUnroutedIpv4ToNat64) {

@@ -178,8 +178,9 @@ TEST_F(BeaconClientTest, OneNeighborCannotSuppressAnnouncementOfNewMap) {
     now_ += 500ms;
     informed.beacons.advance(now_);
     flooder.context.send_local_message(
-        {kLink, informed.address},
-        Beacon{.pool_map_epoch = 1, .certificate = flooder.context.get_encoded_certificate(), .nonce = static_cast<std::uint32_t>(round)});
+        {kLink, informed.address}, Beacon{.pool_map_epoch = 1,
+                                          .certificate = flooder.context.get_encoded_certificate(),
+                                          .nonce = static_cast<std::uint32_t>(round)});
     deliver_datagrams(flooder);
   }
   std::ignore = informed.sink.take_datagrams();

@@ -58,9 +58,11 @@ std::vector<ProbeTarget> list_probe_targets(const ServerIndex& servers,
 /// Returns whether connections that were opened on `before` may still work on `after`.
 bool continues_link(const OpenLink& before, const OpenLink& after) {
   const auto is_kept = [&](const SocketAddress& address) {
-    return !is_automatic_address(address) && std::ranges::count(after.config.addresses, address) > 0;
+    return !is_automatic_address(address) &&
+           std::ranges::count(after.config.addresses, address) > 0;
   };
-  return before.interface_index == after.interface_index && before.config.name == after.config.name &&
+  return before.interface_index == after.interface_index &&
+         before.config.name == after.config.name &&
          (before.config.addresses == after.config.addresses ||
           std::ranges::any_of(before.config.addresses, is_kept));
 }

@@ -160,7 +160,9 @@ std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfa
     const Usefulness usefulness =
         kind ? Usefulness::kPhysical : classify_interface(interface, interfaces, server_addresses);
     std::vector<RankedAddress> ranked = rank_addresses(
-        interface, usefulness == Usefulness::kPhysical && has_beacons(kind.value_or(LinkKind::kWired)), server_addresses);
+        interface,
+        usefulness == Usefulness::kPhysical && has_beacons(kind.value_or(LinkKind::kWired)),
+        server_addresses);
     LinkConfig config{
         .name = interface.name,
         .kind = kind.value_or(LinkKind::kWired),
