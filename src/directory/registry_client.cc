@@ -99,8 +99,8 @@ class RegistryClient::Implementation {
 
   void keep_existing_record() { publisher_.keep_existing_record(); }
 
-  void start_lookup(DeviceId peer, TimePoint now) {
-    lookups_.start_lookup(peer, now);
+  void start_lookup(DeviceId peer, TimePoint now, bool is_background) {
+    lookups_.start_lookup(peer, now, is_background);
     run_requests(now);
   }
 
@@ -404,8 +404,8 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
 
-void RegistryClient::start_lookup(DeviceId peer, TimePoint now) {
-  implementation_->start_lookup(peer, now);
+void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
+  implementation_->start_lookup(peer, now, is_background);
 }
 
 bool RegistryClient::is_revoked() const { return implementation_->is_revoked(); }

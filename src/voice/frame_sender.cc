@@ -87,10 +87,15 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
                                        : call.rate.needs_pairing(path.get_share(now));
   if (!needs_pairing) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
+  // A listener that stops pairing costs the uplink a stream of its own.
+  const bool continues_shared_pairs =
+      is_shared && std::ranges::any_of(queue_.get_frames(), [&](const PendingFrame& other) {
+        return other.call == frame.call && other.is_deferred;
+      });
   // A lower bitrate relieves the link without using up the deadline.
   const bool is_optional =
       is_shared || (call.rate.is_elastic() ? !snapshot.is_full : !path.limits_voice(now));
-  const Duration margin = is_optional ? kOptionalPairMargin : Duration{};
+  const Duration margin = is_optional && !continues_shared_pairs ? kOptionalPairMargin : Duration{};
   return can_pair_frames(snapshot, frame.deadline - now - get_receiver_margin() - margin,
                          call.send_cadence.get_interval());
 }
@@ -299,7 +304,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
   if (payload.frames.empty()) return;
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.attach_renewal(path, payload, now, copy.is_urgent);
-  paths_.get_announcer().attach_call_list(payload);
+  paths_.get_announcer().send_call_list(path, payload, now);
   const std::optional<std::uint64_t> number = send_payload(path, payload, now);
   if (!number) return;
 
