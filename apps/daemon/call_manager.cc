@@ -32,7 +32,7 @@ Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options
   });
 }
 
-CallManager::CallManager(DaemonContext context, const DaemonOptions& options,
+CallManager::CallManager(const DaemonContext& context, const DaemonOptions& options,
                          std::shared_ptr<Media> permanent_media, EventSink emit)
     : context_(context), options_(options), emit_(std::move(emit)) {
   if (permanent_media) {

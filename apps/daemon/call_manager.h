@@ -17,7 +17,7 @@ namespace roamlink {
 class CallManager {
  public:
   /// `permanent_media` comes from `prepare_answer_media`. Events of answered calls go to `emit`.
-  CallManager(DaemonContext context, const DaemonOptions& options,
+  CallManager(const DaemonContext& context, const DaemonOptions& options,
               std::shared_ptr<Media> permanent_media, EventSink emit);
 
   std::weak_ptr<Conversation> start_conversation(ConversationOptions options, EventSink emit);

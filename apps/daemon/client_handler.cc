@@ -26,7 +26,7 @@ Result<Transfer> find_transfer(const Endpoint& endpoint, const Json& request) {
 
 }  // namespace
 
-ClientHandler::ClientHandler(DaemonContext context, CallManager& calls, SendTracker& sends,
+ClientHandler::ClientHandler(const DaemonContext& context, CallManager& calls, SendTracker& sends,
                              FileDescriptor socket, Callback on_close)
     : InspectionHandler(EndpointDriver::get_driver(context.endpoint), context.loop, context.worker,
                         std::move(socket), std::move(on_close)),

@@ -14,7 +14,7 @@ namespace roamlink {
 class ClientHandler final : public InspectionHandler {
  public:
   /// `on_close` must destroy the handler.
-  ClientHandler(DaemonContext context, CallManager& calls, SendTracker& sends,
+  ClientHandler(const DaemonContext& context, CallManager& calls, SendTracker& sends,
                 FileDescriptor socket, Callback on_close);
   /// Ends the client's calls. Its transfers continue.
   ~ClientHandler() override;

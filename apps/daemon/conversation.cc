@@ -105,7 +105,8 @@ std::pair<std::string, Result<std::shared_ptr<Media>>> open_conversation_media(
 
 }  // namespace
 
-Conversation::Conversation(DaemonContext context, ConversationOptions options, EventSink emit)
+Conversation::Conversation(const DaemonContext& context, ConversationOptions options,
+                           EventSink emit)
     : context_(context), options_(std::move(options)), emit_(std::move(emit)) {}
 
 Conversation::~Conversation() {

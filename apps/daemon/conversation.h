@@ -30,7 +30,7 @@ struct ConversationOptions {
 class Conversation final : public std::enable_shared_from_this<Conversation>,
                            private MediaObserver {
  public:
-  Conversation(DaemonContext context, ConversationOptions options, EventSink emit);
+  Conversation(const DaemonContext& context, ConversationOptions options, EventSink emit);
   /// Reports the end once the Media is closed, so that a recording is complete by then.
   ~Conversation() override;
   Conversation(const Conversation&) = delete;
