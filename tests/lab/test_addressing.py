@@ -4,13 +4,13 @@ import os
 import shutil
 import struct
 import time
-from ipaddress import IPv4Address, IPv6Network
+from ipaddress import IPv4Address, IPv6Address, IPv6Network
 
 import pytest
 from call_checks import assert_call_continues, kill_servers
 from network_checks import add_remote_peer, assert_call_and_files_continue, create_named_fleet
 
-from lab import wait_until
+from lab import Fleet, wait_until
 from lab.fleet import SERVER_PORT
 from lab.services import NameServer, start_nat64_gateway
 
@@ -204,3 +204,38 @@ def test_cached_false_address_yields_to_the_signed_one_without_dns(lab):
     )
     alice.start()
     assert_call_continues(alice.start_call(add_remote_peer(fleet)))
+
+
+def test_phone_uses_the_second_address_of_a_server_whose_first_is_unreachable(lab):
+    name_server = NameServer(lab)
+
+    def publish_names(servers):
+        name_server.serve({"server.test": ["203.0.112.1", servers[0].wired.ipv4]})
+        return ["server.test"]
+
+    fleet = Fleet(lab, 1, get_hosts=publish_names)
+    fleet.start_servers()
+    name_server.stop()
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(), start=False)
+    alice.start("--no-tcp-fallback")
+    wait_until(lambda: alice.run_command("status")["links"][0]["server_rtt_ms"], "a server's RTT")
+
+
+def test_silent_call_keeps_its_source_address(lab):
+    fleet = Fleet(lab, use_ipv6=True)
+    fleet.start_servers()
+    alice, bob = (
+        fleet.add_phone(name, wifi=lab.add_wifi(ipv4=False, ipv6=True)) for name in ("alice", "bob")
+    )
+    alice.start_call(bob).stop_talking()
+    time.sleep(6)
+    addresses = alice.run_command("status")["links"][0]["addresses"]
+    new_address = IPv6Address(alice.wifi.ipv6) + 100
+    alice.wifi.port.routes.append(IPv6Network(new_address))
+    lab.sandbox.configure_ports(alice.wifi.port)
+    alice.run_script(f"""
+        ip address add {new_address}/64 dev wlan0 nodad
+        ip address change {alice.wifi.ipv6}/64 dev wlan0 preferred_lft 0
+    """)
+    time.sleep(4)
+    assert alice.run_command("status")["links"][0]["addresses"] == addresses

@@ -3,6 +3,7 @@
 import filecmp
 import os
 import random
+import time
 
 import pytest
 from call_checks import assert_call_continues
@@ -72,3 +73,31 @@ def test_unsuitable_interface_is_an_error(lab, interface, cause):
     )
     assert process.wait_for_exit() == 1
     assert cause in process.stderr_path.read_text()
+
+
+def test_idle_phone_is_reachable_after_the_router_changes_its_mac_address(lab):
+    router = lab.add_host("edge", wired=lab.internet)
+    fleet = Fleet(lab, 1, get_hosts=lambda servers: [router.wired.ipv4])
+    (server,) = fleet.servers
+    server.wired.set_down()
+    # The lab's own links have no ARP, so a plain veth pair joins the server to its router.
+    lab.sandbox.run_script("ip link add lan0 netns edge type veth peer name eth1 netns server1")
+    router.run_script(f"""
+        ip address add 10.9.0.1/24 dev lan0; ip link set lan0 up; ethtool -K lan0 tx off
+        echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv4/conf/lan0/arp_notify
+        nft add table ip nat
+        nft add chain ip nat inbound '{{ type nat hook prerouting priority dstnat; }}'
+        nft add chain ip nat outbound '{{ type nat hook postrouting priority srcnat; }}'
+        nft add rule ip nat inbound iifname eth0 dnat to 10.9.0.2
+        nft add rule ip nat outbound oifname eth0 snat to {router.wired.ipv4}
+    """)
+    server.run_script("""
+        ip address add 10.9.0.2/24 dev eth1; ip link set eth1 up; ethtool -K eth1 tx off
+        ip route add default via 10.9.0.1
+    """)
+    server.start("--relay-threads=1", "--relay-xdp=eth1")
+    alice, _ = add_relayed_phones(lab, fleet)
+    time.sleep(2)
+    router.run_script("ip link set lan0 address 02:00:00:00:09:02")
+    time.sleep(1)
+    alice.start_command("call", "bob", "--silent").wait_for_event("call_connected")

@@ -90,8 +90,10 @@ Result<void> DeviceNetwork::start_discovery() {
     std::ranges::copy(server.addresses, std::back_inserter(server_addresses));
   }
   const auto has_call_traffic = [this] {
-    const auto read_links = [this](EndpointCore& /*core*/, TimePoint now) -> Result<bool> {
-      return core_.get_links().has_call_traffic(now);
+    const auto read_links = [this](EndpointCore& core, TimePoint now) -> Result<bool> {
+      const auto has_calls = [](const PeerStatus& peer) { return !peer.calls.empty(); };
+      return core_.get_links().has_call_traffic(now) ||
+             std::ranges::any_of(core.get_status(now).peers, has_calls);
     };
     return core_.read_core(read_links).value_or(false);
   };

@@ -1,5 +1,8 @@
 #include "platform/relay_service/relay_worker.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -31,6 +34,21 @@ constexpr Duration kBlockedRetryDelay = 500us;
 // worker therefore collects them for the interval, which also bounds the delay that this adds.
 constexpr Duration kBatchedSpacing = 100us;
 constexpr Duration kBatchInterval = 400us;
+
+/// The next hop of an idle binding may be outdated, so the kernel also routes a copy of the request
+/// whose answer renews it.
+bool is_proof_request(const RelayOutput& output) {
+  if (output.traffic_class != TrafficClass::kCheck) return false;
+  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(output.payload);
+  const auto message = decode_relay_message(envelope ? envelope->datagram : output.payload);
+  return message && std::holds_alternative<ProofRequest>(*message);
+}
+
+std::size_t read_send_backlog(const UdpSocket& socket) {
+  int byte_count = 0;
+  ioctl(socket.get_descriptor(), SIOCOUTQ, &byte_count);
+  return byte_count;
+}
 
 RandomSource& get_system_random() {
   static SystemRandom random;
@@ -109,7 +127,7 @@ void RelayWorker::process_datagrams() {
     has_work |= send_datagrams();
   } while (has_work && read_clock() - start_time < kMaxRunTime);
 
-  if (is_blocked() || has_xdp_backlog_) {
+  if (is_blocked() || has_xdp_backlog_ || has_full_backlog_) {
     timer_.set_deadline(read_clock() + kBlockedRetryDelay);
   } else {
     const TimePoint poll_time =
@@ -207,7 +225,14 @@ bool RelayWorker::is_blocked() const {
 
 bool RelayWorker::send_datagrams() {
   const TimePoint now = read_clock();
-  const std::size_t batch_size = is_blocked() ? 0 : kSendBatchSize;
+  const bool has_batch = !is_blocked() && server_.has_output();
+  std::size_t batch_size = 0;
+  if (has_batch) {
+    std::size_t backlog = 0;
+    for (const Port& port : ports_) backlog += read_send_backlog(port.socket);
+    batch_size = backlog_limiter_.admit_datagrams(backlog, kSendBatchSize, now);
+  }
+  has_full_backlog_ = has_batch && batch_size == 0;
   for (std::size_t count = 0; count < batch_size; ++count) {
     const std::optional<RelayOutput> output = server_.poll_datagram(now);
     if (!output) break;
@@ -217,7 +242,7 @@ bool RelayWorker::send_datagrams() {
   for (Port& port : ports_) {
     if (!port.output.is_empty()) port.socket.send_batch(port.output, BlockedSendPolicy::kKeep);
   }
-  return !is_blocked() && server_.has_output();
+  return !is_blocked() && !has_full_backlog_ && server_.has_output();
 }
 
 void RelayWorker::queue_datagram(const RelayOutput& output) {
@@ -226,7 +251,8 @@ void RelayWorker::queue_datagram(const RelayOutput& output) {
       xdp_ports_.front().socket->queue_frame({.destination_mac = *flow.next_hop,
                                               .destination = flow.remote,
                                               .source = flow.local,
-                                              .payload = output.payload})) {
+                                              .payload = output.payload}) &&
+      !is_proof_request(output)) {
     return;
   }
   Port& port = *std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {

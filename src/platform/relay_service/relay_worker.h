@@ -7,6 +7,7 @@
 #include "platform/io/event_loop.h"
 #include "platform/io/udp_socket.h"
 #include "platform/relay_service/arrival_bound.h"
+#include "platform/relay_service/backlog_limiter.h"
 #include "platform/relay_service/xdp_socket.h"
 #include "relay/relay_server.h"
 
@@ -79,6 +80,8 @@ class RelayWorker {
   std::vector<Port> ports_;
   std::vector<XdpPort> xdp_ports_;
   bool has_xdp_backlog_ = false;
+  BacklogLimiter backlog_limiter_;
+  bool has_full_backlog_ = false;
   std::vector<DatagramList> outboxes_;  ///< By worker.
   DatagramList taken_datagrams_;        ///< Swapped with `inbox_`, so that both keep their memory.
   TimePoint batch_time_;                ///< When the last `process_datagrams` started.

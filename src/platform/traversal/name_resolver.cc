@@ -15,6 +15,8 @@ constexpr std::size_t kMaxEncodedAddressSize = 19;
 
 constexpr Duration kRefreshInterval = 10min;
 constexpr Duration kMinRetryInterval = 5s;
+// Each check of the signed addresses costs a handshake with each server that has several.
+constexpr Duration kMinAddressCheckInterval = 60s;
 // Bounds the sockets that one answer can cause.
 constexpr std::size_t kMaxTriedAddressCount = 8;
 
@@ -87,6 +89,31 @@ MovedAddresses remove_returned_servers(const ServerIndex& servers, const Network
   return apply_searches(std::move(searches), moved);
 }
 
+/// Returns `moved` with another signed address for each server that does not answer at the first of
+/// a family, which is the only one that the protocol uses.
+MovedAddresses select_signed_addresses(const ServerIndex& servers, const NetworkSnapshot& network,
+                                       const MovedAddresses& moved) {
+  AddressSearches searches;
+  for (const ServerInfo& server : servers.get_servers()) {
+    for (const AddressFamily family : {AddressFamily::kIpv4, AddressFamily::kIpv6}) {
+      const auto first = server.find_address(family, ServerPort::kRegistry);
+      if (!first) continue;
+      const SocketAddress current = moved.contains(*first) ? moved.at(*first) : *first;
+      std::vector<SocketAddress> others = server.addresses;
+      std::erase_if(others, [&](const SocketAddress& address) {
+        return address.get_family() != family || address == *first || address == current;
+      });
+      if (others.empty()) continue;
+      searches[*first] = std::async([=] {
+        return confirm_address(server, current, network)
+                   ? current
+                   : find_authentic_address(server, others, Transports::kTcpAndUdp, network);
+      });
+    }
+  }
+  return apply_searches(std::move(searches), moved);
+}
+
 MovedAddresses follow_servers(const ServerIndex& servers, const NetworkSnapshot& network,
                               const MovedAddresses& moved) {
   AddressSearches searches;
@@ -132,6 +159,7 @@ NameResolver::NameResolver(EventLoop& loop, StateCache& cache, const DeviceIdent
 
 void NameResolver::set_servers(std::shared_ptr<const ServerIndex> servers) {
   servers_ = std::move(servers);
+  address_check_time_ = kDistantPast;
   publish_translator();
   timer_.set_deadline(kDistantPast);
 }
@@ -144,7 +172,11 @@ void NameResolver::set_links(std::vector<OpenLink> links) {
 }
 
 void NameResolver::handle_unanswered_link() {
-  if (!is_running_ && read_clock() - start_time_ > kMinRetryInterval) start_resolution();
+  const TimePoint now = read_clock();
+  if (is_running_ || now - start_time_ <= kMinRetryInterval) return;
+  address_check_time_ =
+      std::min(address_check_time_, last_address_check_time_ + kMinAddressCheckInterval);
+  start_resolution();
 }
 
 void NameResolver::start_resolution() {
@@ -156,9 +188,16 @@ void NameResolver::start_resolution() {
   nat64_discovery_.query_prefix();
   start_time_ = read_clock();
   timer_.set_deadline(start_time_ + kRefreshInterval);
-  is_running_ =
-      runner_.start_task([this, servers = servers_, network = network_, known = moved_addresses_] {
-        return [this, moved = remove_returned_servers(*servers, network, known)] {
+  const bool checks_addresses = start_time_ >= address_check_time_ && !network_.links.empty();
+  if (checks_addresses) {
+    last_address_check_time_ = start_time_;
+    address_check_time_ = start_time_ + kRefreshInterval;
+  }
+  is_running_ = runner_.start_task(
+      [this, servers = servers_, network = network_, known = moved_addresses_, checks_addresses] {
+        MovedAddresses moved = remove_returned_servers(*servers, network, known);
+        if (checks_addresses) moved = select_signed_addresses(*servers, network, moved);
+        return [this, moved] {
           set_moved_addresses(moved);
           start_lookups();
         };

@@ -52,6 +52,9 @@ class NameResolver {
   bool is_running_ = false;
   bool is_outdated_ = false;
   TimePoint start_time_ = kDistantPast;
+  /// From this time on, a resolution also selects among each server's signed addresses.
+  TimePoint address_check_time_ = kDistantPast;
+  TimePoint last_address_check_time_ = kDistantPast;
   BackgroundRunner runner_;
   Timer timer_;
 };
