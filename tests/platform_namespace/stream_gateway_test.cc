@@ -19,6 +19,8 @@ namespace {
 
 constexpr std::uint16_t kRegistryPort = 7400;
 constexpr std::uint16_t kTlsPort = 7443;
+// One write of a client is one segment, and so arrives in one read.
+constexpr int kSegmentSize = 32'000;
 
 SocketAddress make_address(std::uint16_t port) {
   return parse_address("127.0.0.1:0").with_port(port);
@@ -33,7 +35,7 @@ struct Client {
     connection.emplace(
         loop,
         connect_tcp_socket(make_address(uses_tls ? kTlsPort : kRegistryPort), parse_address(source),
-                           0)
+                           0, kSegmentSize)
             .value(),
         uses_tls ? std::optional(
                        TlsSession::create_client(create_tls_client_context().value(), "a.test"))
