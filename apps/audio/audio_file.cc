@@ -1,8 +1,6 @@
 #include "audio/audio_file.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <samplerate.h>
 #include <sndfile.h>
@@ -15,7 +13,10 @@
 #include <numeric>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
+
+#include "audio/audio_container.h"
 
 namespace roamlink {
 namespace {
@@ -42,37 +43,6 @@ class FrameClock {
  private:
   std::optional<TimePoint> end_time_;
 };
-
-/// Returns fewer than `size` bytes at the end of the file or after an error.
-std::string read_bytes(int descriptor, off_t offset, std::size_t size) {
-  std::string bytes(size, '\0');
-  bytes.resize(static_cast<std::size_t>(
-      std::max<ssize_t>(pread(descriptor, bytes.data(), size, offset), 0)));
-  return bytes;
-}
-
-/// Returns true if a stream begins after a page that begins none (RFC 3533).
-bool has_chained_ogg_stream(int descriptor) {
-  constexpr std::size_t kHeaderSize = 27;
-  constexpr std::size_t kFlagsOffset = 5;
-  bool has_data_page = false;
-  for (off_t offset = 0;;) {
-    const std::string page = read_bytes(descriptor, offset, kHeaderSize + UINT8_MAX);
-    if (page.size() < kHeaderSize || !page.starts_with("OggS")) {
-      return false;
-    }
-    const bool begins_stream = (static_cast<std::uint8_t>(page[kFlagsOffset]) & 2U) != 0;
-    if (begins_stream && has_data_page) {
-      return true;
-    }
-    has_data_page |= !begins_stream;
-    offset += kHeaderSize;
-    for (const char segment_size :
-         page.substr(kHeaderSize, static_cast<std::uint8_t>(page[kHeaderSize - 1]))) {
-      offset += 1 + static_cast<std::uint8_t>(segment_size);
-    }
-  }
-}
 
 class FileSource final : public AudioSource {
  public:
@@ -116,7 +86,10 @@ class FileSource final : public AudioSource {
   /// Fills the start of `buffer_` with the mean of all channels. Returns the sample count.
   sf_count_t read_mono_samples() {
     sf_count_t sample_count = sf_readf_float(file_.get(), buffer_.data(), kFrameSampleCount);
-    has_undecoded_audio_ |= sample_count == 0 && !is_fully_decoded();
+    decoded_count_ += sample_count;
+    if (sample_count == 0 && !std::exchange(has_reached_end_, true)) {
+      has_undecoded_audio_ = !is_fully_decoded();
+    }
     if (sample_count == 0 && is_looping_ && sf_seek(file_.get(), 0, SEEK_SET) == 0) {
       sample_count = sf_readf_float(file_.get(), buffer_.data(), kFrameSampleCount);
     }
@@ -128,16 +101,15 @@ class FileSource final : public AudioSource {
     return sample_count;
   }
 
-  /// libsndfile ends an MP3 file at its estimated length, and an Ogg file after its first stream.
-  /// Precondition: `file_` is at its end.
+  /// Precondition: `file_` is at its end for the first time.
   [[nodiscard]] bool is_fully_decoded() const {
     const int descriptor = fileno(stream_.get());
     if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_MPEG) {
-      // A complete file ends with up to two frames of padding, and tags.
-      constexpr std::size_t kMaxTrailerSize = 3072;
-      const std::string rest =
-          read_bytes(descriptor, lseek(descriptor, 0, SEEK_CUR), kMaxTrailerSize);
-      return rest.size() < kMaxTrailerSize || absl::StrContains(rest, "APETAGEX");
+      // The encoder's header frame, delay and padding, at the lowest sample rate.
+      constexpr std::chrono::milliseconds kMaxPadding{300};
+      const std::chrono::duration<double> decoded(static_cast<double>(decoded_count_) * ratio_ /
+                                                  kSampleRate);
+      return measure_mp3_duration(descriptor) < decoded + kMaxPadding;
     }
     if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) {
       return !has_chained_ogg_stream(descriptor);
@@ -149,6 +121,8 @@ class FileSource final : public AudioSource {
   Stream stream_;
   SoundFile file_;
   int format_;
+  sf_count_t decoded_count_ = 0;
+  bool has_reached_end_ = false;
   bool has_undecoded_audio_ = false;
   int channel_count_;
   double ratio_;
@@ -324,10 +298,7 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
   if (!stream) {
     return make_read_error(std::generic_category().message(errno));
   }
-  // libsndfile closes the descriptor after an error in any case. The copy shares the file offset.
-  SoundFile file(
-      sf_open_fd(fcntl(fileno(stream.get()), F_DUPFD_CLOEXEC, 0), SFM_READ, &info, SF_TRUE),
-      sf_close);
+  SoundFile file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
   if (!file) {
     return make_read_error(
         fmt::format("{} Supported formats include WAV, FLAC, Ogg and MP3.", sf_strerror(nullptr)));

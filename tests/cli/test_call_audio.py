@@ -201,6 +201,8 @@ def test_draining_call_delays_no_other_recording(alice, bob, carol, tmp_path):
         ("{encode} -q:a 4 -write_id3v1 1 -metadata title=tone -f mp3 input", 0),
         ("{encode} -b:a 320k -f mp3 - > input", 0),
         ("{encode} -f ogg input", 0),
+        ("{encode} -ar 8000 -f mp3 input && head -c 8192 /dev/zero >> input", 0),
+        ("{encode} -write_xing 0 a.mp3 && tail -c +200 a.mp3 > b.mp3 && ln -s b.mp3 input", 0),
     ],
 )
 def test_input_that_is_decoded_only_in_part_is_a_failure(alice, bob, tmp_path, command, status):
