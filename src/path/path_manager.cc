@@ -72,6 +72,7 @@ void PathManager::record_urgent_arrival(const Arrival& arrival, TimePoint now) {
   for (Path& path : table_.get_paths()) {
     if (arrival.has_links_of(path)) path.urgent_arrival_time = now;
   }
+  if (demand_.is_talking) table_.resume_heard_link(arrival.sender_link, now);
   if (selector_.is_recovering()) selector_.invalidate_selection();
 }
 
@@ -164,12 +165,15 @@ void PathManager::send_checks(TimePoint now) {
   replies_.advance(now);
   announcer_.advance(selector_, demand_, now);
   checker_.advance(demand_, now);
+  const Path* active = selector_.get_active();
+  const bool may_lapse = demand_.has_sessions && active != nullptr && active->has_lease(now);
+  lease_end_time_ = may_lapse ? active->get_lease_end_time() : kNever;
 }
 
 TimePoint PathManager::get_next_timeout() const {
   return std::min({replies_.get_next_timeout(), selector_.get_next_timeout(),
                    challenges_.get_next_timeout(), announcer_.get_next_timeout(),
-                   checker_.get_next_timeout()});
+                   checker_.get_next_timeout(), lease_end_time_});
 }
 
 std::vector<PathStatus> PathManager::get_path_statuses(TimePoint now) const {

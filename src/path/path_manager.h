@@ -111,6 +111,8 @@ class PathManager {
   ReplySender replies_;
   PathDemand demand_;
   TimePoint evidence_time_;
+  /// Of the active path. Nothing else notices if the last media before a silence goes unanswered.
+  TimePoint lease_end_time_ = kNever;
   LinkId peer_link_{};  ///< From which the peer was last heard.
 };
 

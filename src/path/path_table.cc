@@ -249,6 +249,18 @@ void PathTable::resume_route(LinkId remote_link, TimePoint now) {
   ++revision_;
 }
 
+void PathTable::resume_heard_link(LinkId remote_link, TimePoint now) {
+  if (std::ranges::any_of(get_paths(), [&](const Path& path) {
+        return path.remote->link == remote_link && path.has_lease(now);
+      }))
+    return;
+  for (const auto& candidate : candidates_) {
+    if (candidate->kind != CandidateKind::kRelay || candidate->link != remote_link) continue;
+    candidate->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+    ++revision_;
+  }
+}
+
 void PathTable::require_new_proofs(TimePoint now) {
   for (Path& path : get_paths()) {
     if (!path.has_lease(now)) continue;
