@@ -13,8 +13,11 @@ namespace {
 // call.
 constexpr Duration kHoldDuration = 39s;
 // A peer that is heard again after this long has as long to answer, once per hold. When a tower
-// returns, the recovery of all its phones fills it for seconds.
+// returns, the recovery of all its phones fills it for seconds, so a hold that ends in such an
+// overload is extended too.
 constexpr Duration kReturnGrace = 10s;
+// No overload extends a hold that has lasted this long.
+constexpr Duration kMaxExtendedHold = 60s;
 // A connection without sessions keeps its keys this long. Timestamps wrap after twice this time.
 constexpr Duration kIdleDuration = 120s;
 // A connection whose peer has answered this recently does not become held.
@@ -356,6 +359,11 @@ TimePoint Connection::advance_handshake(TimePoint now) {
 }
 
 TimePoint Connection::advance_channel(TimePoint now) {
+  const TimePoint evidence_time = channel_->get_paths().get_evidence_time();
+  if (now >= get_expiry_time() && now < evidence_time + kMaxExtendedHold &&
+      context_.paths.links.has_overloaded_return(evidence_time, now)) {
+    return_time_ = now;
+  }
   if (now >= get_expiry_time()) {
     const bool is_closed = peer_close_time_ != kNever;
     handle_reset(is_closed ? CloseReason::kPeerClose : CloseReason::kHoldExpired, now);

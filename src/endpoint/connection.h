@@ -134,7 +134,7 @@ class Connection final : private FileChannel::Owner {
   std::uint32_t handshake_count_ = 0;
   InstanceId peer_instance_{};
   TimePoint receive_time_;  ///< Of the last packet of the channel, or of its handshake.
-  TimePoint return_time_ = kDistantPast;  ///< When the peer was heard after a long silence.
+  TimePoint return_time_ = kDistantPast;  ///< When the last grace period of a hold started.
   TimePoint connect_time_;                ///< When the current handshake started.
   TimePoint hold_time_ = kNever;          ///< From when the connection counts as held.
   /// When the channel that the peer has closed is dropped: once its last frames have expired.

@@ -66,7 +66,7 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
 }
 
 TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const {
-  if (time == kNever) return kNever;
+  if (time == kNever || selector_.is_active_too_slow()) return time;
   const Path* active = selector_.get_active();
   if (!selector_.has_confirmed_path_before() && path.unanswered_challenge_count == 0 &&
       path.get_spare_time() <= now_)
@@ -90,8 +90,8 @@ CheckPurpose CheckPolicy::escalate_purpose(CheckPurpose purpose) const {
     return standby->is_relayed() && active->is_relayed() &&
            standby->remote->binding.server == active->remote->binding.server;
   };
-  const bool lacks_redundancy =
-      selector_.is_recovering() || std::ranges::all_of(selector_.get_standbys(), has_active_relay);
+  const bool lacks_redundancy = selector_.is_recovering() || selector_.is_active_too_slow() ||
+                                std::ranges::all_of(selector_.get_standbys(), has_active_relay);
   return demand_.needs_path && lacks_redundancy ? CheckPurpose::kUrgent : purpose;
 }
 

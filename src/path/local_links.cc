@@ -112,6 +112,14 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   }
 }
 
+bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
+  return std::ranges::any_of(links_, [&](const LocalLink* link) {
+    return link->return_time > time && !link->is_silent() &&
+           (link->overload.is_overloaded(now) ||
+            directory_.get_reachability(link->get_id()).queueing_delay > kProbeMargin);
+  });
+}
+
 void LocalLinks::probe_spare_links(TimePoint now) {
   for (LocalLink* link : links_) {
     if (link->is_silent() || !link->reaches_pool() || is_gateway_link(link->get_id()) ||

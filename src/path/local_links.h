@@ -29,7 +29,8 @@ struct LocalLink {
   /// The first version with the link's current addresses, bindings and delay.
   std::uint32_t address_version = 0;
   TimePoint receive_time = kDistantPast;
-  TimePoint voice_time = kDistantPast;  ///< When the link last sent a frame.
+  TimePoint return_time = kDistantPast;  ///< When the link was last heard after being silent.
+  TimePoint voice_time = kDistantPast;   ///< When the link last sent a frame.
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
@@ -84,6 +85,9 @@ class LocalLinks {
         links_, [](const LocalLink* link) { return link->candidates.pool_delay != Duration{}; });
   }
 
+  /// Returns whether a link that has returned since `time` is overloaded.
+  [[nodiscard]] bool has_overloaded_return(TimePoint time, TimePoint now) const;
+
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
 
   /// Precondition: no link has `id`, which is less than `kMaxLinkCount`.
@@ -99,6 +103,7 @@ class LocalLinks {
   /// Records that a peer or a server was heard on `link`.
   void record_reception(LocalLink& link, TimePoint now) {
     link.receive_time = now;
+    if (link.is_silent()) link.return_time = now;
     link.probe_timeout = link.deferred_probe_time = kNever;
     is_stale_ |= link.is_silent();
   }

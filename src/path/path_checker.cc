@@ -294,11 +294,13 @@ void PathChecker::search_in_background(TimePoint now) {
         sender_.reserve_control(*link, control_class, now) > now)
       continue;
     has_sent = true;
-    const bool is_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
-    if (is_direct) send_challenge(*path, /*is_urgent=*/false, now);
-    // Late in the hold, every relay must be tried before the connection closes.
-    if (!is_direct || (is_final && sender_.reserve_control(*link, control_class, now) <= now))
-      request_challenge(*link, now);
+    const bool tries_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
+    // Late in the hold, every relay must be tried before the connection closes. A direct path,
+    // whose NAT mappings have probably expired, then needs a second token.
+    const bool tries_relay = link->reaches_pool() && (!tries_direct || is_final);
+    if (tries_relay) request_challenge(*link, now);
+    if (tries_direct && (!tries_relay || sender_.reserve_control(*link, control_class, now) <= now))
+      send_challenge(*path, /*is_urgent=*/false, now);
   }
   background_round_count_ += has_sent ? 1 : 0;
 }
