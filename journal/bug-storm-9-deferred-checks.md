@@ -6,5 +6,5 @@
   connection were exempt.
 - **Fix:** For 12 s after a move the pacer allows no burst. Exploration has a jitter per connection, and a connection
   that has moved loses the exemption.
-- **Test:** `CaseTest` with `crew_move_with_silent_calls.toml`.
+- **Test:** `CrewMoveTest.DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond`. That share fell from 49% to 28%.
 - **Cost:** A direct path is found up to 4.35 s later after a move, or 1.1 s with media.

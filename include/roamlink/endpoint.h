@@ -36,9 +36,9 @@ class Endpoint {
   /// Calls `close`.
   ~Endpoint();
 
-  /// Closes all calls, tells the peers, waits for pending disk writes and unlocks the state
-  /// directory. Waiting threads return, and later operations fail with kClosed. Unfinished
-  /// transfers resume after the next `open`.
+  /// Closes all calls, waits up to 1 s for the peers to acknowledge that, waits for pending disk
+  /// writes and unlocks the state directory. Waiting threads return, and later operations fail with
+  /// kClosed. Unfinished transfers resume after the next `open`.
   void close();
 
   /// Starts a call. Frames may be submitted at once; they are sent if a path appears in time.

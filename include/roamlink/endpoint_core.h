@@ -109,7 +109,12 @@ class EndpointCore {
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;
 
-  /// Tells every peer that its connection ends, and closes all calls.
+  /// Closes all calls. `advance` repeats that to each peer until it is acknowledged.
+  void close_calls(TimePoint now);
+  /// Returns whether a peer that has answered recently has not acknowledged a change of the calls
+  /// that the last `advance` announced.
+  [[nodiscard]] bool has_unacknowledged_calls(TimePoint now) const;
+  /// Tells every peer, once, that its connection ends, and closes all calls.
   void close_connections(TimePoint now);
 
  private:

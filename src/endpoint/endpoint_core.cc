@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "endpoint/device.h"
 
 namespace roamlink {
@@ -279,6 +281,28 @@ std::optional<PeerStatus> EndpointCore::get_peer_status(std::string_view peer,
       implementation_->get_connections().find_by_peer(compute_device_id(peer));
   if (connection == nullptr || !connection->is_in_use()) return std::nullopt;
   return connection->get_status(now);
+}
+
+void EndpointCore::close_calls(TimePoint now) {
+  implementation_->get_groups().close_groups(now);
+  ConnectionTable& connections = implementation_->get_connections();
+  for (Connection* connection : connections.list_connections()) {
+    CallTable& calls = connection->get_calls();
+    for (CallState& call : calls.get_calls()) connection->flush_call(call, now);
+    calls.close_calls(CloseReason::kLocalClose);
+    connections.request_advance(*connection);
+  }
+}
+
+bool EndpointCore::has_unacknowledged_calls(TimePoint now) const {
+  // More than the interval of renewals.
+  constexpr Duration kMaxAnswerAge = 6s;
+  return std::ranges::any_of(
+      implementation_->get_connections().list_connections(), [&](const Connection* connection) {
+        Channel* channel = connection->get_channel();
+        return channel != nullptr && channel->get_paths().get_announcer().has_new_calls() &&
+               now - channel->get_paths().get_selector().get_answer_time() < kMaxAnswerAge;
+      });
 }
 
 void EndpointCore::close_connections(TimePoint now) {

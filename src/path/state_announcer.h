@@ -22,6 +22,8 @@ class StateAnnouncer {
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void set_call_list(const CallList& list, TimePoint now);
   void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
+  /// Returns whether the peer has not acknowledged the newest call list.
+  [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
 
   /// Makes the unacknowledged call list reach the peer no later than the frames of `payload`, which
   /// the caller sends on `path` next: in the same packet if both fit every MTU, else in its own.
@@ -40,7 +42,6 @@ class StateAnnouncer {
 
  private:
   [[nodiscard]] bool has_new_candidates() const;
-  [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
   /// Returns whether a link has moved, and the peer's routes lead to no link that works.
   [[nodiscard]] bool is_unreachable() const;
   /// Returns whether a link works to which the peer has no route.

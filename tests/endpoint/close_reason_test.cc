@@ -111,6 +111,18 @@ TEST_F(CloseReasonTest, HangUpSurvivesFailedRedials) {
   EXPECT_THAT(list_close_reasons(alice), ElementsAre(CloseReason::kPeerClose));
 }
 
+TEST_F(CloseReasonTest, HangUpBeforeTheEndpointClosesIsRepeatedUntilAcknowledged) {
+  network.connect(alice, bob);
+  alice.can_send = false;
+  alice.core->close_calls(network.now);
+  network.run_for(100ms);
+  EXPECT_TRUE(alice.core->has_unacknowledged_calls(network.now));
+  alice.can_send = true;
+  network.run_for(400ms);
+  EXPECT_FALSE(alice.core->has_unacknowledged_calls(network.now));
+  EXPECT_THAT(list_close_reasons(bob), ElementsAre(CloseReason::kPeerClose));
+}
+
 TEST_F(CloseReasonTest, CallAfterALongOutageGetsNewKeys) {
   create_idle_connection();
   network.segments[0].is_up = false;

@@ -15,13 +15,20 @@ TEST_P(CaseTest, ViolatesNothing) {
   EXPECT_THAT(list_new_violations(world, summary, name), testing::IsEmpty());
 }
 
+TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
+  const World world = unwrap(build_world(
+      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/crew_attaches_to_tower.toml")), 1));
+  const Summary summary = analyze_run(world, run_simulation(world, {}).record);
+  EXPECT_LE(std::ranges::max(list_values(summary, "check_link_share")), 1.0 / 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
-                         testing::Values("crew_loses_wifi_interface", "crew_move_with_silent_calls",
-                                         "distant_fan_out_relays", "near_relay_returns",
-                                         "outage_after_relay_failures", "overtaken_file_packet",
-                                         "rebind_behind_satellite", "slow_tower_return",
-                                         "stalls_after_failover", "symmetric_to_address_restricted",
-                                         "tower_return"),
+                         testing::Values("crowded_tower_return", "crew_loses_wifi_interface",
+                                         "crew_move_with_silent_calls", "distant_fan_out_relays",
+                                         "near_relay_returns", "outage_after_relay_failures",
+                                         "overtaken_file_packet", "rebind_behind_satellite",
+                                         "slow_tower_return", "stalls_after_failover",
+                                         "symmetric_to_address_restricted", "tower_return"),
                          [](const auto& case_info) { return case_info.param; });
 
 }  // namespace

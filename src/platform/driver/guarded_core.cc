@@ -14,9 +14,18 @@ void GuardedCore::start(const std::shared_ptr<const DeviceIdentity>& identity,
 }
 
 void GuardedCore::close() {
-  const std::scoped_lock lock(mutex_);
+  // A lost hang-up would keep the peer's calls held until they expire.
+  constexpr Duration kMaxCloseWait = std::chrono::seconds(1);
+  constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+  std::unique_lock lock(mutex_);
   if (!core_) return;
-  const TimePoint now = read_clock();
+  TimePoint now = read_clock();
+  core_->close_calls(now);
+  advance_core(*core_, now);
+  for (const TimePoint end_time = now + kMaxCloseWait;
+       now < end_time && core_->has_unacknowledged_calls(now); now = read_clock()) {
+    has_call_activity_.wait_for(lock, kPollInterval);
+  }
   core_->close_connections(now);
   advance_core(*core_, now);
   core_->get_transfers().store_submitted_transfers(now);

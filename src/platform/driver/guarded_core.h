@@ -29,7 +29,8 @@ class GuardedCore {
   /// `environment.sink` must lead to `get_links()`. Precedes all other use.
   void start(const std::shared_ptr<const DeviceIdentity>& identity, EndpointEnvironment environment,
              const EndpointSettings& settings);
-  /// Closes the connections, destroys the core and ends all waits.
+  /// Closes the connections, destroys the core and ends all waits. Waits up to 1 s for the peers to
+  /// acknowledge the end of their calls. Precondition: no other thread is in this method.
   void close();
   /// Returns whether this process is a child of fork(), in which the core counts as closed.
   [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
