@@ -104,7 +104,9 @@ TEST_F(StreamStorageTest, RestoredSenderGetsNoCompletionForOtherBytes) {
   restart_device(alice);
   network.run_for(1h);
   ASSERT_NE(alice.get_disk().find_node(spool_path_), nullptr);
-  EXPECT_NE(open_stream(), id_);
+  const TransferId new_id = open_stream();
+  EXPECT_NE(new_id, id_);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(new_id, get_time()), IsOk());
   network.run_for(8 * 24h);
   EXPECT_EQ(alice.get_disk().find_node(spool_path_), nullptr);
 }
@@ -203,6 +205,35 @@ TEST_F(StreamStorageTest, KeepsItsIdAfterAFailedFirstWrite) {
   ASSERT_TRUE(alice.get_manager().write_stream(id, 0, Bytes(10), get_time()));
   ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
   EXPECT_EQ(alice.get_manager().open_stream("bob", "other", get_time()), id);
+}
+
+TEST_F(StreamStorageTest, ConfirmationCountsAfterTheStreamIsOpenedAgain) {
+  expect_delivery();
+  bob.kill();
+  ASSERT_EQ(open_stream(), id_);
+  ASSERT_THAT(alice.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  EXPECT_NE(open_stream(), id_);
+}
+
+TEST_F(StreamStorageTest, SenderSendsNoDamagedBytesOfAnOpenStream) {
+  bob.kill();
+  write_part(2);
+  network.run_for(1s);
+  alice.get_disk().invert_byte(spool_path_, kPartSize + 10);
+  bob.start();
+  network.run_for(20s);
+  EXPECT_EQ(acknowledged_size, kPartSize);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST(FirstStreamTest, ShutdownStoresItsBytesWithoutARecordDirectory) {
+  TransferWorld world;
+  TransferManager& manager = world.alice.get_manager();
+  const TransferId id = manager.open_stream("bob", "log", world.get_time()).value();
+  ASSERT_TRUE(manager.write_stream(id, 0, Bytes(10), world.get_time()));
+  world.alice.close();
+  world.alice.start();
+  EXPECT_EQ(world.alice.get_manager().get_transfer_status(id, world.get_time())->size_bytes, 10);
 }
 
 TEST(StreamWindowTest, IdleStreamsLeaveTheWindowToAFile) {
