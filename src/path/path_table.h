@@ -43,8 +43,8 @@ class PathTable {
   /// Lifts the suspension of one relay lease of `remote_link`, because this device's own link may
   /// have been the cause. Only one, since the peer may have lost its network too.
   void resume_route(LinkId remote_link, TimePoint now);
-  /// Lifts the suspensions of the relay leases of `remote_link` if it has no other, because the peer
-  /// was just heard from there. Their relays then need a recent proof.
+  /// Lifts the suspensions of the relay leases of `remote_link` if it has no other, because the
+  /// peer was just heard from there. Their relays then need a recent proof.
   void resume_heard_link(LinkId remote_link, TimePoint now);
   /// Makes every destination prove its address again before it gets media.
   void require_new_proofs(TimePoint now);
