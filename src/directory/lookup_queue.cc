@@ -1,6 +1,7 @@
 #include "directory/lookup_queue.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace roamlink {
@@ -8,8 +9,14 @@ namespace {
 
 /// Gives 1,600 lookups per second at an RTT of 80 ms.
 constexpr std::size_t kMaxActiveLookupCount = 128;
-/// After this time, an answer from a minority is final: every home server has had its chance.
+/// Including the stalled ones. Bounds the retries, and the cost of each pass over the lookups.
+constexpr std::size_t kMaxSentLookupCount = 2048;
+/// After this time, an answer from a minority is final, unless the link is slow.
 constexpr Duration kQuorumTimeout = 1s;
+/// How long a server waits for a quorum before it refuses a lookup.
+constexpr Duration kServerQuorumTimeout = 500ms;
+/// For a lookup that waited in the queue while the pool answered others.
+constexpr Duration kMinActiveDuration = 2s;
 /// Allows a handshake and a few retries over a geostationary link.
 constexpr Duration kLookupTimeout = 4s;
 
@@ -29,8 +36,9 @@ void LookupQueue::start_lookup(DeviceId peer, TimePoint now, bool is_background)
   Lookup* lookup = find_lookup(active_lookups_, peer);
   if (lookup == nullptr) lookup = find_lookup(waiting_lookups_, peer);
   if (lookup == nullptr) lookup = &waiting_lookups_.emplace_back(Lookup{.peer = peer});
-  lookup->waiters.push_back({now, channel_.nonces.get_next_counter(), is_background});
-  activate_lookups();
+  lookup->waiters.push_back(
+      {now, channel_.nonces.get_next_counter(), is_background, now + kLookupTimeout});
+  activate_lookups(now);
 }
 
 void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, RequestAttempt attempt,
@@ -46,7 +54,13 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
                          .is_stale = reply.status == kStaleRecord,
                          .content = Bytes(reply.content.begin(), reply.content.end())};
   if (reply.status == kStaleRecord || reply.status == kUnavailable) {
-    for (Waiter& waiter : answered_waiters) waiter.was_refused = true;
+    // The other homes get the time for a retry and its reply.
+    const Duration rtt = now - attempt.send_time - kServerQuorumTimeout;
+    for (Waiter& waiter : answered_waiters) {
+      if (std::exchange(waiter.was_refused, true)) continue;
+      waiter.deadline = std::min(waiter.deadline,
+                                 std::max(waiter.start_time + kQuorumTimeout, now + rtt * 9 / 4));
+    }
     if (has_record && (!lookup.stale_record || lookup.stale_record->version < record.version)) {
       lookup.stale_record = std::move(record);
       lookup.stale_origin_time = attempt.send_time - reply.age;
@@ -55,6 +69,7 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
   }
   if (reply.status != kRecord && reply.status != kNotFound && reply.status != kPeerRevoked) return;
   answer_time_ = now;
+  answered_send_time_ = std::max(answered_send_time_, attempt.send_time);
   lookup.stale_record.reset();
   // The remaining waiters start with fresh retries; requests in flight can still answer them.
   lookup.retry = {.is_lookup = true, .attempts = std::move(lookup.retry.attempts)};
@@ -79,6 +94,8 @@ bool LookupQueue::accept_certificate(DeviceId peer, const RegistryReply& reply) 
 }
 
 void LookupQueue::fail_lookups(const Error& error) {
+  std::ranges::move(waiting_lookups_, std::back_inserter(active_lookups_));
+  waiting_lookups_.clear();
   while (!active_lookups_.empty()) {
     Lookup& lookup = active_lookups_.front();
     finish_waiters(lookup, lookup.waiters.size(), tl::unexpected(error));
@@ -86,20 +103,27 @@ void LookupQueue::fail_lookups(const Error& error) {
 }
 
 void LookupQueue::advance(TimePoint now) {
-  for (std::size_t index = 0; index < active_lookups_.size();) {
-    Lookup& lookup = active_lookups_[index];
-    if (now >= get_deadline(lookup)) {
-      expire_oldest_waiter(lookup, now);
-      continue;
+  std::size_t index = 0;
+  do {
+    while (index < active_lookups_.size()) {
+      Lookup& lookup = active_lookups_[index];
+      if (now >= get_deadline(lookup)) {
+        expire_oldest_waiter(lookup, now);
+        continue;
+      }
+      if (channel_.keys) send_requests(lookup, now);
+      ++index;
     }
-    if (channel_.keys) send_requests(lookup, now);
-    ++index;
-  }
+    activate_lookups(now);
+  } while (index < active_lookups_.size());
 }
 
 void LookupQueue::send_requests(Lookup& lookup, TimePoint now) {
   RetryState& retry = lookup.retry;
   retry.is_background = std::ranges::all_of(lookup.waiters, &Waiter::is_background);
+  if (retry.step == RetryState::Step::kSend && channel_.scheduler.find_proven_link(retry)) {
+    retry.timeout = std::min(retry.timeout, now);
+  }
   if (now >= retry.timeout) {
     channel_.send_request(retry, channel_.get_home_servers(lookup.peer),
                           {.kind = RegistryRequestKind::kLookup, .peer = lookup.peer},
@@ -123,8 +147,13 @@ TimePoint LookupQueue::get_next_timeout() const {
 }
 
 TimePoint LookupQueue::get_deadline(const Lookup& lookup) {
-  const Waiter& waiter = lookup.waiters.front();
-  return waiter.start_time + (waiter.was_refused ? kQuorumTimeout : kLookupTimeout);
+  return lookup.waiters.front().deadline;
+}
+
+bool LookupQueue::is_stalled(const Lookup& lookup) const {
+  const RetryState& retry = lookup.retry;
+  return (retry.backoff_count > 0 || retry.datagram_count > 1) &&
+         answered_send_time_ > lookup.activation_time;
 }
 
 void LookupQueue::expire_oldest_waiter(Lookup& lookup, TimePoint now) {
@@ -149,16 +178,20 @@ void LookupQueue::finish_waiters(Lookup& lookup, std::size_t waiter_count,
                        lookup.waiters.begin() + static_cast<std::ptrdiff_t>(waiter_count));
   if (!lookup.waiters.empty()) return;
   active_lookups_.erase(active_lookups_.begin() + (&lookup - active_lookups_.data()));
-  activate_lookups();
 }
 
-void LookupQueue::activate_lookups() {
-  while (!waiting_lookups_.empty() && active_lookups_.size() < kMaxActiveLookupCount) {
+void LookupQueue::activate_lookups(TimePoint now) {
+  if (waiting_lookups_.empty()) return;
+  const auto stalled_count = static_cast<std::size_t>(
+      std::ranges::count_if(active_lookups_, [&](const Lookup& each) { return is_stalled(each); }));
+  const std::size_t limit = std::min(kMaxActiveLookupCount + stalled_count, kMaxSentLookupCount);
+  while (!waiting_lookups_.empty() && active_lookups_.size() < limit) {
     Lookup& lookup = active_lookups_.emplace_back(std::move(waiting_lookups_.front()));
     waiting_lookups_.pop_front();
-    // The time in this queue counts towards the timeout only while the pool answers nothing.
+    lookup.activation_time = now;
     for (Waiter& waiter : lookup.waiters) {
       waiter.start_time = std::max(waiter.start_time, answer_time_);
+      waiter.deadline = std::max(waiter.deadline, waiter.start_time + kMinActiveDuration);
     }
   }
 }

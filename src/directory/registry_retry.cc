@@ -107,11 +107,17 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
       avoidance_end_ = now + kAvoidanceDuration;
     }
     attempt_count = take_fast_retries(state, now);
-    if (attempt_count == 0) {
+    if (attempt_count == 0 && !find_proven_link(state)) {
       state.step = RetryState::Step::kSend;
       state.timeout = now + generate_backoff(state);
       return {};
     }
+  }
+  std::optional<LinkId> proven_link;
+  if (attempt_count == 0 || state.backoff_count > 0) proven_link = find_proven_link(state);
+  if (proven_link) {
+    state.has_used_proven_link = true;
+    attempt_count = servers.size();
   }
   if (const auto excess = std::ssize(state.attempts) - kMaxEarlierAttemptCount; excess > 0) {
     state.attempts.erase(state.attempts.begin(), state.attempts.begin() + excess);
@@ -119,7 +125,7 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
   const std::size_t first_index = state.attempts.size();
   Duration reply_timeout = state.is_background ? kMinBackgroundTimeout : Duration{};
   for (std::size_t index = 0; index < attempt_count; ++index) {
-    const std::optional<RequestAttempt> attempt = select_attempt(state, servers, now);
+    const std::optional<RequestAttempt> attempt = select_attempt(state, servers, proven_link, now);
     if (!attempt) break;
     state.attempts.push_back(*attempt);
     reply_timeout = std::max(reply_timeout, compute_reply_timeout(attempt->route.link));
@@ -129,6 +135,17 @@ std::span<RequestAttempt> RetryScheduler::start_attempts(RetryState& state,
   state.step = attempts.empty() ? RetryState::Step::kSend : RetryState::Step::kAwaitReply;
   state.timeout = attempts.empty() ? kNever : now + reply_timeout;
   return attempts;
+}
+
+std::optional<LinkId> RetryScheduler::find_proven_link(const RetryState& state) const {
+  if (!state.is_lookup || state.is_background || state.is_deferred || state.has_used_proven_link ||
+      state.attempts.empty() || links_.empty()) {
+    return std::nullopt;
+  }
+  const RequestAttempt& first = state.attempts.front();
+  const Link& link = *std::ranges::max_element(links_, {}, &Link::reply_time);
+  if (link.id == first.route.link || link.reply_time <= first.send_time) return std::nullopt;
+  return link.id;
 }
 
 std::size_t RetryScheduler::take_fast_retries(const RetryState& state, TimePoint now) {
@@ -154,9 +171,12 @@ bool RetryScheduler::should_try_all_links(const RetryState& state) const {
 }
 
 std::optional<RequestAttempt> RetryScheduler::select_attempt(
-    RetryState& state, std::span<const ServerInfo* const> servers, TimePoint now) const {
+    RetryState& state, std::span<const ServerInfo* const> servers, std::optional<LinkId> only_link,
+    TimePoint now) const {
   absl::InlinedVector<const Link*, 4> links;
-  for (const Link& link : links_) links.push_back(&link);
+  for (const Link& link : links_) {
+    if (!only_link || link.id == *only_link) links.push_back(&link);
+  }
   std::ranges::sort(links, std::greater(), [](const Link* link) {
     return std::tuple(link->is_usable(), link->evidence_time, -link->rtt.value_or(kInitialRtt),
                       -to_underlying(link->id));
@@ -196,6 +216,7 @@ void RetryScheduler::record_success(const RetryState& state, const RequestAttemp
   link->set_rtt(link->rtt ? (3 * *link->rtt + rtt) / 4 : rtt);
   link->is_responsive = true;
   link->evidence_time = now;
+  link->reply_time = now;
 }
 
 void RetryScheduler::defer_request(RetryState& state, Duration retry_delay, TimePoint now) {

@@ -32,6 +32,7 @@ struct RetryState {
   TimePoint timeout = kDistantPast;
   Step step = Step::kSend;
   bool is_deferred = false;  ///< A server asked the device to wait until `timeout`.
+  bool has_used_proven_link = false;
   unsigned datagram_count = 0;
   unsigned backoff_count = 0;
   unsigned server_offset = 0;
@@ -65,6 +66,10 @@ class RetryScheduler {
   [[nodiscard]] std::span<RequestAttempt> start_attempts(RetryState& state,
                                                          std::span<const ServerInfo* const> servers,
                                                          TimePoint now);
+  /// Returns another link that has carried a reply since a lookup's first attempt, once per lookup.
+  /// That timeout then says nothing about the servers' load, so the lookup asks every home on this
+  /// link without budget or backoff.
+  [[nodiscard]] std::optional<LinkId> find_proven_link(const RetryState& state) const;
   /// Records an authentic reply that completes a request or one of its steps.
   void record_success(const RetryState& state, const RequestAttempt& attempt, TimePoint now);
   /// Handles a server's request to wait for `retry_delay`.
@@ -79,6 +84,7 @@ class RetryScheduler {
     Duration min_rtt = Duration::max();
     bool is_responsive = true;
     TimePoint evidence_time;  ///< When it got its addresses or last carried a reply.
+    TimePoint reply_time = kDistantPast;
 
     /// Most mesh links reach no server, so one is trusted only after a server has answered on it.
     [[nodiscard]] bool is_usable() const {
@@ -98,7 +104,8 @@ class RetryScheduler {
   [[nodiscard]] TokenBucket& get_budget(const RetryState& state);
   [[nodiscard]] Link* find_link(LinkId id);
   [[nodiscard]] std::optional<RequestAttempt> select_attempt(
-      RetryState& state, std::span<const ServerInfo* const> servers, TimePoint now) const;
+      RetryState& state, std::span<const ServerInfo* const> servers,
+      std::optional<LinkId> only_link, TimePoint now) const;
   [[nodiscard]] Duration compute_reply_timeout(LinkId link);
   [[nodiscard]] Duration generate_backoff(RetryState& state);
 
