@@ -5,4 +5,4 @@
 - **Cause:** Later maps were stored only in `data/`, so the server fell back to a map in which it is a quorum.
 - **Fix:** The server also keeps `newest-pool-map` beside its identity, and starts its relay on that map. A server that is alone says so in its replies, and a device with a newer map of more servers ignores them. The model then showed that such a server must also recover again under its next map.
 - **Test:** `GrownPoolTest`, `test_server_keeps_its_newest_map_when_its_data_is_lost`, the random test and `WEAK_TRUST_ONLY_REPLICA`.
-- **Cost:** A pool of one server waits for a merge from the joining servers. A device that never saw the larger pool still believes a server whose whole state directory is old, until another server reaches that.
+- **Cost:** A device that never saw the larger pool still believes a server whose whole state directory is old, until another server reaches that.

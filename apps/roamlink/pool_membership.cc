@@ -91,8 +91,32 @@ Result<void> publish_next_map(const PoolOptions& options, std::uint64_t checked_
   return fleet->publish_pool_map(contents);
 }
 
+/// The names of the servers that a command adds and removes.
+struct ExpectedChange {
+  std::vector<std::string> added_names;
+  std::vector<std::string> removed_names;
+};
+
+/// Fails if another command has cancelled a part of `change`.
+Result<void> check_change_is_in_map(const ExpectedChange& change, const PoolMap& map) {
+  for (const std::string& name : change.added_names) {
+    if (map.find_server(name) != nullptr) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      fmt::format("another command cancelled the addition of {}", name));
+  }
+  for (const std::string& name : change.removed_names) {
+    const ServerInfo* server = map.find_server(name);
+    if (server == nullptr || server->state != ServerState::kActive) continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        fmt::format("another command cancelled the removal of {}; keep it running", name));
+  }
+  return {};
+}
+
 /// Does not hold the fleet's lock while it waits, so that a phone can be revoked meanwhile.
-Result<void> finish_change(const PoolOptions& options, const MembershipOptions& membership) {
+Result<void> finish_change(const PoolOptions& options, const MembershipOptions& membership,
+                           const ExpectedChange& change) {
   const TerminationSignal termination;
   const TimePoint deadline = read_clock() + membership.timeout_s * 1s;
   std::vector<std::string> reported_names;
@@ -101,6 +125,7 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
     const Result<PoolSnapshot> pool = query_pool(options, query_timeout);
     if (auto result = pool.and_then(&PoolSnapshot::check_directory_is_current); !result)
       return result;
+    if (Result<void> result = check_change_is_in_map(change, *pool->map); !result) return result;
     const PoolMapContents& contents = pool->map->get_contents();
     const bool is_final = !is_membership_changing(contents) && !has_pending_servers(contents);
     const std::vector<std::string> blocking_names =
@@ -181,7 +206,9 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
         return add_pending_servers(authority, specs, contents);
       });
   if (!begun) return begun;
+  ExpectedChange change;
   for (const ServerSpec& spec : specs) {
+    change.added_names.push_back(spec.name);
     const std::string path = get_server_directory(options.fleet_directory, spec.name);
     print_record(options.is_json,
                  {{"event", "server_created"}, {"name", spec.name}, {"state_dir", path}},
@@ -189,7 +216,7 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
                              "'roamlink-server --state-dir DIR'.",
                              spec.name, path));
   }
-  return finish_change(options, membership);
+  return finish_change(options, membership, change);
 }
 
 Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions& membership) {
@@ -213,7 +240,20 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
                  fmt::format("Cancelled the removal of {}, because no other server would remain.",
                              fmt::join(retained_names, ", ")));
   }
-  return finish_change(options, membership);
+  return finish_change(options, membership, {.removed_names = membership.servers});
+}
+
+Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions& membership) {
+  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  ExpectedChange change;
+  for (const ServerInfo& server : authority->get_pool_map()->get_servers()) {
+    if (server.state == ServerState::kLeaving) change.removed_names.push_back(server.name);
+    if (server.state == ServerState::kPending || server.state == ServerState::kJoining) {
+      change.added_names.push_back(server.name);
+    }
+  }
+  return finish_change(options, membership, change);
 }
 
 Result<void> run_pool_publish(const PoolOptions& options) {
@@ -316,7 +356,7 @@ void add_membership_subcommands(CLI::App& pool) {
       "Declare the servers gone for good, so that nothing waits for them or their disks");
   add_subcommand({"finish", "Complete a 'pool add' or 'pool remove' that was left waiting.",
                   "roamlink pool finish --fleet-dir fleet"},
-                 finish_change);
+                 run_pool_finish);
   add_pool_subcommand(
       pool,
       {"publish", "Give the current pool map, with its revocations, to every server.",

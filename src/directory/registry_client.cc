@@ -80,14 +80,24 @@ class RegistryClient::Implementation {
     if (is_change || epoch > channel_.pool_map->get_epoch()) start_map_request(now);
   }
 
-  bool adopt_pool_map(ByteView encoded, bool is_from_server, TimePoint now) {
+  /// `reply` is that of the last chunk, or null for a map that no server sent.
+  bool adopt_pool_map(ByteView encoded, const RegistryReply* reply, TimePoint now) {
     auto map = PoolMap::decode(encoded, identity_->authority_key);
     if (!map && map.error().code == ErrorCode::kUnsupportedVersion) {
       map_error_ = "this device cannot learn new revocations: " + map.error().message;
     }
     if (!map) return false;
+    // A server that has taken the revocations of a peer's map offers that map after its own, under
+    // a fingerprint that combines the two.
+    const std::uint64_t fingerprint = (*map)->get_fingerprint();
+    const bool is_from_server =
+        reply != nullptr &&
+        (reply->epoch > channel_.pool_map->get_epoch() || reply->map_fingerprint == fingerprint);
+    if (reply != nullptr && !is_from_server && !map_request_->is_probe) {
+      record_known_map(reply->map_fingerprint);
+    }
     record_known_map(channel_.pool_map->get_fingerprint());
-    record_known_map((*map)->get_fingerprint());
+    record_known_map(fingerprint);
     auto merged =
         merge_device_pool_map(channel_.pool_map, *map, is_from_server, *identity_, cache_);
     if (merged == channel_.pool_map) return false;
@@ -154,6 +164,7 @@ class RegistryClient::Implementation {
   struct MapRequest {
     RetryState retry;
     PoolMapDownload download;
+    bool is_probe = true;  ///< No server has reported a new map.
   };
 
   template <typename Visitor>
@@ -166,13 +177,13 @@ class RegistryClient::Implementation {
 
   void start_map_request(TimePoint now) {
     if (!map_request_) map_request_ = std::make_unique<MapRequest>();
+    map_request_->is_probe = false;
     next_timeout_ = std::min(next_timeout_, now);
   }
 
   PoolMapRange start_chunk_request(TimePoint now) {
     PoolMapDownload& download = map_request_->download;
-    // A probe expects no new map.
-    if (announced_epoch_ <= channel_.pool_map->get_epoch()) return download.start_request(now);
+    if (map_request_->is_probe) return download.start_request(now);
     PoolMapRange range = download.start_request(now, channel_.pool_map.get());
     if (range.offset == 0) range.max_size = kFirstChunkSize;
     return range;
@@ -355,7 +366,7 @@ class RegistryClient::Implementation {
     if (const std::optional<Bytes> encoded =
             map_request_->download.take_encoded_map(channel_.pool_map.get())) {
       // Another download would give the same map of an unknown format.
-      if (!adopt_pool_map(*encoded, /*is_from_server=*/true, now) && !map_error_.empty()) {
+      if (!adopt_pool_map(*encoded, &reply, now) && !map_error_.empty()) {
         record_known_map(reply.map_fingerprint);
         map_request_.reset();
       }
@@ -426,7 +437,7 @@ void RegistryClient::handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
 }
 
 bool RegistryClient::adopt_pool_map(ByteView encoded, TimePoint now) {
-  return implementation_->adopt_pool_map(encoded, /*is_from_server=*/false, now);
+  return implementation_->adopt_pool_map(encoded, nullptr, now);
 }
 
 void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint now) {

@@ -29,7 +29,7 @@ class DeviceReplySender {
   /// Fills in the fields that describe the pool map.
   void send_reply(const Requester& requester, RegistryReply reply) {
     reply.epoch = pool_.get_epoch();
-    if (reply.epoch > 1) reply.map_fingerprint = pool_.get_map()->get_fingerprint();
+    if (reply.epoch > 1) reply.map_fingerprint = pool_.get_offered_fingerprint();
     reply.is_unreplicated = pool_.is_only_replica();
     SealedDatagramWriter datagram;
     encode_reply_header(requester.request_id, datagram.get_writer());

@@ -44,6 +44,10 @@ PoolView::PoolView(std::shared_ptr<const ServerIdentity> identity)
 void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
   map_ = std::move(map);
   source_.set_map(map_);
+  if (other_map_ && std::ranges::includes(map_->get_contents().revoked_serials,
+                                          other_map_->get_revoked_serials())) {
+    other_map_.reset();
+  }
   const ServerInfo* own_info = map_->find_server(get_own_id());
   is_member_ = own_info != nullptr && own_info->state != ServerState::kLost;
   is_membership_changing_ = roamlink::is_membership_changing(map_->get_contents());
@@ -55,6 +59,16 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
   }
   is_only_replica_ =
       is_member_ && std::ranges::none_of(peers_, [&](ServerId id) { return is_merge_source(id); });
+}
+
+std::uint64_t PoolView::get_offered_fingerprint() const {
+  return map_->get_fingerprint() ^ (other_map_ ? other_map_->get_fingerprint() : 0);
+}
+
+PoolMapChunk PoolView::get_device_map_chunk(const PoolMapRange& range) const {
+  return other_map_ && range.base_fingerprint == map_->get_fingerprint()
+             ? get_pool_map_chunk(*other_map_, range)
+             : get_map_chunk(range);
 }
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }

@@ -33,6 +33,12 @@ class PoolView {
   explicit PoolView(std::shared_ptr<const ServerIdentity> identity);
 
   void set_map(std::shared_ptr<const PoolMap> map);
+  /// Offers a peer's map, which has revocations that the own map lacks, to the devices.
+  void set_other_map(std::shared_ptr<const PoolMap> map) { other_map_ = std::move(map); }
+  /// Returns the fingerprint that devices see, which covers both maps.
+  [[nodiscard]] std::uint64_t get_offered_fingerprint() const;
+  /// A device that has the own map gets the other one.
+  [[nodiscard]] PoolMapChunk get_device_map_chunk(const PoolMapRange& range) const;
 
   [[nodiscard]] const ServerIdentity& get_identity() const { return *identity_; }
   [[nodiscard]] ServerId get_own_id() const { return identity_->server_id; }
@@ -64,6 +70,7 @@ class PoolView {
  private:
   std::shared_ptr<const ServerIdentity> identity_;
   std::shared_ptr<const PoolMap> map_;
+  std::shared_ptr<const PoolMap> other_map_;
   PoolMapSource source_;
   std::vector<ServerId> peers_;
   bool is_membership_changing_ = false;

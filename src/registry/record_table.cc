@@ -62,6 +62,9 @@ const RecordEntry* RecordTable::apply_record(RecordView record, TimePoint now) {
   } else {
     RecordEntry& replaced = entries_[std::exchange(index->second, entries_.size())];
     entry.placement = std::move(replaced.placement);
+    const std::uint32_t previous_serial = replaced.record->get_serial();
+    entry.replaced_serial =
+        std::max(replaced.replaced_serial, previous_serial < record.serial ? previous_serial : 0);
     release_record(replaced);
   }
   entries_.push_back(std::move(entry));

@@ -53,6 +53,8 @@ struct RecordEntry {
   std::optional<StoredRecord> record;     ///< Absent after a later entry replaced this one.
   std::optional<TimePoint> arrival_time;  ///< When the pool first received this version.
   Placement placement;
+  /// The highest serial of an earlier version that a version with a higher serial has replaced.
+  std::uint32_t replaced_serial = 0;
 
   [[nodiscard]] std::optional<Duration> get_age(TimePoint now) const;
   /// Returns the record with its age.

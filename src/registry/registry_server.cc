@@ -69,7 +69,10 @@ class RegistryServer::Implementation {
     if (auto map = map_exchange_.handle_datagram(route, *header, messages_, now)) {
       adopt_pool_map(map, now);
       // A command may have confirmed a revocation in the map that a peer has adopted.
-      if (pool_.is_peer(header->sender)) merge_revocations(*map);
+      if (pool_.is_peer(header->sender) && merge_revocations(*map)) {
+        pool_.set_other_map(map);
+        start_epoch_notices(now);
+      }
     }
     for (const ReplicationMessage& message : messages_) {
       if (const auto* forward = std::get_if<replication::Forward>(&message)) {
@@ -79,6 +82,7 @@ class RegistryServer::Implementation {
     // Votes and merges count only within one epoch.
     const bool is_from_peer =
         header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender) && log_.is_loaded();
+    has_heard_peer_ |= is_from_peer;
     for (const ReplicationMessage& message : messages_) {
       if (const auto* request = std::get_if<replication::StatusRequest>(&message)) {
         transport_.send_reply(
@@ -132,7 +136,7 @@ class RegistryServer::Implementation {
     transport_.flush_messages();
     const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
     // Such a server has recovered from nobody, and its map may have come from an old disk.
-    const bool was_only_replica = pool_.is_only_replica();
+    const bool was_only_replica = pool_.is_only_replica() && !has_heard_peer_;
     pool_.set_map(std::move(map));
     merge_revocations(*previous_map);
     const PoolMapContents& previous = previous_map->get_contents();
@@ -140,12 +144,12 @@ class RegistryServer::Implementation {
     // In skipped epochs, a handoff may have been cancelled and started again.
     if (!has_same_placement(previous, current) ||
         (pool_.is_membership_changing() && current.epoch > previous.epoch + 1)) {
+      has_heard_peer_ = false;
       table_.update_placements();
       synchronizer_.restart_merges(was_only_replica || may_skip_handoff(previous, current), now);
     }
     versions_.remove_revoked_devices(*pool_.get_map());
-    epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
-    epoch_notices_.start_rounds(devices_.list_serials(), now);
+    start_epoch_notices(now);
     map_exchange_.announce_map(now);
     voter_.discard_votes();
     coordinator_.restart_operations(now);
@@ -178,11 +182,13 @@ class RegistryServer::Implementation {
 
  private:
   /// Revocations that the own map lacks are not stored; a restart takes them from the peer again.
-  void merge_revocations(const PoolMap& other) {
+  /// Returns whether `other` had any.
+  bool merge_revocations(const PoolMap& other) {
     map_exchange_.record_merged_map(other.get_fingerprint());
     const std::vector<std::uint32_t>& serials = other.get_revoked_serials();
-    if (std::ranges::includes(pool_.get_map()->get_revoked_serials(), serials)) return;
+    if (std::ranges::includes(pool_.get_map()->get_revoked_serials(), serials)) return false;
     pool_.set_map(pool_.get_map()->add_revocations(serials));
+    return true;
   }
 
   void count_replicated_update(const ReplicationMessage& message) {
@@ -223,6 +229,11 @@ class RegistryServer::Implementation {
     }
   }
 
+  void start_epoch_notices(TimePoint now) {
+    epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
+    epoch_notices_.start_rounds(devices_.list_serials(), now);
+  }
+
   /// Otherwise an idle device would learn of a revocation late, and could not find the pool once
   /// the last server of its map has stopped.
   void send_epoch_notices(TimePoint now) {
@@ -252,6 +263,7 @@ class RegistryServer::Implementation {
   RequestHandler requests_;
   PacedRounds<std::uint32_t> epoch_notices_;  ///< By the serials of the devices.
   std::vector<ReplicationMessage> messages_;
+  bool has_heard_peer_ = false;    ///< A peer had the same epoch under the current placement.
   TimePoint input_time_ = kNever;  ///< Of the first input since the last `advance`.
 };
 

@@ -103,7 +103,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnsupportedVersion});
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
-                                    .chunk = context_.pool.get_map_chunk(request.range)});
+                                    .chunk = context_.pool.get_device_map_chunk(request.range)});
   } else if (!may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
   } else if (request.kind != RegistryRequestKind::kLookup && is_replaced(header)) {
@@ -150,7 +150,8 @@ std::string RequestHandler::find_device_name(DeviceId device) const {
 
 bool RequestHandler::is_replaced(const RegistryRequestHeader& header) const {
   const RecordEntry* entry = context_.table.find_entry(header.device);
-  return entry != nullptr && entry->record->get_serial() > header.serial &&
+  return entry != nullptr && header.serial <= entry->replaced_serial &&
+         header.serial < entry->record->get_serial() &&
          !context_.pool.get_map()->is_revoked(entry->record->get_serial());
 }
 

@@ -152,3 +152,17 @@ def test_tcp_clients_leave_descriptors_for_the_monitoring_port(loopback_pool, me
     for connection in connections:
         connection.close()
     assert descriptor_count < 390
+
+
+@pytest.mark.parametrize("command", [["remove", "server0", "server1"], ["finish"]], ids=" ".join)
+def test_waiting_command_fails_when_its_change_is_cancelled(loopback_pool, run_operator, command):
+    loopback_pool.servers[2].kill()
+    run_operator("pool", "remove", "--no-wait", "server0", "server1")
+    waiting = loopback_pool.start_process(
+        *(find_program("roamlink"), "pool", *command, "--json"),
+        f"--fleet-dir={loopback_pool.fleet_directory}",
+    )
+    waiting.wait_for_event("handoff_waiting")
+    assert "Cancelled the removal" in run_operator("pool", "remove", "--lost", "server2").stdout
+    assert waiting.wait_for_exit(60) == 1
+    assert "cancelled the removal of server0" in waiting.read_stderr()

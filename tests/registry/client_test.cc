@@ -436,5 +436,16 @@ TEST_F(ClientTest, ReplacedDeviceDoesNotOverwriteItsReplacementBeforeItsRevocati
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
 }
 
+TEST_F(ClientTest, NewIdentityWithLowerSerialRegisters) {
+  ASSERT_NE(pool.run_update(writer), 0);
+  TestDevice& device = pool.add_device(/*needs_handshake=*/true);
+  device.client.reset();
+  pool.fleet.set_next_serial(writer.identity->certificate.serial - 1);
+  device.identity = std::make_shared<const DeviceIdentity>(
+      pool.fleet.issue_device(writer.identity->certificate.name, pool.random));
+  pool.start_device(device);
+  EXPECT_NE(pool.run_update(device), 0);
+}
+
 }  // namespace
 }  // namespace roamlink::test

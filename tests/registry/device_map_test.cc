@@ -176,6 +176,27 @@ TEST_F(DeviceMapTest, ServersWithTwoMapsOfOneEpochReportThatAndHonorBoth) {
   EXPECT_EQ(pool.held_packets.size(), 0);
 }
 
+TEST_F(DeviceMapTest, DeviceLearnsBothMapsOfOneEpochFromEitherServer) {
+  revoke_serials(pool.fleet, {100});
+  revoke_serials(backup, {201});
+  ASSERT_NE(pool.run_update(writer), 0);
+  isolate_server(third);
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.get_server(third).process->adopt_pool_map(backup.get_pool_map(), pool.now);
+  pool.run_for(2s);
+  pool.should_hold = [&](const Packet& packet) {
+    return !packet.is_replication() && packet.has_endpoint(third);
+  };
+  pool.run_for(3s);
+  EXPECT_TRUE(writer.client->get_pool_map().is_revoked(201));
+  ASSERT_NE(pool.run_update(reader), 0);
+  pool.run_for(1s);
+  expect_revocations({100, 201});
+  EXPECT_EQ(reader.client->get_pool_map().get_contents(),
+            pool.fleet.get_pool_map()->get_contents());
+  EXPECT_EQ(reader.client->get_next_timeout(), kNever);
+}
+
 class LargeMapTest : public DeviceMapTest {
  protected:
   void publish_revocations(std::uint32_t first_serial, std::size_t count) {

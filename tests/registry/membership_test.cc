@@ -398,6 +398,22 @@ TEST(GrownPoolTest, OnlyServerOfEarlierMapRecoversUnderTheNextOne) {
   EXPECT_FALSE(pool.get_status(0).is_recovering());
 }
 
+TEST(GrownPoolTest, ToleratesCrashOfJoiningServerThatWasPending) {
+  TestPool pool(1);
+  TestDevice& device = pool.add_device();
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(3);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(2), contents), IsOk());
+  pool.publish_map(contents, 0);
+  for (const Node server : {1, 2}) pool.start_server(server);
+  pool.run_for(500ms);
+  pool.stop_server(2);
+  contents = pool.fleet.get_pool_map()->get_contents();
+  mark_pending_servers_joining(contents);
+  pool.publish_map(contents, 0);
+  EXPECT_NE(pool.run_update(device), 0);
+}
+
 TEST(MapProbeTest, DeviceThatCannotReachItsHomesKeepsAskingOtherServers) {
   TestPool pool(6);
   TestDevice& device = pool.add_device();
