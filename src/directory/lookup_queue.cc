@@ -30,6 +30,15 @@ bool has_request(const RetryState& retry, const LookupQueue::Waiter& waiter) {
   return !retry.attempts.empty() && retry.attempts.back().request_id >= waiter.first_request_id;
 }
 
+/// After `kQuorumTimeout`, a refused lookup only waits for the replies that are in flight. More
+/// requests would lengthen the queue that may be delaying them.
+TimePoint get_retry_time(const LookupQueue::Lookup& lookup) {
+  const LookupQueue::Waiter& newest = lookup.waiters.back();
+  const bool is_over =
+      newest.was_refused && lookup.retry.timeout >= newest.start_time + kQuorumTimeout;
+  return is_over ? kNever : lookup.retry.timeout;
+}
+
 }  // namespace
 
 void LookupQueue::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
@@ -54,12 +63,14 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
                          .is_stale = reply.status == kStaleRecord,
                          .content = Bytes(reply.content.begin(), reply.content.end())};
   if (reply.status == kStaleRecord || reply.status == kUnavailable) {
-    // The other homes get the time for a retry and its reply.
+    // The other homes get the time for a retry and its reply. A background lookup serves a
+    // connection without a path, which is better off with any address soon.
     const Duration rtt = now - attempt.send_time - kServerQuorumTimeout;
     for (Waiter& waiter : answered_waiters) {
       if (std::exchange(waiter.was_refused, true)) continue;
-      waiter.deadline = std::min(waiter.deadline,
-                                 std::max(waiter.start_time + kQuorumTimeout, now + rtt * 9 / 4));
+      waiter.deadline =
+          std::min(waiter.deadline, std::max(waiter.start_time + kQuorumTimeout,
+                                             waiter.is_background ? now : now + rtt * 9 / 4));
     }
     if (has_record && (!lookup.stale_record || lookup.stale_record->version < record.version)) {
       lookup.stale_record = std::move(record);
@@ -124,7 +135,7 @@ void LookupQueue::send_requests(Lookup& lookup, TimePoint now) {
   if (retry.step == RetryState::Step::kSend && channel_.scheduler.find_proven_link(retry)) {
     retry.timeout = std::min(retry.timeout, now);
   }
-  if (now >= retry.timeout) {
+  if (now >= get_retry_time(lookup)) {
     channel_.send_request(retry, channel_.get_home_servers(lookup.peer),
                           {.kind = RegistryRequestKind::kLookup, .peer = lookup.peer},
                           /*is_urgent=*/false, now);
@@ -141,7 +152,7 @@ TimePoint LookupQueue::get_next_timeout() const {
   TimePoint timeout = kNever;
   for (const Lookup& lookup : active_lookups_) {
     timeout =
-        std::min({timeout, get_deadline(lookup), channel_.keys ? lookup.retry.timeout : kNever});
+        std::min({timeout, get_deadline(lookup), channel_.keys ? get_retry_time(lookup) : kNever});
   }
   return timeout;
 }

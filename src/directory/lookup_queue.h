@@ -60,7 +60,7 @@ class LookupQueue {
   RegistryChannel& channel_;
   std::vector<Lookup> active_lookups_;
   std::list<Lookup> waiting_lookups_;
-  TimePoint answer_time_ = kDistantPast;  ///< Of the last answer from a quorum.
+  TimePoint answer_time_ = kDistantPast;         ///< Of the last answer from a quorum.
   TimePoint answered_send_time_ = kDistantPast;  ///< Of the latest request with such an answer.
 };
 

@@ -22,6 +22,7 @@ constexpr unsigned kMapProbeDatagramCount = 9;
 /// Between the probes of one update. Well above its retry interval, to add little load.
 constexpr Duration kMapProbeInterval = 10s;
 constexpr std::size_t kMaxKnownMapCount = 8;
+constexpr std::size_t kMaxSuspendedDownloadCount = 3;
 /// All devices behind a shared link download a map at the same time. Each pauses between chunks in
 /// proportion to the queue that it measures above this, so that the link keeps carrying calls.
 constexpr Duration kMaxDownloadQueueingDelay = 15ms;
@@ -164,7 +165,22 @@ class RegistryClient::Implementation {
   struct MapRequest {
     RetryState retry;
     PoolMapDownload download;
-    bool is_probe = true;  ///< No server has reported a new map.
+    bool is_probe = true;     ///< No server has reported a new map.
+    std::uint64_t epoch = 0;  ///< Of `download`; 0 before its first chunk.
+    /// By epoch. A retry may reach a server with another map, which must not cost the progress.
+    std::map<std::uint64_t, PoolMapDownload> suspended_downloads;
+
+    /// Makes `download` that of `next_epoch`. Returns whether it was another one.
+    bool select_download(std::uint64_t next_epoch) {
+      const std::uint64_t previous_epoch = std::exchange(epoch, next_epoch);
+      if (previous_epoch == 0 || previous_epoch == next_epoch) return false;
+      if (suspended_downloads.size() == kMaxSuspendedDownloadCount) {
+        suspended_downloads.erase(suspended_downloads.begin());
+      }
+      suspended_downloads[previous_epoch] = download;
+      if (auto node = suspended_downloads.extract(next_epoch)) download = std::move(node.mapped());
+      return true;
+    }
   };
 
   template <typename Visitor>
@@ -361,7 +377,8 @@ class RegistryClient::Implementation {
       if (announced_epoch_ <= epoch) map_request_.reset();
       return;
     }
-    if (!map_request_->download.add_chunk(reply.epoch, reply.chunk)) return;
+    const bool has_switched = map_request_->select_download(reply.epoch);
+    if (!map_request_->download.add_chunk(reply.epoch, reply.chunk) && !has_switched) return;
     RetryState& retry = map_request_->retry;
     if (const std::optional<Bytes> encoded =
             map_request_->download.take_encoded_map(channel_.pool_map.get())) {

@@ -233,6 +233,19 @@ class LargeMapTest : public DeviceMapTest {
   }
 };
 
+TEST_F(LargeMapTest, ChunksOfLaggingServerDoNotRestartDownload) {
+  publish_revocations(100'000, 20'000);
+  pool.run_for(1s);
+  const Node lagging = first == 0 ? second : 0;
+  pool.should_hold = [&](const Packet& packet) {
+    return packet.is_replication() ? packet.has_endpoint(lagging) : pool.random() % 10 == 0;
+  };
+  publish_revocations(200'000, 1);
+  reader.client->handle_pool_epoch(3, pool.now);
+  pool.run_for(30s);
+  expect_revocations({200'000});
+}
+
 TEST_F(LargeMapTest, OneRevocationDoesNotCongestSharedLink) {
   EXPECT_LE(measure_congestion(1), 100ms);
 }
