@@ -8,7 +8,6 @@ from collections import namedtuple
 from pathlib import Path
 
 from lab import wait_until
-from lab.errors import LabError
 from lab.sandbox import find_program
 
 APPLICATION_PATH = Path(__file__).with_name("groups_application.py")
@@ -137,11 +136,3 @@ def open_group(owner, members, **call_options):
             f"{each.name} to connect to all members",
         )
     return calls
-
-
-def is_true_within(condition, timeout_s):
-    try:
-        wait_until(condition, "a condition", timeout_s)
-    except LabError:
-        return False
-    return True

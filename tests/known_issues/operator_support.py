@@ -1,7 +1,6 @@
 """Shared code of the operator_* cases: an operator's machine in the namespace lab."""
 
 import shutil
-import time
 from dataclasses import dataclass
 
 from lab import wait_until
@@ -123,21 +122,11 @@ def run_phone_command(phone, command, *arguments):
     return wait_for_result(phone.start_command(command, *arguments))
 
 
-def poll_until(predicate, timeout_s, interval_s=0.2):
-    """Return whether `predicate` became true within `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while not predicate():
-        if time.monotonic() >= deadline:
-            return False
-        time.sleep(interval_s)
-    return True
+def has_event(result, name):
+    return any(event.get("event") == name for event in result.events)
 
 
-def create_pool_with_phones(lab, build_directory=None):
-    """Return an operator, three running servers, and the stopped phones alice and bob."""
-    operator, servers = create_pool(lab, build_directory=build_directory)
-    operator.check_command("fleet", "enroll", "alice", "bob")
-    phones = [operator.deploy_phone(name) for name in ("alice", "bob")]
-    for phone in phones:
-        select_build(phone, build_directory)
-    return operator, servers, *phones
+def can_call(phone, peer_name, *options):
+    """Return whether a call from `phone` to `peer_name` connects."""
+    result = run_phone_command(phone, "call", peer_name, "--silent", "--duration=1", *options)
+    return has_event(result, "call_connected")
