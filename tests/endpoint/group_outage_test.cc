@@ -189,6 +189,27 @@ TEST(GroupInvitationTest, HandshakeJustBeforeTheConnectTimeoutKeepsTheInvitation
   }
 }
 
+TEST(GroupInvitationTest, OutageBeyondTheConnectTimeoutKeepsTheCallAndTheDecline) {
+  for (const bool declines : {false, true}) {
+    SCOPED_TRACE(declines);
+    LocalNetwork network;
+    Phone& alice = network.add_phone("alice");
+    Phone& bob = network.add_phone("bob");
+    network.connect(alice, bob);
+    bob.events.clear();
+    bob.can_send = false;
+    ASSERT_TRUE(alice.core->open_group_call(std::array<std::string, 1>{"bob"}, {}, network.now));
+    network.run_for(1s);
+    ASSERT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+    if (declines) std::ignore = bob.core->decline_call(get_group_call(bob), network.now);
+    network.run_for(12s);
+    bob.can_send = true;
+    network.run_for(10s);
+    EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+    EXPECT_THAT(bob.get_events<CallClosedEvent>(), SizeIs(declines ? 1 : 0));
+  }
+}
+
 TEST_F(GroupOutageTest, MemberReachesAReplacementWhoseAdditionPrecedesThePoolMap) {
   bool drops_beacons = true;
   network.modify_transit = [&](LocalNetwork::Transit& transit) {
