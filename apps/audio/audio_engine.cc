@@ -75,10 +75,12 @@ void AudioEngine::add_frame(const Speaker& speaker, Duration deadline, EncodedFr
   if (!is_playing_) {
     return;
   }
-  // The call with the lowest id keeps a copy, so that one decoder gets consecutive frames.
+  // The call with the shortest deadline, then the lowest id, keeps a copy, so that one decoder gets
+  // consecutive frames.
   for (auto entry = buffers_.lower_bound({speaker.first, CallId{}});
        entry != buffers_.end() && entry->first.first == speaker.first; ++entry) {
-    if (entry->first.second > speaker.second) {
+    if (std::pair(entry->second.get_deadline(), entry->first.second) >
+        std::pair(deadline, speaker.second)) {
       entry->second.remove_copy(frame);
     }
     if (entry->first != speaker && entry->second.has_copy(frame)) {

@@ -24,6 +24,7 @@ class PlayoutBuffer {
 
   /// Precondition: sequences increase.
   void add_frame(EncodedFrame frame);
+  [[nodiscard]] Duration get_deadline() const { return deadline_; }
   void set_deadline(Duration deadline) { deadline_ = deadline; }
   /// Returns true if a frame with the packet and the submit time of `frame` waits or was just
   /// played.

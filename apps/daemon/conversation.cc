@@ -25,6 +25,8 @@ constexpr std::string_view kResumedMessage = "Call with {} resumed";
 constexpr std::chrono::milliseconds kInputEndMargin{200};
 /// After the first connection, the input file waits this long for the other peers.
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
+/// How long a group call with no connected member waits for one that it invites again.
+constexpr std::chrono::seconds kEmptyGroupTimeout{25};
 /// 20 s of one speaker.
 constexpr std::size_t kMaxEarlyFrameCount = 1000;
 
@@ -114,7 +116,7 @@ Conversation::~Conversation() {
     media_->stop();
   }
   // The callee's refusal follows the connection, and must not replace an earlier recording.
-  const bool has_recording = is_media_started_ && !(is_outgoing() && is_declined_);
+  const bool has_recording = is_media_started_ && !(is_outgoing() && is_declined_ && !is_answered_);
   context_.tasks.start_task([&loop = context_.loop, media = std::move(media_), options = options_,
                              error = error_, emit = emit_, has_recording]() mutable {
     const Result<void> finished = has_recording ? media->finish() : Result<void>();
@@ -267,6 +269,15 @@ void Conversation::hang_up() {
   }
 }
 
+void Conversation::schedule_empty_group_close(CallId call) {
+  empty_group_timer_.emplace(context_.loop, [this, call] {
+    if (has_call(call) && members_.at(call).group_states.empty()) {
+      context_.endpoint.get_call(call).close();
+    }
+  });
+  empty_group_timer_->set_deadline(read_clock() + kEmptyGroupTimeout);
+}
+
 void Conversation::schedule_hang_up(Duration delay) {
   hang_up_timer_.emplace(context_.loop, [this] {
     has_timed_out_ = !is_ending_;
@@ -384,8 +395,10 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     group.group_states.erase(peer);
     const bool is_empty = group.group_states.empty() && group.lost_peers.empty();
     if (!is_reported) {
-      is_declined_ = reason == CloseReason::kDeclined;
       report_closure(event.call, peer, *reason, is_empty && members_.size() == 1);
+    }
+    if (!is_reported && !is_empty && group.group_states.empty()) {
+      schedule_empty_group_close(event.call);
     }
     if (is_empty) {
       context_.endpoint.get_call(event.call).close();
@@ -423,14 +436,16 @@ void Conversation::handle_event(const CallClosedEvent& event) {
     const bool is_unanswered = event.reason == CloseReason::kPeerClose && !member.is_connected;
     const CloseReason reason =
         is_unanswered ? CloseReason::kDeclined : get_reason(member.is_connected);
-    is_declined_ = reason == CloseReason::kDeclined;
     report_closure(event.call, member.peer, reason, is_last);
   }
   members_.erase(event.call);
 }
 
 void Conversation::report_closure(CallId call, const std::string& peer, CloseReason reason,
-                                  bool is_last) const {
+                                  bool is_last) {
+  is_declined_ |= reason == CloseReason::kDeclined;
+  is_answered_ |= reason != CloseReason::kDeclined && reason != CloseReason::kUnknownPeer &&
+                  reason != CloseReason::kPeerUnreachable;
   Json record = make_call_event("call_closed", call, describe_close_reason(reason), peer);
   record["reason"] = to_string(reason);
   record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;

@@ -94,9 +94,11 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void start_input();
   /// Returns a peer that has left this device's group and called again to that group.
   void invite_group_owner(const Member& merged);
+  /// Closes the group `call` unless a member has returned by then.
+  void schedule_empty_group_close(CallId call);
   void schedule_hang_up(Duration delay);
   void handle_connection();
-  void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last) const;
+  void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last);
   void report_event(const Json& event) const;
   /// `message` has one placeholder for the peer's name, which is `peer` unless that is empty.
   [[nodiscard]] Json make_call_event(std::string_view name, CallId call, std::string_view message,
@@ -109,7 +111,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::shared_ptr<Media> media_;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
-  bool is_declined_ = false;                  ///< The last peer to leave has declined.
+  bool is_declined_ = false;                  ///< By some peer.
+  bool is_answered_ = false;                  ///< Some peer has left that had not declined.
   std::optional<TimePoint> connection_time_;  ///< Of the first peer.
   /// Received before the Media was open, with the time of that.
   std::vector<std::tuple<CallId, TimePoint, Frame>> early_frames_;
@@ -117,6 +120,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   bool has_timed_out_ = false;  ///< The input or the duration has ended.
   bool is_ending_ = false;
   std::optional<Error> error_;
+  std::optional<Timer> empty_group_timer_;
   std::optional<Timer> input_timer_;
   std::optional<Timer> hang_up_timer_;
 };

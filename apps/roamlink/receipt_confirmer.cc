@@ -14,6 +14,8 @@ using std::chrono::steady_clock;
 
 /// The receipts of one interval share one fdatasync.
 constexpr std::chrono::milliseconds kCheckInterval{20};
+/// A named pipe may get another reader.
+constexpr std::chrono::milliseconds kLostReaderInterval{500};
 
 /// Returns the size of the output that a crash of this process or of its reader cannot lose, or
 /// nothing if stdout is a file that cannot be synchronized.
@@ -62,10 +64,11 @@ void ReceiptConfirmer::confirm_printed_receipts() {
        receipts_.pop_front()) {
     session_.send_request({{"command", "confirm_transfer"}, {"id", receipts_.front().id}});
   }
-  if (!committed_size || get_output_status().error_number == EPIPE) {
+  if (!committed_size) {
     receipts_.clear();
   }
-  check_time_ = steady_clock::now() + kCheckInterval;
+  const bool has_lost_reader = get_output_status().error_number == EPIPE;
+  check_time_ = steady_clock::now() + (has_lost_reader ? kLostReaderInterval : kCheckInterval);
 }
 
 }  // namespace roamlink

@@ -1,6 +1,9 @@
 """Calls with audio files and devices. A busy machine may drop frames, so half a tone suffices."""
 
+import fcntl
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -223,3 +226,18 @@ def test_recording_that_cannot_be_completed_is_a_failure(alice, bob, tmp_path):
     )
     assert call.wait_for_exit() == 1
     assert "cannot write audio file" in call.read_stderr()
+
+
+def test_recording_keeps_the_audio_from_before_its_file_opened(alice, bob, tmp_path):
+    up = bob.start_up("--input", write_tone(tmp_path / "tone.wav", 400, 1))
+    output = tmp_path / "output.wav"
+    output.write_text("earlier")
+    with output.open() as file:
+        # A lease blocks the other process's open. By default, its signal would end this process.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        call = alice.start_command("call", "bob", "--output", output, "--duration=3")
+        up.wait_for_event("incoming_call")
+        time.sleep(1.5)
+    call.wait_for_success()
+    assert measure_tone_duration_s(output, 400) > 0.5

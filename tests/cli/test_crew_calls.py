@@ -97,3 +97,18 @@ def test_input_waits_for_a_member_that_is_still_connecting(alice, bob, carol, to
     alice.start_call("bob", "carol", "--input", tone).wait_for_exit()
     amplitudes = measure_amplitudes(up.wait_for_event("call_recorded")["path"], 400)
     assert np.flatnonzero(amplitudes > TONE_AMPLITUDE / 2)[0] / 50 > 0.5
+
+
+def test_group_call_ends_if_its_lost_member_does_not_return(alice, bob):
+    up = bob.start_up()
+    call = alice.start_call("bob", "nobody", "--silent")
+    up.kill()
+    assert call.wait_for_exit(120) == 1
+
+
+def test_silent_group_is_recorded_although_a_member_declines(alice, bob, carol, tmp_path):
+    bob.start_up()
+    carol.start_up("--allow-caller=bob")
+    options = ["--output", tmp_path / "mix.wav", "--duration=2"]
+    alice.run_command("call", "bob", "carol", *options, expected_status=1)
+    assert len(measure_amplitudes(tmp_path / "mix.wav", 400)) > 50

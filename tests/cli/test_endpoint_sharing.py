@@ -181,3 +181,10 @@ def test_ctrl_z_is_ignored_only_during_the_call_of_another_command(alice, bob):
         return first.get_system_process().status() == "stopped"
 
     wait_until(is_paused, "the pause")
+
+
+def test_stale_socket_that_refuses_connections_blocks_nothing(alice):
+    # The loop gives an error even to root, as another user's socket does to an ordinary one.
+    (alice.state_directory / "control.sock").symlink_to("control.sock")
+    alice.start_up()
+    assert "not running" not in alice.run_command("status", is_json=False).read_stdout()

@@ -1,7 +1,9 @@
 """No event is confirmed and no success is claimed if stdout did not take it."""
 
 import contextlib
+import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -54,3 +56,19 @@ def test_unwritten_result_is_a_failure(alice, bob, arguments):
     bob.start_up()
     with FULL_DISK.open("w") as stdout, run_with_stdout(alice, stdout, *arguments) as process:
         assert process.wait() == 1
+
+
+def test_event_that_a_new_reader_of_the_pipe_has_read_is_confirmed(alice, bob, source, tmp_path):
+    bob.start_up().terminate()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    first_reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+    with pipe.open("w") as stdout:
+        os.close(first_reader)
+        with run_with_stdout(bob, stdout, "up", "--receive-dir", bob.receive_directory):
+            alice.run_command("send", "bob", source)
+            wait_until(lambda: bob.get_status()["transfers"], "the first file")
+            with pipe.open() as reader:
+                alice.run_command("send", "bob", source)
+                time.sleep(0.2)
+                next(line for line in reader if "map (1).txt" in line)
+                wait_until(lambda: len(bob.get_status()["transfers"]) <= 1, "the confirmation")
