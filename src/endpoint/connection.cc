@@ -90,7 +90,11 @@ float Connection::get_share(TimePoint now) const {
   if (!channel_) return kMinimumBitrateShare;
   const PathSelector& selector = channel_->get_paths().get_selector();
   if (selector.find_uncongested_standby(now) != nullptr) return kMinimumBitrateShare;
-  if (const Path* active = selector.get_active()) return active->get_share(now);
+  if (const Path* active = selector.get_active()) {
+    // The copies of a recovery are the first traffic to move onto the other links.
+    const bool is_moving = selector.has_failed() && selector.has_independent_standby();
+    return std::min(active->get_share(now), is_moving ? kMinimumBitrateShare : kFullShare);
+  }
   // A queue that is long enough to suspend every lease must still refuse talkspurts.
   const Path* last_active = selector.find_last_active();
   return std::min(kMinimumBitrateShare,

@@ -30,6 +30,14 @@ constexpr float kGradientNoise = 0.04F;
 // Talkspurts are refused for a queue that has grown, or has made frames late, for this long.
 constexpr Duration kMaxGrowthDuration = 600ms;
 constexpr Duration kMaxLateDuration = 1500ms;
+// A call with a long deadline shares its queue with calls that have the default one. For those, a
+// path may take this long, and a path that is slower anyway may have this much queue.
+constexpr Duration kDefaultDelayLimit = 94ms;
+constexpr Duration kMaxSlowPathQueueDelay = 50ms;
+// Queues that are this close in time have one cause, although a pause in the talk lies between.
+constexpr Duration kMaxQueuePause = 2s;
+// Longer than the time in which a budget recovers and meets the same bottleneck again.
+constexpr Duration kQueueMemory = 15s;
 
 // For this long after a queue was measured, silence is more likely the queue than a failure.
 constexpr Duration kCongestionDuration = 700ms;
@@ -50,11 +58,28 @@ float get_decrease_factor(const DelayEstimator& estimate) {
   return std::clamp(1 / (1 + excess), kMinDecreaseFactor, kMaxDecreaseFactor);
 }
 
-/// Returns whether the queue of `estimate` justifies refusing talkspurts.
-bool is_queue_harmful(const DelayEstimator& estimate, Duration delay_limit, TimePoint now) {
-  const Duration duration = estimate.get_queue_duration();
-  return (estimate.get_queue_gradient() > kGradientNoise && duration > kMaxGrowthDuration) ||
-         (estimate.get_optimistic_delay(now) > delay_limit && duration > kMaxLateDuration);
+/// Returns whether the queue of `estimate`, which has lasted for `duration`, justifies refusing
+/// talkspurts.
+bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duration delay_limit, TimePoint now) {
+  const Duration limit = std::min(delay_limit, std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
+  // A short queue that is full neither grows nor makes frames late, but drops them.
+  const bool is_overfilled = estimate.get_queue_gradient() > kGradientNoise || estimate.has_excess_loss();
+  return (is_overfilled && duration > kMaxGrowthDuration) ||
+         (estimate.get_optimistic_delay(now) > limit && duration > kMaxLateDuration);
+}
+
+/// Lowers `budgets`, because the newest packets of `estimate` met a queue.
+void decrease_budgets(const PathBudgets& budgets, const DelayEstimator& estimate, DeviceId peer, Duration delay_limit, TimePoint now) {
+  const TimePoint send_time = estimate.get_sample_send_time();
+  const float share = budgets.get_share(now);
+  const float lower_share = share * get_decrease_factor(estimate);
+  const auto decrease = [&](LinkBudget& budget, Duration duration) {
+    const bool refuses = is_near_minimum(share) && is_queue_harmful(estimate, duration, delay_limit, now);
+    budget.decrease(refuses ? lower_share : std::max(lower_share, kMinimumBitrateShare), send_time, now);
+  };
+  decrease(budgets.path, estimate.get_queue_duration());
+  if (budgets.local != nullptr && budgets.local->record_queue(peer, send_time, now))
+    decrease(*budgets.local, budgets.local->get_shared_queue_duration());
 }
 
 }  // namespace
@@ -107,6 +132,45 @@ void LinkBudget::decrease(float share, TimePoint send_time, TimePoint now) {
 
 void LinkBudget::undo_decreases() { state_ = undo_state_; }
 
+void LinkBudget::restore_share(float share, TimePoint now) {
+  if (share <= get_share(now)) return;
+  state_ = undo_state_ = {.share = share, .calm_seconds = 1};
+  update_time_ = now;
+}
+
+bool LocalBudget::record_queue(DeviceId peer, TimePoint send_time, TimePoint now) {
+  const bool is_recent = now - queue_time_ < kQueueMemory;
+  if (peer != queue_peer_ || !is_recent) {
+    if (is_recent) shared_queue_time_ = now;
+    is_queue_peer_slow_ = false;
+    previous_share_ = get_share(now);
+    previous_share_time_ = now;
+  }
+  if (queue_start_time_ == kNever || now - queue_time_ > kMaxQueuePause) queue_start_time_ = now;
+  queue_peer_ = peer;
+  queue_time_ = now;
+  return !is_queue_peer_slow_ && !witnesses_.is_delay_remote(peer, send_time);
+}
+
+void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time, TimePoint now) {
+  witnesses_.record_timely_packet(peer, send_time);
+  queue_start_time_ = kNever;
+  if (peer == queue_peer_ || is_queue_peer_slow_ || now - queue_time_ >= kQueueMemory ||
+      now - shared_queue_time_ < kQueueMemory) {
+    return;
+  }
+  is_queue_peer_slow_ = true;
+  if (get_restart_time() < previous_share_time_) restore_share(previous_share_, now);
+}
+
+bool LocalBudget::is_slow_peer(DeviceId peer, TimePoint now) const {
+  return is_queue_peer_slow_ && peer == queue_peer_ && now - queue_time_ < kQueueMemory;
+}
+
+Duration LocalBudget::get_shared_queue_duration() const {
+  return queue_start_time_ < shared_queue_time_ ? queue_time_ - queue_start_time_ : Duration{};
+}
+
 void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, DeviceId peer,
                     Duration delay_limit, TimePoint now) {
   const TimePoint send_time = estimate.get_sample_send_time();
@@ -120,12 +184,7 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     if (budgets.local != nullptr) budgets.local->undo_decreases();
   }
   if (estimate.has_queue()) {
-    const float lower_share = share * get_decrease_factor(estimate);
-    const float carried_share = std::max(lower_share, kMinimumBitrateShare);
-    const bool refuses = is_near_minimum(share) && is_queue_harmful(estimate, delay_limit, now);
-    budgets.path.decrease(refuses ? lower_share : carried_share, send_time, now);
-    if (budgets.local != nullptr && !budgets.local->witnesses.is_delay_remote(peer, send_time))
-      budgets.local->decrease(carried_share, send_time, now);
+    decrease_budgets(budgets, estimate, peer, delay_limit, now);
   } else if (estimate.has_excess_loss()) {
     if (send_time < budgets.path.get_decrease_time() + kLossDecreaseInterval) return;
     if (is_near_minimum(share)) {
@@ -139,7 +198,7 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     budgets.path.increase(now);
     if (budgets.local == nullptr) return;
     budgets.local->increase(now);
-    budgets.local->witnesses.record_timely_packet(peer, send_time);
+    budgets.local->record_empty_queue(peer, send_time, now);
   }
 }
 

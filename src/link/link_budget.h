@@ -41,6 +41,10 @@ class LinkBudget {
   /// Takes back the decreases since the last increase, because their cause did not follow the rate.
   void undo_decreases();
 
+ protected:
+  /// Raises the share to `share`, and forgets the last decrease.
+  void restore_share(float share, TimePoint now);
+
  private:
   struct State {
     TimePoint decrease_time = kDistantPast;
@@ -54,10 +58,29 @@ class LinkBudget {
   TimePoint restart_time_ = kDistantPast;
 };
 
-/// The budget of a local link, which all connections share. A queue on the paths to all peers is
-/// the link's; one on the path to a single peer is that peer's.
-struct LocalBudget : LinkBudget {
-  PeerWitnesses witnesses;  ///< By the send times of packets that met no queue.
+/// The budget of a local link, which all connections share. A queue on the paths to several peers is
+/// the link's. One on the path to a single peer counts only until another peer is found without it.
+class LocalBudget : public LinkBudget {
+ public:
+  /// Records that a packet sent to `peer` at `send_time` met a queue. Returns whether that queue may
+  /// be the link's.
+  bool record_queue(DeviceId peer, TimePoint send_time, TimePoint now);
+  /// Records that a packet sent to `peer` at `send_time` met none.
+  void record_empty_queue(DeviceId peer, TimePoint send_time, TimePoint now);
+  /// Returns whether the recent queues to `peer` have proven to be beyond the link.
+  [[nodiscard]] bool is_slow_peer(DeviceId peer, TimePoint now) const;
+  /// Returns for how long every packet has met a queue, if they went to several peers, or else 0.
+  [[nodiscard]] Duration get_shared_queue_duration() const;
+
+ private:
+  PeerWitnesses witnesses_;  ///< By the send times of packets that met no queue.
+  DeviceId queue_peer_{};    ///< Of the last packet that met a queue.
+  TimePoint queue_time_ = kDistantPast;
+  TimePoint queue_start_time_ = kNever;  ///< Since when no packet has met an empty queue.
+  TimePoint shared_queue_time_ = kDistantPast;  ///< When a second peer last met a queue.
+  float previous_share_ = kFullShare;  ///< Before the queues to `queue_peer_`.
+  TimePoint previous_share_time_ = kDistantPast;
+  bool is_queue_peer_slow_ = false;
 };
 
 /// The budgets on the way to one peer: of the path, and of the local link unless that is bypassed.

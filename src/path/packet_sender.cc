@@ -86,14 +86,15 @@ void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint n
   if (path.estimate.is_local()) return;
   const Duration excess = rtt - path.estimate.get_route_rtt();
   overload_.record_round_trip(peer_, excess, now);
+  if (path.local->budget.is_slow_peer(peer_, now)) return;
   path.local->overload.record_round_trip(peer_, excess, now);
-  if (path.local->overload.is_overloaded(now))
+  if (path.local->overload.is_overloaded(now) && path.local->budget.record_queue(peer_, now - rtt, now))
     path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);
 }
 
 void PacketSender::record_late_frame(LocalLink& link, TimePoint now) {
   overload_.record_late_packet(peer_, now);
-  link.overload.record_late_packet(peer_, now);
+  if (!link.budget.is_slow_peer(peer_, now)) link.overload.record_late_packet(peer_, now);
 }
 
 TimePoint PacketSender::reserve_control(LocalLink& link, ControlClass control_class,

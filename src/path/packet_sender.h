@@ -54,6 +54,7 @@ class PacketSender {
   }
 
   /// Sets whether every call has a deadline that suits a path too slow for ordinary voice.
+  /// Says whether all frames of the next voice packets have a longer deadline than the default.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
 
   /// Sets whether either end talks, which gives control packets a larger part of a full link.

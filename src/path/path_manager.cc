@@ -130,7 +130,6 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
     announcer_.handle_candidate_change(CandidateChange::kReachability, now);
   }
   demand_ = demand;
-  sender_.set_has_long_deadline(demand.delay_limit > kDefaultFrameDeadline);
   sender_.set_has_voice(demand.has_voice);
   challenges_.set_fails_fast(demand.needs_path);
   if (challenges_.handle_timeouts(now)) selector_.invalidate_selection();

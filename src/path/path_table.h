@@ -23,6 +23,7 @@ class PathTable {
   }
   [[nodiscard]] Path* find_path(PathId id) const;
   [[nodiscard]] const CandidateSet& get_remote_set() const { return remote_set_; }
+  [[nodiscard]] const InputClock& get_input_clock() const { return links_.get_input_clock(); }
   /// Changes whenever a path is added or removed, or its links change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 

@@ -297,6 +297,9 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }
   if (payload.frames.empty()) return;
+  paths_.get_sender().set_has_long_deadline(std::ranges::all_of(transmission.frames, [&](const PendingFrame* frame) {
+    return get_time_left(*frame, frame->submit_time) > kDefaultFrameDeadline;
+  }));
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.attach_renewal(path, payload, now, copy.is_urgent);
   paths_.get_announcer().attach_call_list(payload);

@@ -139,6 +139,21 @@ TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
   EXPECT_EQ(std::ranges::count_if(fixture.bob.deliveries, &Delivery::is_fallback), 0);
 }
 
+TEST(FailoverBitrateTest, FallsBeforeTheStandbyHasAnswered) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}, {LinkKind::kMesh, 70ms}}, kElasticOptions);
+  fixture.submit_frames(100);
+  fixture.network.segments[0].is_up = false;
+  fixture.submit_frames(6);
+  EXPECT_EQ(fixture.alice.core->get_target_bitrate(fixture.call, fixture.network.now), 8000);
+}
+
+TEST(LongDeadlineTest, SilentCallWithTheDefaultDeadlineCostsNoFrame) {
+  TimingFixture fixture({{LinkKind::kWifi, 300ms}}, {.deadline = 600ms});
+  fixture.network.connect(fixture.alice, fixture.bob);
+  EXPECT_EQ(fixture.count_deliveries(500), 500);
+  EXPECT_THAT(fixture.alice.get_events<CallHeldEvent>(), IsEmpty());
+}
+
 TEST(ReceptionReportTest, EveryCallToOnePeerIsReportedEachSecond) {
   TimingFixture fixture({{LinkKind::kWifi, 30ms}});
   std::vector<CallId> calls{fixture.call};

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <span>
+
 #include "link/overload_detector.h"
 #include "link/simulated_path.h"
 
@@ -80,6 +83,60 @@ TEST(LinkBudgetTest, QueueToEveryTalkingPeerLimitsTheNextTalkspurt) {
   path.add_packets(500ms, 2ms, 2ms);
   LinkBudget silent_budget;
   EXPECT_LT((PathBudgets{silent_budget, &local_budget}.get_share(path.now + 1s)), 0.5);
+}
+
+TEST(LinkBudgetTest, QueueToOnePeerStopsLimitingAPeerThatMeetsNone) {
+  LocalBudget local_budget;
+  SimulatedPath slow_path{.peer = DeviceId{1}, .local_budget = &local_budget};
+  SimulatedPath other_path{.peer = DeviceId{2}, .local_budget = &local_budget};
+  slow_path.add_packets(1s);
+  for (int talkspurt = 0; talkspurt < 3; ++talkspurt) {
+    slow_path.add_packets(500ms, 2ms, 2ms);
+    slow_path.add_packets(500ms, 50ms, -2ms);
+    other_path.send_time = other_path.now = slow_path.now;
+    EXPECT_EQ(other_path.get_share() == kFullShare, talkspurt > 0);
+    other_path.add_packets(100ms);
+    EXPECT_EQ(other_path.get_share(), kFullShare);
+    slow_path.send_time = other_path.now + 300ms;
+  }
+}
+
+TEST(LinkBudgetTest, RefusesShortTalkspurtsToSeveralPeersBehindOneQueue) {
+  LocalBudget local_budget;
+  std::array<SimulatedPath, 6> paths;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    paths[index].peer = DeviceId{index + 1};
+    paths[index].local_budget = &local_budget;
+    paths[index].add_packets(1s);
+  }
+  TimePoint time = paths[0].now;
+  for (SimulatedPath& path : std::span(paths).first(5)) {
+    path.send_time = time;
+    path.add_packets(1s, 200ms);
+    time = path.send_time + 250ms;
+  }
+  paths[5].now = time;
+  EXPECT_LT(get_admission_ratio(paths[5].get_share()), 0.5);
+}
+
+/// Returns the admission ratio after 4 s in a full queue that drops one packet in `loss_period`.
+float measure_admission_in_full_queue(Duration queue_delay, int loss_period, Duration delay_limit) {
+  SimulatedPath path{.delay_limit = delay_limit};
+  path.add_packets(1s);
+  for (int index = 1; index <= 200; ++index) {
+    if (index % loss_period == 0) path.estimate.add_loss_sample(true);
+    path.add_packet(queue_delay);
+  }
+  return get_admission_ratio(path.get_share());
+}
+
+TEST(LinkBudgetTest, RefusesForAFullQueueThatALongDeadlineTolerates) {
+  EXPECT_LT(measure_admission_in_full_queue(300ms, 20, 584ms), 0.5);
+}
+
+TEST(LinkBudgetTest, RefusesForAShortQueueOnlyIfItDropsManyPackets) {
+  EXPECT_LT(measure_admission_in_full_queue(25ms, 2, 94ms), 0.5);
+  EXPECT_EQ(measure_admission_in_full_queue(25ms, 20, 94ms), 1);
 }
 
 /// Returns the mean share over 20 s in which packets are lost with `get_loss_ratio(share)`.

@@ -9,7 +9,6 @@ namespace roamlink::test {
 /// Feeds one packet per 20 ms to an estimator and its budgets. The clocks differ by an hour.
 struct SimulatedPath {
   static constexpr Duration kBaseDelay = 40ms;
-  static constexpr Duration kDelayLimit = 94ms;
 
   /// Adds a packet that waited `queue_delay` on its way out. Its answer meets no queue.
   void add_packet(Duration queue_delay) {
@@ -19,7 +18,7 @@ struct SimulatedPath {
     now = std::max(now, send_time + rtt);
     estimate.add_loss_sample(false);
     estimate.add_sample({send_time, delay + clock_offset, delay, rtt}, now);
-    update_budgets({budget, local_budget}, estimate, peer, kDelayLimit, now);
+    update_budgets({budget, local_budget}, estimate, peer, delay_limit, now);
   }
 
   /// Adds packets for `duration`. Their queue delay starts at `queue_delay` and grows by `step`.
@@ -31,6 +30,7 @@ struct SimulatedPath {
 
   DeviceId peer{1};
   LocalBudget* local_budget = nullptr;
+  Duration delay_limit = 94ms;
   DelayEstimator estimate;
   LinkBudget budget;
   Duration clock_offset = 1h;

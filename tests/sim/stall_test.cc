@@ -30,6 +30,14 @@ TEST(StallTest, StallOfBothEndsKeepsTheFullBitrate) {
   for (const CallEndRecord& end : run.record.call_ends) EXPECT_EQ(end.frame_sizes.back(), 80);
 }
 
+TEST(StallTest, LongStallOfOneEndKeepsItsBitrate) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const TestRun run({"duration_s=14", "measurement.window_s=4", "voice.min_frame_size=20", "populations.phone.links=['lte']",
+                       make_fault("a", "stall", "indexes=[0], start_s=10, duration_s=3")}, seed);
+    EXPECT_EQ(run.record.call_ends.at(0).frame_sizes.back(), 80) << "seed " << seed;
+  }
+}
+
 TEST(StallTest, DelayTraceOfThePoolDelaysLookups) {
   const auto find_lookup_ms = [](const std::string& trace) {
     const TestRun run({"lookups.a={from='phone', start_s=11}", "pool.delay_trace=" + trace});
