@@ -53,7 +53,6 @@ class PacketSender {
     return protector_.get_next_packet_number(PacketSpace::kRealtime);
   }
 
-  /// Sets whether every call has a deadline that suits a path too slow for ordinary voice.
   /// Says whether all frames of the next voice packets have a longer deadline than the default.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
 
