@@ -14,6 +14,8 @@ constexpr std::size_t kMaxPairedFrameSize = 200;
 constexpr Duration kOptionalPairMargin = 10ms;
 // The receiver judges deadlines by its own clock estimate. Its objection lasts several feedbacks.
 constexpr Duration kPairRefusalDuration = 500ms;
+// While the link has room for the maximum bitrate, pairs leave slack for a delay to recur this late.
+constexpr Duration kDelaySpikeMemory = 10s;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
@@ -41,6 +43,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
       sent_packets_.handle_feedback(*payload.feedback, reports_overdue_frame, send_time, now);
   reported_margin_ = payload.feedback->deadline_margin;
   const Path* active = paths_.get_selector().get_active();
+  if (payload.feedback->lacks_pair_slack) slack_report_time_ = now;
   // Pairs shorten a queue, so they continue although it uses up their slack.
   if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
     pair_refusal_time_ = now;
@@ -85,7 +88,7 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   const bool is_shared = call.member && call.member->prefers_fan_out && path.is_relayed();
   const bool needs_pairing = is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
                                        : call.rate.needs_pairing(path.get_share(now));
-  if (!needs_pairing) return false;
+  if (!needs_pairing || (now - slack_report_time_ < kDelaySpikeMemory && path.get_share(now) >= kMaximumBitrateShare)) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
   // A listener that stops pairing costs the uplink a stream of its own.
   const bool continues_shared_pairs =

@@ -91,7 +91,9 @@ class FrameSender {
   FramePlanner planner_;
   SentPacketLog sent_packets_;
   Duration reported_margin_{};                  ///< The latest `Feedback::deadline_margin`.
-  TimePoint pair_refusal_time_ = kDistantPast;  ///< Of the last `Feedback::lacks_pair_slack`.
+  /// Of the last `Feedback::lacks_pair_slack`, and of the last one that no queue explained.
+  TimePoint slack_report_time_ = kDistantPast;
+  TimePoint pair_refusal_time_ = kDistantPast;
   bool needs_reevaluation_ = false;
 };
 

@@ -139,6 +139,20 @@ TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
   EXPECT_EQ(std::ranges::count_if(fixture.bob.deliveries, &Delivery::is_fallback), 0);
 }
 
+TEST(FramePairTest, RepeatedDelaySpikesInsideTheDeadlineCostNoFrame) {
+  TimingFixture fixture({{LinkKind::kWifi, 45ms}});
+  fixture.submit_frames(100);
+  for (int index = 0; index < 6; ++index) {
+    for (const Duration delay : {35ms, 35ms, 35ms, 35ms, 35ms, 35ms, 20ms, 5ms, 0ms}) {
+      fixture.alice.uplink_delay = delay;
+      fixture.submit_frames(1);
+    }
+    fixture.submit_frames(141);
+  }
+  fixture.network.run_for(500ms);
+  EXPECT_EQ(fixture.bob.deliveries.size(), 1000);
+}
+
 TEST(LongDeadlineTest, SilentCallWithTheDefaultDeadlineCostsNoFrame) {
   TimingFixture fixture({{LinkKind::kWifi, 300ms}}, {.deadline = 600ms});
   fixture.network.connect(fixture.alice, fixture.bob);
