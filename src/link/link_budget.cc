@@ -60,22 +60,29 @@ float get_decrease_factor(const DelayEstimator& estimate) {
 
 /// Returns whether the queue of `estimate`, which has lasted for `duration`, justifies refusing
 /// talkspurts.
-bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duration delay_limit, TimePoint now) {
-  const Duration limit = std::min(delay_limit, std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
+bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duration delay_limit,
+                      TimePoint now) {
+  const Duration limit =
+      std::min(delay_limit,
+               std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
   // A short queue that is full neither grows nor makes frames late, but drops them.
-  const bool is_overfilled = estimate.get_queue_gradient() > kGradientNoise || estimate.has_excess_loss();
+  const bool is_overfilled =
+      estimate.get_queue_gradient() > kGradientNoise || estimate.has_excess_loss();
   return (is_overfilled && duration > kMaxGrowthDuration) ||
          (estimate.get_optimistic_delay(now) > limit && duration > kMaxLateDuration);
 }
 
 /// Lowers `budgets`, because the newest packets of `estimate` met a queue.
-void decrease_budgets(const PathBudgets& budgets, const DelayEstimator& estimate, DeviceId peer, Duration delay_limit, TimePoint now) {
+void decrease_budgets(const PathBudgets& budgets, const DelayEstimator& estimate, DeviceId peer,
+                      Duration delay_limit, TimePoint now) {
   const TimePoint send_time = estimate.get_sample_send_time();
   const float share = budgets.get_share(now);
   const float lower_share = share * get_decrease_factor(estimate);
   const auto decrease = [&](LinkBudget& budget, Duration duration) {
-    const bool refuses = is_near_minimum(share) && is_queue_harmful(estimate, duration, delay_limit, now);
-    budget.decrease(refuses ? lower_share : std::max(lower_share, kMinimumBitrateShare), send_time, now);
+    const bool refuses =
+        is_near_minimum(share) && is_queue_harmful(estimate, duration, delay_limit, now);
+    budget.decrease(refuses ? lower_share : std::max(lower_share, kMinimumBitrateShare), send_time,
+                    now);
   };
   decrease(budgets.path, estimate.get_queue_duration());
   if (budgets.local != nullptr && budgets.local->record_queue(peer, send_time, now))

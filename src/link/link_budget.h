@@ -58,12 +58,13 @@ class LinkBudget {
   TimePoint restart_time_ = kDistantPast;
 };
 
-/// The budget of a local link, which all connections share. A queue on the paths to several peers is
-/// the link's. One on the path to a single peer counts only until another peer is found without it.
+/// The budget of a local link, which all connections share. A queue on the paths to several peers
+/// is the link's. One on the path to a single peer counts only until another peer is found without
+/// it.
 class LocalBudget : public LinkBudget {
  public:
-  /// Records that a packet sent to `peer` at `send_time` met a queue. Returns whether that queue may
-  /// be the link's.
+  /// Records that a packet sent to `peer` at `send_time` met a queue. Returns whether that queue
+  /// may be the link's.
   bool record_queue(DeviceId peer, TimePoint send_time, TimePoint now);
   /// Records that a packet sent to `peer` at `send_time` met none.
   void record_empty_queue(DeviceId peer, TimePoint send_time, TimePoint now);
@@ -76,9 +77,9 @@ class LocalBudget : public LinkBudget {
   PeerWitnesses witnesses_;  ///< By the send times of packets that met no queue.
   DeviceId queue_peer_{};    ///< Of the last packet that met a queue.
   TimePoint queue_time_ = kDistantPast;
-  TimePoint queue_start_time_ = kNever;  ///< Since when no packet has met an empty queue.
+  TimePoint queue_start_time_ = kNever;         ///< Since when no packet has met an empty queue.
   TimePoint shared_queue_time_ = kDistantPast;  ///< When a second peer last met a queue.
-  float previous_share_ = kFullShare;  ///< Before the queues to `queue_peer_`.
+  float previous_share_ = kFullShare;           ///< Before the queues to `queue_peer_`.
   TimePoint previous_share_time_ = kDistantPast;
   bool is_queue_peer_slow_ = false;
 };

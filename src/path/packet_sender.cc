@@ -88,7 +88,8 @@ void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint n
   overload_.record_round_trip(peer_, excess, now);
   if (path.local->budget.is_slow_peer(peer_, now)) return;
   path.local->overload.record_round_trip(peer_, excess, now);
-  if (path.local->overload.is_overloaded(now) && path.local->budget.record_queue(peer_, now - rtt, now))
+  if (path.local->overload.is_overloaded(now) &&
+      path.local->budget.record_queue(peer_, now - rtt, now))
     path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);
 }
 

@@ -282,7 +282,10 @@ void PathSelector::recover_active(TimePoint now) {
 }
 
 void PathSelector::end_recovery(TimePoint now) {
-  const bool was_interrupted = now - get_recovery_time() - table_.get_input_clock().get_stall_duration_since(get_recovery_time()) > kMinInterruption;
+  const bool was_interrupted =
+      now - get_recovery_time() -
+          table_.get_input_clock().get_stall_duration_since(get_recovery_time()) >
+      kMinInterruption;
   if (was_interrupted && has_confirmed_path_before() && get_move_time() < now)
     move_ = Move{now, active_->local->generation};
   recovery_.reset();
@@ -293,7 +296,8 @@ Path* PathSelector::find_uncongested_standby(TimePoint now) const {
   if (active == nullptr || active->get_share(now) >= kMinimumBitrateShare) return nullptr;
   const auto* standby = std::ranges::find_if(standbys_, [&](const Path* path) {
     return path->is_healthy(now) && path->avoids_radio_link(*active) && !path->uses_neighbor() &&
-           path->get_share(now) >= kMinimumBitrateShare && now >= path->budget.get_spare_time() && now >= path->local->budget.get_settled_time() &&
+           path->get_share(now) >= kMinimumBitrateShare && now >= path->budget.get_spare_time() &&
+           now >= path->local->budget.get_settled_time() &&
            path->estimate.get_optimistic_delay(now) <= demand_.delay_limit;
   });
   return standby == standbys_.end() ? nullptr : *standby;

@@ -14,7 +14,8 @@ constexpr std::size_t kMaxPairedFrameSize = 200;
 constexpr Duration kOptionalPairMargin = 10ms;
 // The receiver judges deadlines by its own clock estimate. Its objection lasts several feedbacks.
 constexpr Duration kPairRefusalDuration = 500ms;
-// While the link has room for the maximum bitrate, pairs leave slack for a delay to recur this late.
+// While the link has room for more than the minimum, pairs leave slack for a delay to recur this
+// late.
 constexpr Duration kDelaySpikeMemory = 10s;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
@@ -88,7 +89,10 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   const bool is_shared = call.member && call.member->prefers_fan_out && path.is_relayed();
   const bool needs_pairing = is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
                                        : call.rate.needs_pairing(path.get_share(now));
-  if (!needs_pairing || (now - slack_report_time_ < kDelaySpikeMemory && path.get_share(now) >= kMaximumBitrateShare)) return false;
+  // The speaker's link may depend on shared pairs although it has no queue.
+  const bool expects_spike = !is_shared && now - slack_report_time_ < kDelaySpikeMemory &&
+                             !is_near_minimum(path.get_share(now));
+  if (!needs_pairing || expects_spike) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
   // A listener that stops pairing costs the uplink a stream of its own.
   const bool continues_shared_pairs =
@@ -305,9 +309,10 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }
   if (payload.frames.empty()) return;
-  paths_.get_sender().set_has_long_deadline(std::ranges::all_of(transmission.frames, [&](const PendingFrame* frame) {
-    return get_time_left(*frame, frame->submit_time) > kDefaultFrameDeadline;
-  }));
+  paths_.get_sender().set_has_long_deadline(
+      std::ranges::all_of(transmission.frames, [&](const PendingFrame* frame) {
+        return get_time_left(*frame, frame->submit_time) > kDefaultFrameDeadline;
+      }));
   if (arrivals_.get_unreported_count() > 0) payload.feedback = arrivals_.make_feedback(now);
   paths_.attach_renewal(path, payload, now, copy.is_urgent);
   paths_.get_announcer().send_call_list(path, payload, now);

@@ -90,7 +90,7 @@ class FrameSender {
   const Tuning& tuning_;
   FramePlanner planner_;
   SentPacketLog sent_packets_;
-  Duration reported_margin_{};                  ///< The latest `Feedback::deadline_margin`.
+  Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
   /// Of the last `Feedback::lacks_pair_slack`, and of the last one that no queue explained.
   TimePoint slack_report_time_ = kDistantPast;
   TimePoint pair_refusal_time_ = kDistantPast;

@@ -140,17 +140,18 @@ TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
 }
 
 TEST(FramePairTest, RepeatedDelaySpikesInsideTheDeadlineCostNoFrame) {
-  TimingFixture fixture({{LinkKind::kWifi, 45ms}});
-  fixture.submit_frames(100);
-  for (int index = 0; index < 6; ++index) {
-    for (const Duration delay : {35ms, 35ms, 35ms, 35ms, 35ms, 35ms, 20ms, 5ms, 0ms}) {
-      fixture.alice.uplink_delay = delay;
+  for (int spike_frame_count = 4; spike_frame_count <= 12; ++spike_frame_count) {
+    TimingFixture fixture({{LinkKind::kWifi, 45ms}});
+    fixture.submit_frames(100);
+    for (int index = 0; index < 1200; ++index) {
+      const int phase = index % 201;
+      fixture.alice.uplink_delay =
+          std::clamp<Duration>((spike_frame_count - phase) * 10ms, 0ms, 35ms);
       fixture.submit_frames(1);
     }
-    fixture.submit_frames(141);
+    fixture.network.run_for(500ms);
+    EXPECT_EQ(fixture.bob.deliveries.size(), 1300) << spike_frame_count;
   }
-  fixture.network.run_for(500ms);
-  EXPECT_EQ(fixture.bob.deliveries.size(), 1000);
 }
 
 TEST(LongDeadlineTest, SilentCallWithTheDefaultDeadlineCostsNoFrame) {

@@ -32,8 +32,10 @@ TEST(StallTest, StallOfBothEndsKeepsTheFullBitrate) {
 
 TEST(StallTest, LongStallOfOneEndKeepsItsBitrate) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    const TestRun run({"duration_s=14", "measurement.window_s=4", "voice.min_frame_size=20", "populations.phone.links=['lte']",
-                       make_fault("a", "stall", "indexes=[0], start_s=10, duration_s=3")}, seed);
+    const TestRun run({"duration_s=14", "measurement.window_s=4", "voice.min_frame_size=20",
+                       "populations.phone.links=['lte']",
+                       make_fault("a", "stall", "indexes=[0], start_s=10, duration_s=3")},
+                      seed);
     EXPECT_EQ(run.record.call_ends.at(0).frame_sizes.back(), 80) << "seed " << seed;
   }
 }
