@@ -106,6 +106,9 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (payload->closes_connection) return PacketResult::kClosesConnection;
 
   const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
+  if (!payload->frames.empty())
+    paths_.get_clock().set_has_link_queue(payload->has_link_queue ||
+                                          context_.links.has_pool_queue(packet.link));
   const PeerTime send_time = paths_.get_clock().record_inbound(
       payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
   RealtimePayload reply;

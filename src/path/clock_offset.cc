@@ -24,8 +24,8 @@ constexpr Duration kMaxDoubt = 30ms;
 constexpr Duration kMinFloorDuration = 450ms;
 // A silent connection has a packet every few seconds, and no single one may end the doubt.
 constexpr Duration kMaxFloorInterval = 300ms;
-// A pool delay may have been measured in a full queue, which is constant too. Each second of a
-// plateau therefore removes the doubt from only another 10 ms of it.
+// A route may be slower than its pool delay, and a pool delay may include a queue, but a full queue
+// is constant too. Each second of a plateau therefore counts only another 10 ms as base delay.
 constexpr std::int64_t kPlateauDivisor = 100;
 // Limits the round trips for frames that a queue has made late, since they add to that queue.
 constexpr Duration kMinRoundTripInterval = 1s;
@@ -224,6 +224,7 @@ void ClockOffset::record_last_trip(RoundTrip trip, const PathBaseline& baseline)
       matches_pool && !baseline.is_mixed ? std::clamp(excess, Duration{}, kMaxDoubt) : kMaxDoubt;
   // Doubt applies to what the estimate uses of the base delay, not to what it has rejected already.
   if (trip.doubt > Duration{}) trip.doubt += trip.base_delay - delay;
+  trip.may_exceed_base_delay = baseline.may_exceed_pool_delay;
   last_trip_ = trip;
 }
 
@@ -240,7 +241,15 @@ Duration ClockOffset::get_remaining_doubt() const {
 }
 
 Duration ClockOffset::get_supported_offset() const {
-  return last_trip_.lower_bound + last_trip_.base_delay - get_remaining_doubt();
+  const RoundTrip& trip = last_trip_;
+  const Duration offset = trip.lower_bound + trip.base_delay - get_remaining_doubt();
+  // A constant delay that neither link has on the way to its relays is the distance between those.
+  if (!trip.may_exceed_base_delay || has_link_queue_) return offset;
+  const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
+  // A round trip whose answer was delayed for longer than its request never raises the offset.
+  if (!inbound_plateau_.contains(trip.upper_bound) || middle > get_estimate() + kJitter)
+    return offset;
+  return std::min(middle, offset + inbound_plateau_.get_duration() / kPlateauDivisor);
 }
 
 void ClockOffset::update_trusted_offset() {

@@ -26,6 +26,8 @@ struct PathBaseline {
   std::optional<Duration> lowest_rtt;
   /// The answer used other links or a more distant relay, so it says nothing of symmetry.
   bool is_mixed = false;
+  /// The ends measured different relays, so `pool_delay` lacks the distance between those.
+  bool may_exceed_pool_delay = false;
 };
 
 /// Estimates and bounds the offset from the peer's clock to the local one.
@@ -53,6 +55,9 @@ class ClockOffset {
   std::optional<Duration> record_outbound(TimePoint send_time, PeerTime arrival_time,
                                           const PathBaseline& baseline = {});
 
+  /// Records whether a link of the peer's frames has measured a queue on its way to a relay.
+  void set_has_link_queue(bool has_link_queue) { has_link_queue_ = has_link_queue; }
+
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
     return TimePoint(time.since_origin + get_estimate());
   }
@@ -76,6 +81,7 @@ class ClockOffset {
     Duration upper_bound{};
     Duration base_delay{};  ///< One way: the least that any measurement of the path gives.
     Duration doubt{};       ///< The part of `base_delay` that may be a queue nevertheless.
+    bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;
@@ -108,7 +114,7 @@ class ClockOffset {
   [[nodiscard]] Duration get_usual_delay() const;
   /// Returns the doubt of `last_trip_` that inbound packets have not dispelled.
   [[nodiscard]] Duration get_remaining_doubt() const;
-  /// Returns the highest offset that `last_trip_` supports.
+  /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
   void apply_drift(Duration drift);
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
@@ -153,6 +159,7 @@ class ClockOffset {
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;
+  bool has_link_queue_ = true;     ///< Assumed until the first frame.
   bool is_estimate_low_ = false;   ///< `outbound_delay_` supports more than the estimate.
   bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
   bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.

@@ -5,6 +5,8 @@
 namespace roamlink {
 namespace {
 
+// A shorter queue is within the asymmetry that deadlines allow for.
+constexpr Duration kMaxPoolJitter = 25ms;
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
 // A link that has been heard since its last probe and is quiet again has had a new failure.
@@ -133,6 +135,10 @@ void LocalLinks::poll_unheard_links(TimePoint now) {
     if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);
   }
+}
+
+bool LocalLinks::has_pool_queue(const LocalLink& link) const {
+  return directory_.get_reachability(link.get_id()).queueing_delay > kMaxPoolJitter;
 }
 
 LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) const {

@@ -78,6 +78,9 @@ class LocalLinks {
   /// Returns when a relay was last found to have lost a binding.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
 
+  /// Returns whether the last round trip from `link` to a relay met a queue.
+  [[nodiscard]] bool has_pool_queue(const LocalLink& link) const;
+
   /// Returns whether a server has answered on any link.
   [[nodiscard]] bool has_reached_pool() const {
     return std::ranges::any_of(

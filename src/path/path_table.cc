@@ -67,6 +67,11 @@ PathBaseline PathTable::get_baseline(const Path& path) const {
   PathBaseline baseline = path.get_baseline();
   baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link) ||
                       (arrival_relay_ && is_detour(path, *arrival_relay_));
+  const LinkCandidates& local = path.local->candidates;
+  baseline.may_exceed_pool_delay =
+      baseline.pool_delay &&
+      !(path.is_relayed() ? has_measured_relay(local, path.remote->binding)
+                          : shares_nearest_relays(local, remote_set_.find_link(path.remote->link)));
   return baseline;
 }
 

@@ -32,4 +32,12 @@ Duration get_shortest_detour(const LinkCandidates& local, const LinkCandidates* 
                   find_detour(*remote, local).value_or(Duration{}));
 }
 
+bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding) {
+  return find_extra_delay(local, binding.server).has_value();
+}
+
+bool shares_nearest_relays(const LinkCandidates& local, const LinkCandidates* remote) {
+  return remote != nullptr && find_detour(local, *remote) && find_detour(*remote, local);
+}
+
 }  // namespace roamlink

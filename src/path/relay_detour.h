@@ -15,4 +15,10 @@ namespace roamlink {
 [[nodiscard]] Duration get_shortest_detour(const LinkCandidates& local,
                                            const LinkCandidates* remote);
 
+/// Returns whether `local` has measured the relay of `binding`.
+[[nodiscard]] bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding);
+
+/// Returns whether each link has measured the nearest relay of the other.
+[[nodiscard]] bool shares_nearest_relays(const LinkCandidates& local, const LinkCandidates* remote);
+
 }  // namespace roamlink

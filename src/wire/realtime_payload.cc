@@ -29,9 +29,10 @@ enum Field : unsigned {
   kClosesConnection = 1 << 14,
   kDeadlineMargin = 1 << 15,
   kHasFullSequences = 1 << 16,
+  kHasLinkQueue = 1 << 17,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 17;
+constexpr unsigned kKnownFieldCount = 18;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -54,6 +55,7 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.feedback && payload.feedback->reception, kReception) |
          select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
                     kDeadlineMargin) |
+         select_bit(payload.has_link_queue, kHasLinkQueue) |
          select_bit(payload.has_full_sequences, kHasFullSequences) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
@@ -206,6 +208,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->requests_challenge = has_field(kRequestsChallenge);
   payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
+  payload->has_link_queue = has_field(kHasLinkQueue);
   payload->has_full_sequences = has_field(kHasFullSequences);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);

@@ -109,6 +109,8 @@ struct RealtimePayload {
   bool closes_connection = false;
   /// The receiver may have missed too many frames to expand a truncated sequence number.
   bool has_full_sequences = false;
+  /// Only with frames: the last round trip from the sender's link to a relay met a queue.
+  bool has_link_queue = false;
 
   std::optional<ChallengeToken> challenge;
   absl::InlinedVector<ChallengeResponse, 2> responses;

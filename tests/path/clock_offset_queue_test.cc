@@ -16,6 +16,8 @@ struct Route {
   std::function<Duration(Duration)> get_outbound_delay;
   std::function<Duration(Duration)> get_inbound_delay;
   std::optional<Duration> pool_delay;
+  bool has_common_relay = true;
+  bool has_link_queue = false;
 };
 
 std::function<Duration(Duration)> make_constant(Duration delay) {
@@ -49,9 +51,11 @@ class Listener {
     for (Duration time{}; time < duration; time += kFrameInterval, now_ += kFrameInterval) {
       const Duration delay = route.get_inbound_delay(time) + draw_jitter();
       const Duration rtt = delay + route.get_outbound_delay(time) + draw_jitter();
+      clock_.set_has_link_queue(route.has_link_queue);
       const PeerTime send_time = clock_.record_inbound(get_timestamp(now_ - delay), now_);
       if (now_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s)) {
-        clock_.record_outbound(now_ - rtt, send_time, {route.pool_delay, lowest_rtt_});
+        clock_.record_outbound(now_ - rtt, send_time,
+                               {route.pool_delay, lowest_rtt_, false, !route.has_common_relay});
         lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
         round_trip_time_ = now_;
         request_time_ = now_ + 1h;
@@ -161,6 +165,20 @@ TEST(ClockOffsetQueueTest, ConstantQueueThatThePoolDelayLacksMakesNoFrameLate) {
       EXPECT_EQ(listener.receive_frames(3600s, route).late_count, 0) << drift_ppm;
     }
   }
+}
+
+TEST(ClockOffsetQueueTest, RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSeconds) {
+  Listener listener;
+  const Route route{make_constant(70ms), make_constant(70ms), 20ms, /*has_common_relay=*/false};
+  listener.receive_frames(4s, route);
+  EXPECT_EQ(listener.receive_frames(60s, route).dropped_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, QueueThatALinkMeasuresMakesNoFrameLateWithoutACommonRelay) {
+  Listener listener;
+  const Route route{make_constant(20ms), make_constant(120ms), 20ms, /*has_common_relay=*/false,
+                    /*has_link_queue=*/true};
+  EXPECT_EQ(listener.receive_frames(600s, route).late_count, 0);
 }
 
 TEST(ClockOffsetQueueTest, RouteThatBecomesSlowerThanItsPoolDelayLosesNoFrame) {
