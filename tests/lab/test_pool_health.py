@@ -37,6 +37,8 @@ def run_pool(lab, fleet):
 
 def test_partitioned_server_is_reported_until_it_reconnects(fleet, run_pool):
     first, second, third = fleet.servers
+    # A server that is cut off from `second` before its first merge would stay `recovering`.
+    wait_until(lambda: all(get_health(each) == "ok" for each in fleet.servers), "the recovery")
     drop_input(second, f"ip saddr {{ {first.wired.ipv4}, {third.wired.ipv4} }}")
     wait_until(lambda: get_health(second) == "partitioned", "the partition to be reported", 30)
 
