@@ -1,4 +1,4 @@
-# Pairing made every second frame late after a failover
+# Pairing made every second frame late after a failover (partly fixed)
 
 - **Found by:** the simulation analyst (a model).
 - **Symptom:** Seeds 813592, 826068 and 830845.
@@ -8,3 +8,4 @@
   stops unless it measures a queue.
 - **Test:** `tests/endpoint/frame_timing_test.cc`, `PairLeavesRoomForAShortDelayAfterAFailover`.
 - **Cost:** A wire change. Slow paths pair less after a move: 1.29 times the bytes of SRTP in `peak_tower_failure`, against 1.28.
+- **Open:** `tests/sim/known_failures.txt` still lists seeds of this kind.
