@@ -134,7 +134,6 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
     announcer_.handle_candidate_change(CandidateChange::kReachability, now);
   }
   demand_ = demand;
-  sender_.set_has_long_deadline(demand.delay_limit > kDefaultFrameDeadline);
   sender_.set_delay_limit(demand.delay_limit);
   sender_.set_has_voice(demand.has_voice);
   challenges_.set_fails_fast(demand.needs_path);

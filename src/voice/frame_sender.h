@@ -22,6 +22,7 @@ class FrameSender {
         queue_(queue),
         arrivals_(arrivals),
         events_(events),
+        links_(context.links),
         tuning_(context.tuning),
         planner_(paths.get_selector(), context.tuning),
         sent_packets_(paths) {}
@@ -87,11 +88,14 @@ class FrameSender {
   FrameQueue& queue_;
   ArrivalLog& arrivals_;
   EventQueue& events_;
+  const LocalLinks& links_;
   const Tuning& tuning_;
   FramePlanner planner_;
   SentPacketLog sent_packets_;
-  Duration reported_margin_{};                  ///< The latest `Feedback::deadline_margin`.
-  TimePoint pair_refusal_time_ = kDistantPast;  ///< Of the last `Feedback::lacks_pair_slack`.
+  Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
+  /// Of the last `Feedback::lacks_pair_slack`, and of the last one that no queue explained.
+  TimePoint slack_report_time_ = kDistantPast;
+  TimePoint pair_refusal_time_ = kDistantPast;
   bool needs_reevaluation_ = false;
 };
 

@@ -139,6 +139,28 @@ TEST(FallbackTest, DoesNotReplaceAFrameThatADelaySpikeLeavesInTime) {
   EXPECT_EQ(std::ranges::count_if(fixture.bob.deliveries, &Delivery::is_fallback), 0);
 }
 
+TEST(FramePairTest, RepeatedDelaySpikesInsideTheDeadlineCostNoFrame) {
+  for (int spike_frame_count = 4; spike_frame_count <= 12; ++spike_frame_count) {
+    TimingFixture fixture({{LinkKind::kWifi, 45ms}});
+    fixture.submit_frames(100);
+    for (int index = 0; index < 1200; ++index) {
+      const int phase = index % 201;
+      fixture.alice.uplink_delay =
+          std::clamp<Duration>((spike_frame_count - phase) * 10ms, 0ms, 35ms);
+      fixture.submit_frames(1);
+    }
+    fixture.network.run_for(500ms);
+    EXPECT_EQ(fixture.bob.deliveries.size(), 1300) << spike_frame_count;
+  }
+}
+
+TEST(LongDeadlineTest, SilentCallWithTheDefaultDeadlineCostsNoFrame) {
+  TimingFixture fixture({{LinkKind::kWifi, 300ms}}, {.deadline = 600ms});
+  fixture.network.connect(fixture.alice, fixture.bob);
+  EXPECT_EQ(fixture.count_deliveries(500), 500);
+  EXPECT_THAT(fixture.alice.get_events<CallHeldEvent>(), IsEmpty());
+}
+
 TEST(ReceptionReportTest, EveryCallToOnePeerIsReportedEachSecond) {
   TimingFixture fixture({{LinkKind::kWifi, 30ms}});
   std::vector<CallId> calls{fixture.call};
