@@ -1,6 +1,7 @@
 #include "daemon/send_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -38,6 +39,16 @@ void SendTracker::confirm_transfers(const ClientHandler& client) {
   } else {
     confirm_files(files);
   }
+}
+
+void SendTracker::remove_client(const ClientHandler& client) {
+  const auto entry = sends_.find(&client);
+  if (entry == sends_.end()) return;
+  const Send& send = entry->second;
+  if (std::ranges::equal(std::views::keys(send.files), std::views::keys(send.inherited_files))) {
+    confirm_transfers(client);
+  }
+  sends_.erase(&client);
 }
 
 bool SendTracker::follows_transfer(const ClientHandler& client, TransferId id) const {

@@ -25,8 +25,9 @@ class SendTracker {
   [[nodiscard]] Result<TransferId> send_file(const ClientHandler& client, const FileKey& file);
   /// Records that all transfers of `client` have completed.
   void confirm_transfers(const ClientHandler& client);
-  /// Leaves the transfers of `client` unconfirmed, unless it has confirmed them.
-  void remove_client(const ClientHandler& client) { sends_.erase(&client); }
+  /// Leaves the transfers of `client` unconfirmed, so that its command can be repeated, unless a
+  /// command with the same files has succeeded.
+  void remove_client(const ClientHandler& client);
   [[nodiscard]] bool follows_transfer(const ClientHandler& client, TransferId id) const;
 
  private:

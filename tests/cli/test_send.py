@@ -390,3 +390,18 @@ def test_cancel_without_up_tells_the_receiver_and_continues_after_an_error(alice
     assert [event["id"] for event in cancel.events] == [send.events[0]["id"]]
     failure = up.wait_for_event("transfer_failed")
     assert (failure["reason"], failure["name"]) == ("cancelled_by_peer", large_file.name)
+
+
+def test_send_makes_a_new_copy_after_its_concurrent_duplicate_is_killed(alice, bob, tmp_path):
+    up = bob.start_receiver()
+    alice.start_up()
+    path = write_random_file(tmp_path / "report.txt", 10)
+    up.pause()
+    duplicate = alice.start_command("send", "bob", path)
+    wait_until(lambda: count_records(alice), "the duplicate's submission")
+    duplicate.pause()
+    up.resume()
+    alice.run_command("send", "bob", path)
+    duplicate.kill()
+    alice.run_command("send", "bob", path)
+    assert len(list(bob.receive_directory.glob("report*.txt"))) == 2
