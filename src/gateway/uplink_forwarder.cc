@@ -95,9 +95,12 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const Uplinks usable = list_usable_uplinks(tunnel.route.link);
   const std::optional<Uplink> previous = std::exchange(client.uplink, std::nullopt);
   if (usable.empty()) return previous.has_value();
-  const Duration min_rtt = std::ranges::min(usable, {}, &Uplink::server_rtt).server_rtt;
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    const bool is_slow = uplink.server_rtt > std::max(kMaxVoiceRtt, min_rtt + kMinRttGain);
+    // A metered uplink carries no files, so it does not replace an unmetered one that works.
+    const bool is_slow = std::ranges::any_of(usable, [&](const Uplink& other) {
+      return (uplink.offer.is_metered || !other.offer.is_metered) &&
+             uplink.server_rtt > std::max(kMaxVoiceRtt, other.server_rtt + kMinRttGain);
+    });
     return std::tuple(is_slow, !previous || previous->id != uplink.id,
                       uplink.offer != client.preferred, uplink.is_dependent,
                       uplink.offer.is_metered);

@@ -263,5 +263,14 @@ TEST_F(UplinkForwarderTest, LeavesAnUplinkOnlyIfItIsTooSlowForVoice) {
   EXPECT_EQ(receive_uplink(alice_), make_uplink(2, 20ms).offer);
 }
 
+TEST_F(UplinkForwarderTest, KeepsASlowUplinkIfTheFasterOneCarriesNoFiles) {
+  Uplink metered = make_uplink(2, 20ms);
+  metered.offer.is_metered = true;
+  forwarder_.set_uplinks({make_uplink(1, 200ms)}, now_);
+  ASSERT_TRUE(request_uplink(alice_));
+  forwarder_.set_uplinks({make_uplink(1, 200ms), metered}, now_);
+  EXPECT_THAT(gateway_.sink.get_datagrams(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace roamlink::test

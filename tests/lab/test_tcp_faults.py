@@ -40,8 +40,8 @@ asyncio.run(run_proxy())
 """
 
 
-def start_blocked_phone(fleet, network):
-    phone = fleet.add_phone("alice", wifi=network, start=False)
+def start_blocked_phone(fleet, network, name="alice"):
+    phone = fleet.add_phone(name, wifi=network, start=False)
     phone.wifi.block_udp()
     phone.start()
     return phone
@@ -214,3 +214,27 @@ def test_phone_connects_to_other_servers_if_no_home_server_answers(lab):
             server.process.kill()
     alice.start(wait_for="ready")
     wait_until(lambda: list_connections(alice), "a connection to the remaining server")
+
+
+def test_silent_listeners_notice_a_reset_that_an_outage_dropped(lab, fleet):
+    calls = []
+    for index in range(4):
+        listener = start_blocked_phone(fleet, lab.add_wifi(), f"listener{index}")
+        speaker = fleet.add_phone(f"speaker{index}", lte=lab.add_lte())
+        calls.append((listener, speaker.start_call(listener, is_talking=False).forward))
+    gaps_ms = []
+    # Without pings, a gap lasts until the listener's next periodic packet, so the phases vary.
+    for silence_s in (11, 3):
+        time.sleep(silence_s)
+        start_time = time.monotonic()
+        for listener, stream in calls:
+            listener.wifi.fail()
+            stream.sender.start_talking()
+            time.sleep(0.6)
+            listener.wifi.restore()
+        time.sleep(4)
+        end_time = time.monotonic() - 0.3
+        for _, stream in calls:
+            stream.sender.stop_talking()
+            gaps_ms.append(stream.get_report(start_time, end_time).gap_ms)
+    assert max(gaps_ms) < 2000, gaps_ms

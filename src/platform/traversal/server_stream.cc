@@ -4,6 +4,7 @@
 
 #include "platform/io/clock.h"
 #include "platform/traversal/server_index.h"
+#include "wire/datagram_type.h"
 
 namespace roamlink {
 namespace {
@@ -16,6 +17,11 @@ constexpr Duration kConnectTimeout = 4s;
 // a connection works. The sum of these two is the time after which a stalled one is replaced.
 constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 2s;
+// A server resets a connection whose media is unacknowledged, and the same outage drops the reset.
+// A device that only listens finds that out by a ping after this long without a frame.
+constexpr Duration kSessionPingDelay = 500ms;
+// Exceeds two intervals between the packets of a silent session.
+constexpr Duration kSessionTimeout = 10s;
 // Exceeds the interval between the proofs of an idle device. A connection that has sent within this
 // time is reopened without demand, for this long after its failure.
 constexpr Duration kActivityTimeout = 30s;
@@ -92,6 +98,7 @@ void ServerStream::select_attempt(Attempt& selected) {
 }
 
 void ServerStream::handle_frames(Attempt& attempt, std::span<const StreamFrame> frames) {
+  const TimePoint now = read_clock();
   ping_time_ = stall_time_ = kNever;
   if (&attempt != active_) {
     select_attempt(attempt);
@@ -104,9 +111,16 @@ void ServerStream::handle_frames(Attempt& attempt, std::span<const StreamFrame> 
   std::vector<ReceivedDatagram> datagrams;
   for (const auto& [channel, payload] : frames) {
     if (std::ranges::equal(payload, kStreamPing)) continue;
+    if (!payload.empty() && classify_datagram(payload.front()) == DatagramProtocol::kConnection) {
+      session_time_ = now;
+    }
     const SocketAddress& ip = service_ips_.at(to_underlying(channel));
     datagrams.push_back(
         {.remote = ip.with_port(get_channel_port(server_, channel)), .payload = payload});
+  }
+  if (now - session_time_ < kSessionTimeout) {
+    ping_time_ = now + kSessionPingDelay;
+    schedule_timer();
   }
   if (!datagrams.empty()) context_.deliver_datagrams(datagrams);
 }

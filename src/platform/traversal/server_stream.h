@@ -89,7 +89,8 @@ class ServerStream {
   Attempt* active_ = nullptr;  ///< The one established connection.
   TimePoint connect_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
-  /// Both are `kNever` unless a frame was sent since the last one arrived.
+  TimePoint session_time_ = kDistantPast;  ///< When a peer's packet last arrived.
+  /// Outside a session, both are `kNever` unless a frame was sent since the last one arrived.
   TimePoint ping_time_ = kNever;
   TimePoint stall_time_ = kNever;
   TimePoint failure_time_ = kDistantPast;
