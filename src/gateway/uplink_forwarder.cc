@@ -23,6 +23,8 @@ constexpr Duration kOwnVoiceMemory = 5s;
 // leaves it for one that is clearly faster.
 constexpr Duration kMaxVoiceRtt = 100ms;
 constexpr Duration kMinRttGain = 40ms;
+// Bridges the pauses of a client's conversation, so that its uplink does not change with each.
+constexpr Duration kClientVoiceMemory = 10s;
 
 /// Relays add no traffic class to what they forward, so it is read from the packet's header.
 TrafficClass classify_relayed_packet(ByteView packet) {
@@ -95,16 +97,23 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const Uplinks usable = list_usable_uplinks(tunnel.route.link);
   const std::optional<Uplink> previous = std::exchange(client.uplink, std::nullopt);
   if (usable.empty()) return previous.has_value();
-  const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    // A metered uplink carries no files, so it does not replace an unmetered one that works.
-    const bool is_slow = std::ranges::any_of(usable, [&](const Uplink& other) {
-      return (uplink.offer.is_metered || !other.offer.is_metered) &&
+  // A metered uplink carries no files, so it replaces a slow unmetered one only for voice.
+  const auto is_slow = [&](const Uplink& uplink) {
+    return std::ranges::any_of(usable, [&](const Uplink& other) {
+      return (client.has_voice || uplink.offer.is_metered || !other.offer.is_metered) &&
              uplink.server_rtt > std::max(kMaxVoiceRtt, other.server_rtt + kMinRttGain);
     });
-    return std::tuple(is_slow, !previous || previous->id != uplink.id,
+  };
+  const bool keeps_previous = previous && (client.has_voice || !client.is_metered_for_voice);
+  const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
+    return std::tuple(is_slow(uplink), !keeps_previous || previous->id != uplink.id,
                       uplink.offer != client.preferred, uplink.is_dependent,
                       uplink.offer.is_metered);
   });
+  client.is_metered_for_voice =
+      best.offer.is_metered && std::ranges::any_of(usable, [&](const Uplink& uplink) {
+        return !uplink.offer.is_metered && client.has_voice && is_slow(uplink);
+      });
   client.uplink = best;
   if (previous && previous->id == best.id && previous->offer == best.offer) return false;
   ++client.generation;
@@ -144,6 +153,7 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
 }
 
 void UplinkForwarder::remove_client(TunnelId tunnel) {
+  if (find_client(tunnel) == nullptr) return;  // The device itself may be this tunnel's client.
   std::erase_if(clients_, [&](const Client& client) { return client.tunnel == tunnel; });
   tunnels_.release_uplink(tunnel);
 }
@@ -184,6 +194,12 @@ void UplinkForwarder::watch_bind_request(Client& client, LinkId uplink, TimePoin
 void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::ServerDatagram& carried,
                                         TimePoint now) {
   Client* client = find_client(tunnel.id);
+  if (client != nullptr) {
+    if (carried.traffic_class == TrafficClass::kVoice) client->voice_time = now;
+    const bool has_voice = now - client->voice_time < kClientVoiceMemory;
+    if (std::exchange(client->has_voice, has_voice) != has_voice && assign_uplink(*client, tunnel))
+      send_status(*client, now);
+  }
   if (client == nullptr || !client->uplink) {
     tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);
     return;
@@ -257,6 +273,7 @@ void UplinkForwarder::forward_from_relay(const Route& route, const GatewayEnvelo
   tunnel::ServerDatagram carried{/*is_outbound=*/false, classify_relayed_packet(envelope.datagram),
                                  *server,
                                  /*is_registry=*/false, envelope.datagram};
+  if (carried.traffic_class == TrafficClass::kVoice) client->voice_time = now;
   if (!is_file_packet(envelope.datagram)) {
     send_to_client(*client, carried, now);
     return;

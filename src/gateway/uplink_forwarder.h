@@ -48,6 +48,10 @@ class UplinkForwarder {
     ForwardingLimiter inbound_limiter;
     /// The time of the first bind request since the last datagram from a relay.
     TimePoint unanswered_time = kNever;
+    TimePoint voice_time = kDistantPast;  ///< Of its last frame in either direction.
+    bool has_voice = false;
+    /// Whether it avoids an unmetered uplink only because that is too slow for voice.
+    bool is_metered_for_voice = false;
     std::map<ServerId, TimePoint> registry_request_times;
   };
 

@@ -254,6 +254,16 @@ TEST_F(UplinkForwarderTest, ClosedLinkFreesItsSlot) {
   EXPECT_TRUE(request_uplink(alice_));
 }
 
+TEST_F(UplinkForwarderTest, StatusOfAGatewayDoesNotReleaseTheClientsOwnTunnel) {
+  const TunnelId id = exchange_hellos(alice_, /*is_for_uplink=*/true);
+  UplinkForwarder(alice_.context, alice_.tunnels).remove_client(id);
+  now_ += 10s;
+  for (std::size_t index = 0; index < TunnelTable::kMaxTunnelCount; ++index) {
+    ASSERT_TRUE(alice_.tunnels.open_tunnel(gateway_.identity->certificate, gateway_.route, now_));
+  }
+  EXPECT_NE(alice_.tunnels.find_tunnel(id), nullptr);
+}
+
 TEST_F(UplinkForwarderTest, LeavesAnUplinkOnlyIfItIsTooSlowForVoice) {
   forwarder_.set_uplinks({make_uplink(1, 90ms)}, now_);
   ASSERT_TRUE(request_uplink(alice_));
@@ -270,6 +280,25 @@ TEST_F(UplinkForwarderTest, KeepsASlowUplinkIfTheFasterOneCarriesNoFiles) {
   ASSERT_TRUE(request_uplink(alice_));
   forwarder_.set_uplinks({make_uplink(1, 200ms), metered}, now_);
   EXPECT_THAT(gateway_.sink.get_datagrams(), IsEmpty());
+}
+
+TEST_F(UplinkForwarderTest, UsesAFasterMeteredUplinkOnlyDuringVoice) {
+  const Uplink slow = make_uplink(1, 200ms);
+  Uplink metered = make_uplink(2, 20ms);
+  metered.offer.is_metered = true;
+  forwarder_.set_uplinks({slow, metered}, now_);
+  ASSERT_EQ(request_uplink(alice_), slow.offer);
+  const auto forward_datagram = [&](TrafficClass traffic_class) {
+    const Bytes datagram{0x80};
+    forwarder_.forward_to_server(
+        *gateway_.tunnels.find_tunnel(alice_.identity->device_id),
+        {/*is_outbound=*/true, traffic_class, ServerId{}, /*is_registry=*/false, datagram}, now_);
+  };
+  forward_datagram(TrafficClass::kVoice);
+  EXPECT_EQ(receive_uplink(alice_), metered.offer);
+  now_ += 11s;
+  forward_datagram(TrafficClass::kCheck);
+  EXPECT_EQ(receive_uplink(alice_), slow.offer);
 }
 
 }  // namespace
