@@ -195,7 +195,11 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
                                         TimePoint now) {
   Client* client = find_client(tunnel.id);
   if (client != nullptr) {
-    if (carried.traffic_class == TrafficClass::kVoice) client->voice_time = now;
+    // No frame leaves on a path that is too slow, but the call's state does.
+    if (carried.traffic_class == TrafficClass::kVoice ||
+        carried.traffic_class == TrafficClass::kFeedback) {
+      client->voice_time = now;
+    }
     const bool has_voice = now - client->voice_time < kClientVoiceMemory;
     if (std::exchange(client->has_voice, has_voice) != has_voice && assign_uplink(*client, tunnel))
       send_status(*client, now);

@@ -48,7 +48,7 @@ class UplinkForwarder {
     ForwardingLimiter inbound_limiter;
     /// The time of the first bind request since the last datagram from a relay.
     TimePoint unanswered_time = kNever;
-    TimePoint voice_time = kDistantPast;  ///< Of its last frame in either direction.
+    TimePoint voice_time = kDistantPast;  ///< Of its last frame, feedback or call state.
     bool has_voice = false;
     /// Whether it avoids an unmetered uplink only because that is too slow for voice.
     bool is_metered_for_voice = false;

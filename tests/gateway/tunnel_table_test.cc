@@ -294,7 +294,7 @@ TEST_F(UplinkForwarderTest, UsesAFasterMeteredUplinkOnlyDuringVoice) {
         *gateway_.tunnels.find_tunnel(alice_.identity->device_id),
         {/*is_outbound=*/true, traffic_class, ServerId{}, /*is_registry=*/false, datagram}, now_);
   };
-  forward_datagram(TrafficClass::kVoice);
+  forward_datagram(TrafficClass::kFeedback);
   EXPECT_EQ(receive_uplink(alice_), metered.offer);
   now_ += 11s;
   forward_datagram(TrafficClass::kCheck);
