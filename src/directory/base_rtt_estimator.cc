@@ -19,16 +19,19 @@ constexpr Duration kMaxUndriftedAge = 50s;
 void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> timestamp,
                                   TimePoint now) {
   rtt_ = std::min(rtt_, rtt);
+  lowest_rtt_ = std::min(lowest_rtt_, rtt);
   if (!timestamp) return;
   const auto offset =
       static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
+  // A delay in one direction moves the middle of the round trip by half of that delay.
+  const Duration shift = std::abs(static_cast<std::int16_t>(offset - reference_offset_)) * 1ms;
+  // A queue may keep the RTT up while the other direction shows that the slower route is gone.
+  if (reference_time_ && rtt - 2 * shift < rtt_ - kRttJitter) rtt_ = std::max(lowest_rtt_, rtt - 2 * shift);
   if (rtt <= rtt_ + kRttJitter) {
     reference_time_ = now;
     reference_offset_ = offset;
   }
   if (!reference_time_) return;
-  // A delay in one direction moves the middle of the round trip by half of that delay.
-  const Duration shift = std::abs(static_cast<std::int16_t>(offset - reference_offset_)) * 1ms;
   const Duration drift =
       std::max(now - *reference_time_ - kMaxUndriftedAge, Duration{}) / kDriftDivisor;
   const Duration symmetric_rtt = rtt - 2 * (shift + drift);

@@ -20,6 +20,7 @@ class BaseRttEstimator {
 
  private:
   Duration rtt_ = Duration::max();
+  Duration lowest_rtt_ = Duration::max();
   /// When a round trip last took about `rtt_`, and the relay's clock minus the local one in its
   /// middle, in milliseconds.
   std::optional<TimePoint> reference_time_;

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxStoredFrameCount = 1024;
 // A fallback waits for its original until this long before it expires, which leaves the application
 // time to take it.
 constexpr Duration kFallbackReleaseLead = 8ms;
+// An application that polls once per frame would not ask again before the fallback expires.
+constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
 
@@ -88,8 +90,10 @@ void ReorderBuffer::drop_expired_frames(TimePoint now) {
 }
 
 std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, TimePoint now) {
-  release_frames(now);
   drop_expired_frames(now);
+  if (!frames_.empty() && frames_.front().is_fallback && now >= frames_.front().timing.expiry_time - kPollInterval)
+    frames_.front().timing.hold_time = now;
+  release_frames(now);
   if (frames_.empty() || frames_.front().sequence >= release_limit_) return std::nullopt;
   StoredFrame& stored = frames_.front();
   storage = std::move(stored.payload);

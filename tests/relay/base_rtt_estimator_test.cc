@@ -32,6 +32,15 @@ TEST(BaseRttEstimatorTest, FollowsARouteThatIsSlowerInBothDirections) {
   EXPECT_EQ(probe.add_samples(1, 25ms, 25ms), 50);
 }
 
+TEST(BaseRttEstimatorTest, TakesARiseBackWhenAQueueReplacesTheSlowerRoute) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  ASSERT_NEAR(probe.add_samples(3, 60ms, 60ms), 120, 2);
+  EXPECT_NEAR(probe.add_samples(1, 140ms, 60ms), 120, 2);
+  EXPECT_NEAR(probe.add_samples(1, 95ms, 25ms), 50, 2);
+  EXPECT_NEAR(probe.add_samples(100, 95ms, 25ms), 50, 2);
+}
+
 TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
   for (const std::int64_t drift_ppm : {-100, 0, 100}) {
     RelayProbe probe{drift_ppm};

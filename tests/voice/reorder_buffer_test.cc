@@ -63,6 +63,14 @@ TEST_F(ReorderBufferTest, DoesNotWaitForFramesThatWereNeverSent) {
   EXPECT_THAT(take_sequences(TimePoint(200ms)), ElementsAre(9));
 }
 
+TEST_F(ReorderBufferTest, ReaderThatPollsEveryFrameIntervalGetsAFallback) {
+  const Bytes payload{0};
+  buffer.insert_frame({.payload = payload, .is_fallback = true}, has_full_sequences, {TimePoint(0ms), TimePoint(100ms), TimePoint(80ms)}, TimePoint(50ms));
+  EXPECT_THAT(take_sequences(TimePoint(62ms)), IsEmpty());
+  EXPECT_GT(buffer.get_next_timeout(), TimePoint(90ms));
+  EXPECT_THAT(take_sequences(TimePoint(82ms)), ElementsAre(0));
+}
+
 TEST_F(ReorderBufferTest, ChecksDeadlineAgainWhenFrameIsTaken) {
   insert_frame(0, TimePoint(30ms));
   insert_frame(1, TimePoint(50ms));
