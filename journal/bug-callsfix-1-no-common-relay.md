@@ -6,6 +6,7 @@
   beyond it was trusted.
 - **Fix:** Without a common relay, a constant delay gains trust at 10 ms per second, but only while neither link measures a queue
   to its relays. Frames carry the sender's result.
-- **Test:** `ClockOffsetQueueTest.RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSeconds` and
+- **Test:** `tests/lab/test_distant_sites.py`;
+  `ClockOffsetQueueTest.RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSeconds` and
   `QueueThatALinkMeasuresMakesNoFrameLateWithoutACommonRelay`.
 - **Cost:** Such a call loses its first seconds, and a standing queue between the two sites cannot be told from their distance.

@@ -26,7 +26,8 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
   // A delay in one direction moves the middle of the round trip by half of that delay.
   const Duration shift = std::abs(static_cast<std::int16_t>(offset - reference_offset_)) * 1ms;
   // A queue may keep the RTT up while the other direction shows that the slower route is gone.
-  if (reference_time_ && rtt - 2 * shift < rtt_ - kRttJitter) rtt_ = std::max(lowest_rtt_, rtt - 2 * shift);
+  if (reference_time_ && rtt - 2 * shift < rtt_ - kRttJitter)
+    rtt_ = std::max(lowest_rtt_, rtt - 2 * shift);
   if (rtt <= rtt_ + kRttJitter) {
     reference_time_ = now;
     reference_offset_ = offset;

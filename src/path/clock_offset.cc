@@ -128,6 +128,7 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
   step_time_ = send_time;
   symmetric_trip_time_ = kDistantPast;
   suspects_step_ = is_shifted_ = true;
+  has_symmetric_bounds_ = false;
   // A queue or a slower path hides a part of the step, so nothing bounds its size.
   needs_restart_ |= is_step;
   is_bounded_ &= !is_step;
@@ -145,17 +146,22 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (std::exchange(needs_restart_, false) || has_stepped) {
     lower_bound_ = trusted_offset_ = bound;
     symmetric_trip_time_ = kDistantPast;
+    has_symmetric_bounds_ = false;
   }
+  has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
   suspects_step_ &= bound + kJitter < lower_bound_ && !baseline.pool_delay && !baseline.lowest_rtt;
   is_bounded_ = true;
   if (is_shifted_) verify_shift(trip, baseline);
   // A fast way out with a slow way back raises the estimate, so the floor must be confirmed anew.
   if (bound > lower_bound_ + kRttJitter && baseline.is_mixed) floor_duration_ = {};
+  const bool is_outbound_unchanged = std::chrono::abs(bound - lower_bound_) <= kRttJitter;
   lower_bound_ = std::max(lower_bound_, bound);
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
-  if (!baseline.is_mixed) raise_upper_bound(trip);
+  // If a symmetric round trip gave the bounds, a rise of only the inbound delay is a queue.
+  if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_)) raise_upper_bound(trip);
+  has_symmetric_bounds_ |= !baseline.is_mixed && is_outbound_unchanged && is_at_floor() && matches_pool_delay(rtt, baseline);
   if (!baseline.is_mixed && !trip.has_queue()) symmetric_trip_time_ = *update_time_;
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
   if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)

@@ -91,7 +91,8 @@ void ReorderBuffer::drop_expired_frames(TimePoint now) {
 
 std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, TimePoint now) {
   drop_expired_frames(now);
-  if (!frames_.empty() && frames_.front().is_fallback && now >= frames_.front().timing.expiry_time - kPollInterval)
+  if (!frames_.empty() && frames_.front().is_fallback &&
+      now >= frames_.front().timing.expiry_time - kPollInterval)
     frames_.front().timing.hold_time = now;
   release_frames(now);
   if (frames_.empty() || frames_.front().sequence >= release_limit_) return std::nullopt;

@@ -182,6 +182,8 @@ TEST(FileQueueThresholdTest, RisesWithNeitherAQueueNorStalls) {
                      index / 200 % 2 * 100ms;
             }),
             0.002);
+  // Stalls this frequent are jitter, whose margin stays below their length.
+  EXPECT_LE(measure_margin([](int index) { return (3 - index % 4) * 5ms; }), 0.015);
   EXPECT_LE(measure_margin([](int index) { return std::max(7 - index % 60, 0) * 5ms; }), 0.005);
 }
 

@@ -181,6 +181,14 @@ TEST(ClockOffsetQueueTest, QueueThatALinkMeasuresMakesNoFrameLateWithoutACommonR
   EXPECT_EQ(listener.receive_frames(600s, route).late_count, 0);
 }
 
+TEST(ClockOffsetQueueTest, QueueThatReplacesASlowerRouteMakesNoFrameLate) {
+  Listener listener;
+  listener.receive_frames(3s, make_symmetric_route(51ms, 53ms));
+  listener.receive_frames(21s, make_symmetric_route(86ms, 88ms));
+  const Route route{make_constant(51ms), make_constant(121ms), 88ms};
+  EXPECT_EQ(listener.receive_frames(30s, route).late_count, 0);
+}
+
 TEST(ClockOffsetQueueTest, RouteThatBecomesSlowerThanItsPoolDelayLosesNoFrame) {
   for (const std::int64_t drift_ppm : {-200, 0, 200}) {
     Listener listener(drift_ppm);

@@ -65,7 +65,8 @@ TEST_F(ReorderBufferTest, DoesNotWaitForFramesThatWereNeverSent) {
 
 TEST_F(ReorderBufferTest, ReaderThatPollsEveryFrameIntervalGetsAFallback) {
   const Bytes payload{0};
-  buffer.insert_frame({.payload = payload, .is_fallback = true}, has_full_sequences, {TimePoint(0ms), TimePoint(100ms), TimePoint(80ms)}, TimePoint(50ms));
+  buffer.insert_frame({.payload = payload, .is_fallback = true}, has_full_sequences,
+                      {TimePoint(0ms), TimePoint(100ms), TimePoint(80ms)}, TimePoint(50ms));
   EXPECT_THAT(take_sequences(TimePoint(62ms)), IsEmpty());
   EXPECT_GT(buffer.get_next_timeout(), TimePoint(90ms));
   EXPECT_THAT(take_sequences(TimePoint(82ms)), ElementsAre(0));
