@@ -160,8 +160,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
   // If a symmetric round trip gave the bounds, a rise of only the inbound delay is a queue.
-  if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_)) raise_upper_bound(trip);
-  has_symmetric_bounds_ |= !baseline.is_mixed && is_outbound_unchanged && is_at_floor() && matches_pool_delay(rtt, baseline);
+  if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_))
+    raise_upper_bound(trip);
+  has_symmetric_bounds_ |= !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
+                           matches_pool_delay(rtt, baseline);
   if (!baseline.is_mixed && !trip.has_queue()) symmetric_trip_time_ = *update_time_;
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
   if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)

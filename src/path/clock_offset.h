@@ -159,7 +159,8 @@ class ClockOffset {
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;
-  /// One round trip that took the pool delay has confirmed both bounds, and neither has jumped since.
+  /// One round trip that took the pool delay has confirmed both bounds, and neither has jumped
+  /// since.
   bool has_symmetric_bounds_ = false;
   bool has_link_queue_ = true;     ///< Assumed until the first frame.
   bool is_estimate_low_ = false;   ///< `outbound_delay_` supports more than the estimate.
