@@ -159,8 +159,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   lower_bound_ = std::max(lower_bound_, bound);
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
-  // If a symmetric round trip gave the bounds, a rise of only the inbound delay is a queue.
-  if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_))
+  // If a symmetric round trip gave the bounds, a rise of only the inbound delay by more than the
+  // supported asymmetry is a queue.
+  if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
+                              trip.upper_bound > upper_bound_ + 2 * kAsymmetryMargin))
     raise_upper_bound(trip);
   has_symmetric_bounds_ |= !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
                            matches_pool_delay(rtt, baseline);
