@@ -88,6 +88,7 @@ bool OutgoingTransfer::submit() {
     return false;
   }
   is_running_ = true;
+  cancellation_event_.reset();
   is_delivery_reported_ = is_completion_due_ = false;
   stage_ = Stage::kSubmitted;
   request_advance();
@@ -585,8 +586,12 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   is_running_ = is_inspection_due_ = false;
   end_attempt(now);
   if (record_.phase == RecordPhase::kCompleted) {
-    raise_event(make_failed_event(record_, error));
     record_.is_resubmitted = false;
+    if (error.reason == TransferFailure::kCancelled) {
+      cancellation_event_ = make_failed_event(record_, error);
+      return is_confirmed_ ? remove(now) : save_record(now);
+    }
+    raise_event(make_failed_event(record_, error));
     // The record prevents a second copy for as long as the source is the one that was delivered.
     return error.reason == TransferFailure::kSourceChanged ? remove(now) : save_record(now);
   }
@@ -696,7 +701,9 @@ void OutgoingTransfer::remove_files(TimePoint now) {
 
 std::optional<TransferState> OutgoingTransfer::get_state() const {
   if (has_ended_ || record_.phase == RecordPhase::kFailed) return std::nullopt;
-  if (record_.phase == RecordPhase::kCompleted) return TransferState::kCompleted;
+  if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) {
+    return TransferState::kCompleted;
+  }
   if (!is_running_) return TransferState::kSuspended;
   return attempt_ && attempt_->buffer ? TransferState::kActive : TransferState::kWaiting;
 }
@@ -725,8 +732,8 @@ void OutgoingTransfer::expire(TimePoint now) {
 }
 
 bool OutgoingTransfer::is_retired(TimePoint now) const {
-  return get_state() == TransferState::kCompleted && !is_running_ &&
-         !context_.settings.is_temporary && (now - activity_time_) / 2 >= context_.settings.expiry;
+  return is_confirmable() && !is_running_ && !context_.settings.is_temporary &&
+         (now - activity_time_) / 2 >= context_.settings.expiry;
 }
 
 }  // namespace roamlink

@@ -56,12 +56,16 @@ class StoredTransfer {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
   [[nodiscard]] virtual std::optional<TransferState> get_state() const = 0;
+  /// Returns whether a completion awaits its confirmation, even while a later submission waits.
+  [[nodiscard]] bool is_confirmable() const {
+    return get_state() && record_.phase == RecordPhase::kCompleted;
+  }
   /// Returns whether this end has started the delivery and can no longer prevent it.
   [[nodiscard]] virtual bool is_delivering() const { return false; }
   /// Precondition: the state is neither `std::nullopt` nor TransferState::kCompleted, and
   /// `is_delivering()` is false.
   virtual void cancel(TimePoint now) = 0;
-  /// Precondition: the state is TransferState::kCompleted.
+  /// Precondition: `is_confirmable()`.
   virtual void confirm(TimePoint now) = 0;
   /// Returns whether the transfer has been inactive for too long.
   [[nodiscard]] virtual bool is_expired(TimePoint now) const = 0;

@@ -395,7 +395,7 @@ Result<void> TransferManager::cancel_transfer(TransferId id, TimePoint now) {
 
 Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
   return implementation_->find_transfer(id).and_then([&](const auto& transfer) -> Result<void> {
-    if (transfer->get_state() != TransferState::kCompleted) {
+    if (!transfer->is_confirmable()) {
       return make_error(ErrorCode::kUnavailable,
                         fmt::format("transfer {} is not complete", to_string(id)));
     }
@@ -409,7 +409,7 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
   std::vector<std::shared_ptr<RecordFile>> files;
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer(id);
-    if (!transfer || transfer->get_state() != TransferState::kCompleted) continue;
+    if (!transfer || !transfer->is_confirmable()) continue;
     auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
     if (auto file = outgoing != nullptr ? outgoing->detach_record() : nullptr) {
       files.push_back(std::move(file));

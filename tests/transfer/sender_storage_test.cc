@@ -218,6 +218,25 @@ TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceSurvivesARestart) {
   EXPECT_TRUE(has_received("map", 1000));
 }
 
+TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceCanBeCancelled) {
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  bob.kill();
+  bob.get_disk().restore_snapshot({});
+  send_file("map");
+  ASSERT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(alice.get_manager().get_transfer_status(id, get_time()).value().state,
+            TransferState::kWaiting);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  EXPECT_THAT(list_failures(alice), testing::ElementsAre(TransferFailure::kCancelled));
+  restart_after_power_loss();
+  bob.start();
+  network.run_for(1min);
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+}
+
 TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
                        create_and_send("2", 10)};
