@@ -168,6 +168,22 @@ TEST_F(CloseReasonTest, CallOverTheKeysOfARevokedPhoneReachesItsReplacement) {
   EXPECT_THAT(list_close_reasons(alice), IsEmpty());
 }
 
+TEST_F(CloseReasonTest, TransferFromARevokedPhoneStaysSuspendedAfterARestart) {
+  create_idle_connection();
+  bob.storage.get_file_system().put_file("/map", SparseContent(1, 1 << 30));
+  ASSERT_TRUE(bob.core->get_transfers().send_file("alice", "/map", {"map"}, network.now));
+  network.run_for(1s);
+  bob.set_connectivity(false);
+  network.revoke_phone(bob);
+  network.add_phone("informed");
+  network.run_for(2s);
+  network.restart_phone(alice);
+  network.run_for(2s);
+  const auto statuses = alice.core->get_transfers().list_transfers(network.now);
+  ASSERT_THAT(statuses, SizeIs(1));
+  EXPECT_EQ(statuses[0].state, TransferState::kSuspended);
+}
+
 TEST_F(CloseReasonTest, RevokedCachedCertificateDoesNotFailATransferWithoutThePool) {
   create_idle_connection();
   bob.set_connectivity(false);
