@@ -28,6 +28,9 @@ constexpr std::size_t kMaxSuspendedDownloadCount = 3;
 constexpr Duration kMaxDownloadQueueingDelay = 15ms;
 constexpr int kDownloadPauseFactor = 64;
 constexpr Duration kMaxDownloadPause = 5s;
+constexpr int kMaxDownloadPauseRttCount = 8;
+/// A queue changes during a pause. An RTT that changes by at most this is the route's own.
+constexpr Duration kStableRttTolerance = 5ms;
 /// Before any queue is measured. Holds the delta of 40 revocations.
 constexpr std::uint64_t kFirstChunkSize = 256;
 
@@ -169,6 +172,7 @@ class RegistryClient::Implementation {
     std::uint64_t epoch = 0;  ///< Of `download`; 0 before its first chunk.
     /// By epoch. A retry may reach a server with another map, which must not cost the progress.
     std::map<std::uint64_t, PoolMapDownload> suspended_downloads;
+    std::optional<Duration> rtt_before_pause;  ///< Of the last chunk, if a pause followed it.
 
     /// Makes `download` that of `next_epoch`. Returns whether it was another one.
     bool select_download(std::uint64_t next_epoch) {
@@ -358,7 +362,7 @@ class RegistryClient::Implementation {
     }
     if (const auto* attempt = match_attempt(map_request_ ? &map_request_->retry : nullptr)) {
       if (reply.status == RegistryReplyStatus::kPoolMapChunk) {
-        handle_map_chunk(reply, now - attempt->send_time - min_rtts_[attempt->route.link], now);
+        handle_map_chunk(reply, now - attempt->send_time, min_rtts_[attempt->route.link], now);
       }
       return true;
     }
@@ -371,7 +375,8 @@ class RegistryClient::Implementation {
     return false;
   }
 
-  void handle_map_chunk(const RegistryReply& reply, Duration queueing_delay, TimePoint now) {
+  void handle_map_chunk(const RegistryReply& reply, Duration rtt, Duration& min_rtt,
+                        TimePoint now) {
     const std::uint64_t epoch = channel_.pool_map->get_epoch();
     if (reply.epoch <= epoch && !has_unknown_map(reply)) {
       if (announced_epoch_ <= epoch) map_request_.reset();
@@ -389,9 +394,16 @@ class RegistryClient::Implementation {
       }
     } else {
       retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
+      const auto previous_rtt = std::exchange(map_request_->rtt_before_pause, std::nullopt);
+      if (previous_rtt && std::chrono::abs(rtt - *previous_rtt) <= kStableRttTolerance)
+        min_rtt = rtt;
+      const Duration queueing_delay = rtt - min_rtt;
       if (queueing_delay <= kMaxDownloadQueueingDelay) return;
+      map_request_->rtt_before_pause = rtt;
       const Duration pause = kDownloadPauseFactor * (queueing_delay - kMaxDownloadQueueingDelay);
-      retry.timeout = now + generate_jitter(random_, std::min(pause, kMaxDownloadPause));
+      retry.timeout =
+          now + generate_jitter(
+                    random_, std::min({pause, kMaxDownloadPauseRttCount * rtt, kMaxDownloadPause}));
       retry.backoff_count = 1;  // A fast retry would duplicate a chunk that is only queued.
     }
   }

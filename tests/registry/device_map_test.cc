@@ -254,6 +254,16 @@ TEST_F(LargeMapTest, DownloadsOfWholeMapYieldOnSharedLink) {
   EXPECT_LE(measure_congestion(1000), 1s);
 }
 
+TEST_F(LargeMapTest, HigherRttWithoutQueueDoesNotStallDownload) {
+  publish_revocations(100'000, 4000);
+  ASSERT_NE(pool.run_update(reader), 0);
+  pool.run_for(5s);
+  pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 1ms : 75ms; };
+  publish_revocations(200'000, 300);
+  pool.run_for(8s);
+  EXPECT_TRUE(reader.client->get_pool_map().is_revoked(200'000));
+}
+
 TEST_F(LargeMapTest, RevocationKeepsQuorumOfTwoDistantServers) {
   const std::uint64_t version = pool.run_update(writer);
   publish_revocations(100'000, 8000);
