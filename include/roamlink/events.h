@@ -16,7 +16,7 @@ namespace roamlink {
 
 /// The pool durably acknowledged this device's current addresses.
 struct RegisteredEvent {
-  std::uint64_t version = 0;  ///< (generation << 32) | sequence.
+  std::uint64_t version = 0;  ///< generation * 1,000,000 + sequence.
 };
 
 /// A peer opened a call. Frames flow at once; `Call::decline` declines it.

@@ -5,7 +5,8 @@
  * Compatibility: within one SONAME, functions and constants are only added, and structs only grow
  * at their end. The caller sets `struct_size` of each struct that it allocates.
  * Pointers: a null pointer is ROAMLINK_INVALID_ARGUMENT unless stated otherwise. No function keeps
- * a pointer that it was given. Strings from the library are never null. */
+ * a pointer that it was given, except `log` and `log_context`.
+ * Strings from the library are never null. */
 #ifndef ROAMLINK_ROAMLINK_H
 #define ROAMLINK_ROAMLINK_H
 
