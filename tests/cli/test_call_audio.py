@@ -1,6 +1,9 @@
 """Calls with audio files and devices. A busy machine may drop frames, so half a tone suffices."""
 
+import fcntl
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -201,6 +204,8 @@ def test_draining_call_delays_no_other_recording(alice, bob, carol, tmp_path):
         ("{encode} -q:a 4 -write_id3v1 1 -metadata title=tone -f mp3 input", 0),
         ("{encode} -b:a 320k -f mp3 - > input", 0),
         ("{encode} -f ogg input", 0),
+        ("{encode} -ar 8000 -f mp3 input && head -c 8192 /dev/zero >> input", 0),
+        ("{encode} -write_xing 0 a.mp3 && tail -c +200 a.mp3 > b.mp3 && ln -s b.mp3 input", 0),
     ],
 )
 def test_input_that_is_decoded_only_in_part_is_a_failure(alice, bob, tmp_path, command, status):
@@ -221,3 +226,18 @@ def test_recording_that_cannot_be_completed_is_a_failure(alice, bob, tmp_path):
     )
     assert call.wait_for_exit() == 1
     assert "cannot write audio file" in call.read_stderr()
+
+
+def test_recording_keeps_the_audio_from_before_its_file_opened(alice, bob, tmp_path):
+    up = bob.start_up("--input", write_tone(tmp_path / "tone.wav", 400, 1))
+    output = tmp_path / "output.wav"
+    output.write_text("earlier")
+    with output.open() as file:
+        # A lease blocks the other process's open. By default, its signal would end this process.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        call = alice.start_command("call", "bob", "--output", output, "--duration=3")
+        up.wait_for_event("incoming_call")
+        time.sleep(1.5)
+    call.wait_for_success()
+    assert measure_tone_duration_s(output, 400) > 0.5
