@@ -27,7 +27,11 @@ def check_leases(history: History, verdict: Verdict) -> None:
         if was_leased:
             flows[packet.destination, packet.connection_id].append(packet)
     for packets in flows.values():
-        _check_flow(history, sorted(packets, key=lambda packet: packet.time), verdict)
+        packets.sort(key=lambda packet: packet.time)
+        # A pause excuses only the packets of the relay that was paused.
+        last_indexes = {packet.source: index for index, packet in enumerate(packets)}
+        for index in last_indexes.values():
+            _check_flow(history, packets[: index + 1], verdict)
 
 
 def _check_flow(history: History, packets: list[StrayPacket], verdict: Verdict) -> None:

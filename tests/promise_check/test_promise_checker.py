@@ -324,6 +324,14 @@ def test_stray_media_is_timed_across_the_relays_that_forward_it(history):
     assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
 
 
+def test_paused_relay_explains_no_stray_media_of_another_source(history):
+    history.servers_by_address = {"198.18.0.3": "server1"}
+    history.add_fault(Fault(FaultKind.PAUSE, "server1", 20.1, 20.4))
+    history.stray_packets.append(make_stray_packet(20.38))
+    history.stray_packets.append(StrayPacket(20.4, "198.18.0.3", OLD_ADDRESS, b"abcd", False))
+    assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
+
+
 def test_pause_that_begins_at_the_end_of_stray_media_explains_none_of_it(history):
     history.servers_by_address = {"198.18.0.2": "server1"}
     history.add_fault(Fault(FaultKind.PAUSE, "server1", 21.49, 24))
