@@ -28,9 +28,9 @@ constexpr std::size_t kMaxSuspendedDownloadCount = 3;
 constexpr Duration kMaxDownloadQueueingDelay = 15ms;
 constexpr int kDownloadPauseFactor = 64;
 constexpr Duration kMaxDownloadPause = 5s;
-constexpr int kMaxDownloadPauseRttCount = 8;
+constexpr int kFirstDownloadPauseRttCount = 16;
 /// A queue changes during a pause. An RTT that changes by at most this is the route's own.
-constexpr Duration kStableRttTolerance = 5ms;
+constexpr Duration kStableRttTolerance = 3ms;
 /// Before any queue is measured. Holds the delta of 40 revocations.
 constexpr std::uint64_t kFirstChunkSize = 256;
 
@@ -401,9 +401,9 @@ class RegistryClient::Implementation {
       if (queueing_delay <= kMaxDownloadQueueingDelay) return;
       map_request_->rtt_before_pause = rtt;
       const Duration pause = kDownloadPauseFactor * (queueing_delay - kMaxDownloadQueueingDelay);
-      retry.timeout =
-          now + generate_jitter(
-                    random_, std::min({pause, kMaxDownloadPauseRttCount * rtt, kMaxDownloadPause}));
+      // The first pause is short: it shows whether the RTT is stable.
+      const Duration limit = previous_rtt ? pause : kFirstDownloadPauseRttCount * rtt;
+      retry.timeout = now + generate_jitter(random_, std::min({pause, limit, kMaxDownloadPause}));
       retry.backoff_count = 1;  // A fast retry would duplicate a chunk that is only queued.
     }
   }
