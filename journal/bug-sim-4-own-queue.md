@@ -7,3 +7,4 @@
   rate was tried, and starved files beside CUBIC.
 - **Test:** `ThinLinkTest.SenderDoesNotCompeteWithItsOwnQueue` (949 ms of mean queue before).
 - **Cost:** None measured.
+- **Remainder:** Seed 3000047 still shows a file that fills the queue of a 20 kbit/s uplink, so the bug stays open.

@@ -7,3 +7,4 @@
   still grows with the square of the size.
 - **Test:** `CaseTest` with `crew_move_with_silent_calls.toml` covers the same checks.
 - **Cost:** None measured.
+- **Remainder:** Its script failed again on later code (a gap of 1,000 ms), so the bug stays open.

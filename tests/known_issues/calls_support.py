@@ -13,6 +13,27 @@ from lab.loopback import BINDING_ENVIRONMENT
 
 AGENT_PATH = Path(__file__).with_name("calls_agent.py")
 FRAME_INTERVAL_MS = 20
+UPLOAD_PORT = 9000
+UPLOAD_PACKET_SIZE = 600
+UPLOAD_RECEIVER_SCRIPT = f"""
+import socket
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.bind(("", {UPLOAD_PORT}))
+print('{{"event": "ready"}}', flush=True)
+while True:
+    receiver.sendto(b"", receiver.recvfrom(2000)[1])
+"""
+UPLOAD_SENDER_SCRIPT = f"""
+import socket, sys
+sender = socket.socket(type=socket.SOCK_DGRAM)
+sender.connect((sys.argv[1], {UPLOAD_PORT}))
+payload = bytes({UPLOAD_PACKET_SIZE} - 28)
+for _ in range(int(sys.argv[2])):
+    sender.send(payload)
+while True:
+    sender.recv(1)
+    sender.send(payload)
+"""
 
 
 class Agent:
@@ -132,3 +153,13 @@ def summarize_stream(sender, sender_call, receiver, receiver_call, start_time=0,
         "mean_bitrate": sum(bitrates) // len(bitrates),
         "max_bitrate": max(bitrates),
     }
+
+
+def start_upload(sender_host, receiver_host, window_packet_count):
+    """Start an upload with a fixed window, which keeps a constant queue and causes no loss."""
+    receiver_host.start_process(sys.executable, "-c", UPLOAD_RECEIVER_SCRIPT).wait_for_event(
+        "ready"
+    )
+    return sender_host.start_process(
+        sys.executable, "-c", UPLOAD_SENDER_SCRIPT, receiver_host.wired.ipv4, window_packet_count
+    )

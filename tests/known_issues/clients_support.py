@@ -1,11 +1,12 @@
 """Helpers for the tests of the command line and the bindings."""
 
 import subprocess
+import sys
+import textwrap
 
 import numpy as np
 
 from lab.loopback import BINDING_ENVIRONMENT
-from lab.sandbox import find_program
 
 SAMPLE_RATE = 48_000
 BLOCKS_PER_SECOND = 50
@@ -25,12 +26,18 @@ def start_up(phone, *options):
     return process
 
 
-def start_shell(phone, script):
-    """Run a bash script in which `roamlink` uses the state directory of `phone`."""
-    path = f"{find_program('roamlink').parent}:/usr/sbin:/usr/bin:/bin"
-    assignments = [f"PATH={path}", f"ROAMLINK_STATE_DIR={phone.state_directory}"]
-    assignments += [f"{name}={value}" for name, value in BINDING_ENVIRONMENT.items()]
-    return phone.start_process("env", *assignments, "bash", "-c", script)
+def start_python(phone, source, *arguments):
+    """Run `source` with the Python binding as `phone`. Its `report_event` prints a JSON event."""
+    prelude = (
+        "import json, os, sys, time, roamlink\n"
+        "from roamlink import events\n"
+        "def report_event(name, **fields):\n"
+        "    print(json.dumps({'event': name, **fields}), flush=True)\n"
+    )
+    environment = BINDING_ENVIRONMENT | {"ROAMLINK_STATE_DIR": phone.state_directory}
+    assignments = [f"{name}={value}" for name, value in environment.items()]
+    program = prelude + textwrap.dedent(source)
+    return phone.start_process("env", *assignments, sys.executable, "-B", "-c", program, *arguments)
 
 
 def write_tone(path, frequency_hz, duration_s):

@@ -1,8 +1,19 @@
 """Fixtures and functions that the transfer cases share."""
 
+import contextlib
+import os
 import random
+import subprocess
+from pathlib import Path
+
+import pytest
 
 from lab.process import wait_until
+from lab.sandbox import find_program
+
+MIB = 1 << 20
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
 
 def make_random_bytes(size, seed=0):
@@ -13,6 +24,12 @@ def write_random_file(path, size, seed=0):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(make_random_bytes(size, seed))
     return path
+
+
+def write_directory(directory, file_count, file_size):
+    for index in range(file_count):
+        write_random_file(directory / f"IMG_{index:05}.jpg", file_size, index)
+    return directory
 
 
 def list_delivered_files(directory):
@@ -33,3 +50,34 @@ def wait_for_progress(send, min_bytes=1):
 
 def format_expiry_option(expiry_s):
     return f"--partial-expiry={expiry_s / 3600:.8f}"
+
+
+@contextlib.contextmanager
+def mount_file_system(mount_point, *arguments):
+    """Run `mount ARGUMENTS MOUNT_POINT`, and unmount at the end of the context."""
+    mount_point.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", *map(str, arguments), mount_point], check=True)
+    try:
+        yield mount_point
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=False)
+
+
+def fill_file_system(path):
+    """Write to the file `path` until its file system has no free block."""
+    with path.open("wb", buffering=0) as file:
+        for block_size in (MIB, 1024):
+            with contextlib.suppress(OSError):
+                while True:
+                    file.write(bytes(block_size))
+
+
+def start_up_with_slow_sync(device, tmp_path, *options):
+    """Start `up` with an fsync that takes 20 ms."""
+    library = tmp_path / "slow_sync.so"
+    source = Path(__file__).with_name("files_slow_sync.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    command = [find_program("roamlink"), "up", "--json", "--state-dir", device.state_directory]
+    up = device.pool.start_process("env", f"LD_PRELOAD={library}", *command, *options)
+    up.wait_for_event("registered")
+    return up

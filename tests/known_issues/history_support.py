@@ -18,7 +18,6 @@ FIXED_FRAME_SIZE = 80
 FRAME_HEADER = struct.Struct("<I")
 DEADLINE_MS = 110
 MAX_GAP_MS = 300
-ELASTIC = {"min_bitrate": 8000, "max_bitrate": 32000}
 
 
 class Application:

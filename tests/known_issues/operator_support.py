@@ -1,13 +1,19 @@
 """Shared code of the operator_* cases: an operator's machine in the namespace lab."""
 
+import os
 import shutil
+import time
 from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
 
 from lab import wait_until
 from lab.fleet import SERVER_PORT, Phone, Server
 from lab.sandbox import find_program
 
 COMMAND_TIMEOUT_S = 60
+RELEASE_VARIABLE = "ROAMLINK_RELEASE_DIR"
 
 
 @dataclass(frozen=True)
@@ -21,6 +27,13 @@ def wait_for_result(process, timeout_s=COMMAND_TIMEOUT_S):
     process.close_stdin()
     exit_status = process.wait_for_exit(timeout_s)
     return CommandResult(exit_status, list(process.events), process.stderr_path.read_text())
+
+
+def get_release_directory():
+    """Return a source tree of release 0.1.0 (commit 894d7ba) that is built in `build/`."""
+    if RELEASE_VARIABLE not in os.environ:
+        pytest.skip(f"set {RELEASE_VARIABLE} to a checkout of commit 894d7ba after `make build`")
+    return Path(os.environ[RELEASE_VARIABLE])
 
 
 def select_build(device, build_directory=None):
@@ -130,3 +143,13 @@ def can_call(phone, peer_name, *options):
     """Return whether a call from `phone` to `peer_name` connects."""
     result = run_phone_command(phone, "call", peer_name, "--silent", "--duration=1", *options)
     return has_event(result, "call_connected")
+
+
+def poll_until(predicate, timeout_s, interval_s=0.2):
+    """Return whether `predicate` became true within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(interval_s)
+    return True

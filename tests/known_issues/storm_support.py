@@ -130,6 +130,23 @@ def open_call(caller, callee, priority="normal", bitrates=(0, 0), deadline_ms=11
     return Stream(caller, callee, label)
 
 
+def open_group_call(owner, members, priority="normal", bitrates=(0, 0)):
+    """Return the streams from `owner` to each of `members`, after all members are connected to each
+    other.
+    """
+    label = f"c{next(_call_numbers)}"
+    owner.send_command(
+        "call", ",".join(member.name for member in members), label, priority, *bitrates, 110
+    )
+    for agent in (owner, *members):
+        peer_names = {peer.name for peer in (owner, *members) if peer is not agent}
+        wait_until(
+            lambda: peer_names <= agent.get_active_paths().keys(),  # noqa: B023
+            f"the group's paths on {agent.name}",
+        )
+    return [Stream(owner, member, label) for member in members]
+
+
 def wait_for_registrations(agents):
     for agent in agents:
         agent.process.wait_for_event("registered")

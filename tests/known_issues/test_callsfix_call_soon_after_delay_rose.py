@@ -4,7 +4,7 @@ The delay of alice's LTE link rises from 25 ms to 58 ms in both directions, as a
 of the radio technology. She then calls. The path takes 84 ms each way, with no queue, jitter
 or loss.
 
-Expected: frames are delivered from 3 s on, as on a81bf76 (which loses 1.6 s).
+Expected: frames are delivered from 3 s on.
 """
 
 import time

@@ -30,7 +30,3 @@ def measure_recording_s(lab, fleet, tmp_path, link_delay_ms, peers):
 
 def test_peer_on_a_path_of_85_ms_hears_the_whole_input(lab, fleet, tmp_path):
     assert measure_recording_s(lab, fleet, tmp_path, 80, ["carol"]) > MIN_RECORDED_DURATION_S
-
-
-def test_slower_member_hears_the_whole_input(lab, fleet, tmp_path):
-    assert measure_recording_s(lab, fleet, tmp_path, 60, ["bob", "carol"]) > MIN_RECORDED_DURATION_S

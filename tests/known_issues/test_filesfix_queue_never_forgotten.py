@@ -3,7 +3,7 @@
 alice queues a report with `send --timeout`, and `up` delivers it, as the message says. Many
 expiries later she sends a file of that path again; bob has deleted his copy.
 
-Expected, as on a81bf76: bob gets the file.
+Expected: bob gets the file.
 """
 
 import time

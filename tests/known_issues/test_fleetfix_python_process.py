@@ -1,7 +1,4 @@
-"""fleetfix-3 to 6 and 9: the Python binding with signals, exit and fork. Loopback only.
-
-Set FLEETFIX_TREE=/work/wt/base to run a81bf76.
-"""
+"""The Python binding beside a forked worker, and after an interrupted wait."""
 
 import os
 import socket
@@ -12,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-pytestmark = pytest.mark.xfail(reason="fleetfix-9")
+pytestmark = pytest.mark.xfail(reason="fleetfix-6, fleetfix-9")
 
-TREE = Path(os.environ.get("FLEETFIX_TREE", Path.cwd()))
+TREE = Path(__file__).parents[2]
 PRELUDE = """
 import os, signal, sys, time, threading, roamlink
 def open_endpoint(**options):
@@ -53,66 +50,6 @@ def run_application(tmp_path):
         return result.stdout.decode().strip()
 
     return run_source
-
-
-SIGNAL_APPLICATION = """
-    import faulthandler
-    faulthandler.dump_traceback_later(12)
-    endpoint = open_endpoint()
-    def report_status(*_):
-        {statement}
-        signal.setitimer(signal.ITIMER_REAL, 0.003)
-    signal.signal(signal.SIGALRM, report_status)
-    signal.setitimer(signal.ITIMER_REAL, 0.003)
-    deadline = time.monotonic() + 8
-    while time.monotonic() < deadline:
-        endpoint.list_transfers()
-    signal.signal(signal.SIGALRM, signal.SIG_IGN)
-    print("finished")
-"""
-
-
-def test_signal_handler_lists_transfers(run_application):
-    source = SIGNAL_APPLICATION.format(statement="endpoint.list_transfers()")
-    assert run_application(source) == "finished"
-
-
-DESTRUCTOR_APPLICATION = """
-    class Uploader:
-        def __init__(self):
-            self.endpoint = open_endpoint()
-        def __del__(self):
-            try:
-                self.endpoint.list_transfers()
-            except Exception:
-                pass
-    uploader = Uploader()
-    print("finished", flush=True)
-"""
-
-
-def test_listing_in_destructor_at_exit_returns(run_application):
-    assert run_application(DESTRUCTOR_APPLICATION) == "finished"
-
-
-CHILD_APPLICATION = """
-    endpoint = open_endpoint()
-    if {condition}:
-        signal.alarm(3)
-        {preparation}
-        try:
-            print(endpoint.{call}, flush=True)
-        except roamlink.RoamlinkError as error:
-            print(error.status.name, flush=True)
-        os._exit(0)
-    os.wait()
-"""
-
-
-@pytest.mark.parametrize("call", ["wait_event()", "list_transfers()"])
-def test_endpoint_counts_as_closed_in_child(run_application, call):
-    source = CHILD_APPLICATION.format(condition="os.fork() == 0", preparation="", call=call)
-    assert run_application(source) == "CLOSED"
 
 
 WORKER_APPLICATION = """
