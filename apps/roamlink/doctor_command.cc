@@ -29,18 +29,24 @@ struct DoctorOptions {
   std::string peer;
 };
 
-/// Returns the status `kSettleDuration` after `is_ready` accepts one, or after `kProbeTimeout`.
+/// Returns the last status that `is_ready` accepts, `kSettleDuration` after the first. If it
+/// accepts none, returns the status after `kProbeTimeout`.
 Result<Json> wait_for_status(DeviceSession& session,
                              const std::function<bool(const Json&)>& is_ready) {
   TimePoint deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+  std::optional<Json> ready_status;
   while (true) {
     Result<Json> status = session.execute_request({{"command", "status"}});
     const TimePoint now = std::chrono::steady_clock::now();
-    if (!status || now >= deadline) {
+    if (!status) {
       return status;
     }
     if (is_ready(*status)) {
+      ready_status = *status;
       deadline = std::min(deadline, now + kSettleDuration);
+    }
+    if (now >= deadline) {
+      return Result<Json>(tl::in_place, ready_status.value_or(*status));
     }
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -57,21 +63,33 @@ Result<Json> look_up_record(DeviceSession& session, const std::string& name) {
 }
 
 Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
+  const Result<Json> record =
+      session.execute_request({{"command", "probe"}, {"peer", name}})
+          .and_then([&](const Json& /*reply*/) { return look_up_record(session, name); });
+  if (!record) {
+    return tl::unexpected(record.error());
+  }
+  const auto is_reachable = [&](const Json& peer) {
+    return diagnose_peer(name, *record, peer).at("reachable").get<bool>();
+  };
   const auto is_connected = [&](const Json& status) {
     const Json peer = find_peer_status(status, name);
-    return !peer.is_null() && peer.at("state") == "connected";
+    return !peer.is_null() && peer.at("state") == "connected" && is_reachable(peer);
   };
-  return session.execute_request({{"command", "probe"}, {"peer", name}})
-      .and_then([&](const Json& /*reply*/) { return look_up_record(session, name); })
-      .and_then([&](const Json& record) {
-        return wait_for_status(session, is_connected)
-            .and_then([&](const Json& status) {
-              return is_connected(status)
-                         ? add_peer_loss_ratio(session, find_peer_status(status, name))
-                         : Result<Json>(tl::in_place, find_peer_status(status, name));
-            })
-            .map([&](const Json& peer) { return diagnose_peer(name, record, peer); });
-      });
+  return wait_for_status(session, is_connected).and_then([&](const Json& status) {
+    Json peer = find_peer_status(status, name);
+    if (!is_connected(status)) {
+      return Result<Json>(tl::in_place, diagnose_peer(name, *record, peer));
+    }
+    return add_peer_loss_ratio(session, peer).map([&](const Json& measured) {
+      // Loss suspends all leases for moments, so the last status alone does not show a fault.
+      if (measured.is_null() || is_reachable(measured)) {
+        return diagnose_peer(name, *record, measured);
+      }
+      peer["loss_ratio"] = measured.at("loss_ratio");
+      return diagnose_peer(name, *record, peer);
+    });
+  });
 }
 
 bool has_link_results(const Json& status) {
