@@ -1,6 +1,7 @@
 #include "roster/roster.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -132,6 +133,33 @@ std::string_view get_cell(const CsvRow& row, std::size_t index) {
   return index < row.cells.size() ? row.cells[index] : std::string_view();
 }
 
+// Returns the other columns in which `label`, the name column's header, is an ordinary value. As
+// the header of a later list it would be followed by a new device name.
+absl::flat_hash_set<std::size_t> find_value_columns(std::string_view text, const Header& header,
+                                                    std::string_view label) {
+  absl::flat_hash_map<std::size_t, absl::flat_hash_set<std::string>> earlier_cells;
+  read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
+    for (const std::size_t index : find_columns(row, label)) earlier_cells.try_emplace(index);
+  });
+  earlier_cells.erase(header.name_indexes[0]);
+  absl::flat_hash_set<std::size_t> value_indexes;
+  if (earlier_cells.empty()) return value_indexes;
+  std::vector<std::size_t> previous_label_indexes;
+  read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
+    if (row.number <= header.row.number) return;
+    for (std::size_t index = 0; index < row.cells.size(); ++index) {
+      const auto cells = earlier_cells.find(index);
+      if (cells != earlier_cells.end() && !cells->second.insert(row.cells[index]).second &&
+          std::ranges::binary_search(previous_label_indexes, index)) {
+        value_indexes.insert(index);
+      }
+    }
+    previous_label_indexes = find_columns(row, label);
+  });
+  value_indexes.insert(previous_label_indexes.begin(), previous_label_indexes.end());
+  return value_indexes;
+}
+
 Result<bool> parse_emergency_cell(std::string_view cell) {
   const std::string text = absl::AsciiStrToLower(std::string(cell));
   if (text == "yes" || text == "true" || text == "1") return true;
@@ -142,10 +170,11 @@ Result<bool> parse_emergency_cell(std::string_view cell) {
 // Collects the enrollments and the errors of the rows below the header.
 class RosterBuilder {
  public:
-  RosterBuilder(const Header& header, ListLayout layout)
+  RosterBuilder(std::string_view text, const Header& header)
       : header_(header),
-        layout_(std::move(layout)),
-        label_(normalize_label(header.row.cells[header.name_indexes[0]])) {}
+        layout_(find_list_layout(text, header)),
+        label_(normalize_label(header.row.cells[header.name_indexes[0]])),
+        value_indexes_(find_value_columns(text, header, label_)) {}
 
   void add_row(const CsvRow& row) {
     last_row_number_ = row.number;
@@ -244,10 +273,20 @@ class RosterBuilder {
             name == std::to_string(enrollments_.size()));
   }
 
+  [[nodiscard]] bool resembles_header(const CsvRow& row, std::string_view name) const {
+    const std::vector<std::size_t> indexes = find_columns(row, label_);
+    if (indexes.empty()) return false;
+    const auto is_value = [&](std::size_t index) { return value_indexes_.contains(index); };
+    return !std::ranges::all_of(indexes, is_value) ||
+           !find_columns(header_.row, normalize_label(name)).empty();
+  }
+
   Result<void> validate_name_cell(const CsvRow& row, std::string_view name) {
-    if (!find_columns(row, label_).empty()) {
+    if (resembles_header(row, name)) {
       return make_roster_error(fmt::format(
-          "it looks like a header but differs from row {}; keep one of them", header_.row.number));
+          "it looks like a header, because it has the cell {:?}, but differs from row {}; keep one "
+          "header, or rename the name column if this row is a device",
+          header_.row.cells[header_.name_indexes[0]], header_.row.number));
     }
     const bool is_shifted = may_have_shifted_cells(row);
     if (is_shifted || row.cells.size() > header_.row.cells.size()) {
@@ -297,6 +336,7 @@ class RosterBuilder {
   const Header& header_;
   ListLayout layout_;
   std::string label_;  // Of the name column.
+  absl::flat_hash_set<std::size_t> value_indexes_;
   std::vector<Enrollment> enrollments_;
   absl::flat_hash_map<std::string, std::size_t> name_rows_;
   absl::flat_hash_map<PublicKey, std::size_t> key_rows_;
@@ -335,7 +375,7 @@ Result<std::vector<Enrollment>> parse_roster(std::string_view text, std::string_
   if (auto result = check_delimiter_is_unique(text, *header, name_column); !result) {
     return tl::unexpected(result.error());
   }
-  RosterBuilder builder(*header, find_list_layout(text, *header));
+  RosterBuilder builder(text, *header);
   if (!read_csv_rows(text, header->delimiter, [&](const CsvRow& row) { builder.add_row(row); })) {
     builder.add_open_quote_error();
   }

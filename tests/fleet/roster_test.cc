@@ -31,6 +31,31 @@ TEST(RosterTest, ReadsSelectedColumnAndPublicKeys) {
   EXPECT_THAT(parse_roster(text, "call-sign").value(), ElementsAre(Enrollment{"n-1", key}));
 }
 
+TEST(RosterTest, IgnoresHeaderTextAmongValuesOfAnotherColumn) {
+  for (const char* text : {
+           "Radio,Type\na,phone\nb,tablet\nc,radio\n",
+           "Radio,Type\na,radio\nb,radio\nc,phone\n",
+           "Radio,Type\na,phone\nb,Radio\nc,phone\n",
+           "Type,Radio\nradio,a\nphone,b\nradio,c\n",
+       }) {
+    const auto enrollments = parse_roster(text, "Radio");
+    ASSERT_THAT(enrollments, IsOk()) << text;
+    EXPECT_THAT(*enrollments, ElementsAre(Enrollment{"a"}, Enrollment{"b"}, Enrollment{"c"}));
+  }
+}
+
+TEST(RosterTest, RefusesRowThatMayStartListWithOtherColumnOrder) {
+  for (const char* text : {
+           "name,crew\na,North\nteam,name\nSouth,b\n",
+           "name,crew\na,North\ncrew,name\nSouth,north\nEast,name\n",
+           "name,crew\na,North\nName,team\nb,North\n",
+       }) {
+    EXPECT_THAT(parse_roster(text, "name"),
+                IsError(ErrorCode::kCorruptData, "row 3: it looks like a header"))
+        << text;
+  }
+}
+
 TEST(RosterTest, ReportsInvalidRowsByNumber) {
   const std::string key = format_public_key({});
   const std::vector<std::pair<std::string, std::string>> cases = {
