@@ -1,7 +1,9 @@
 """An Endpoint in a process that forks, takes signals, collects garbage or closed its stdio."""
 
+import select
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import roamlink
@@ -65,6 +67,38 @@ def test_forked_child_does_not_hold_the_lock(alice, ending):
         """,
     )
     wait_until(lambda: application.get_events("reopened"), "the second Endpoint")
+
+
+def test_forked_child_holds_no_socket(alice, bob):
+    bob.start_up()
+    application = start_application(
+        alice,
+        """
+        import socket
+        def list_bound_sockets():
+            addresses = []
+            for descriptor in map(int, os.listdir("/proc/self/fd")):
+                try:
+                    entry = socket.socket(fileno=descriptor)
+                except OSError:
+                    continue
+                if descriptor > 2 and entry.family != socket.AF_NETLINK and entry.getsockname():
+                    addresses.append(entry.getsockname())
+                entry.detach()
+            return addresses
+
+        endpoint = roamlink.Endpoint()
+        endpoint.add_link("lo", "wired", addresses=["127.0.0.1:0"])
+        assert len(list_bound_sockets()) >= 2
+        if os.fork() == 0:
+            sys.exit(str(list_bound_sockets()) if list_bound_sockets() else 0)
+        assert os.wait()[1] == 0
+        endpoint.open_call("bob")
+        while not isinstance(endpoint.wait_event(), roamlink.events.CallConnected):
+            pass
+        """,
+    )
+    assert application.wait_for_exit() == 0
 
 
 def test_endpoint_takes_no_closed_standard_descriptor(alice):
@@ -132,6 +166,22 @@ def test_exception_in_wait_event_loses_no_event(endpoint, monkeypatch):
     received = [endpoint.poll_event() for _ in calls]
     assert all(isinstance(event, events.CallClosed) for event in received)
     assert [event.call for event in received] == [call.id for call in calls]
+
+
+def test_interrupted_event_wakes_other_consumers(endpoint, monkeypatch):
+    def interrupt(_struct):
+        raise KeyboardInterrupt
+
+    call = endpoint.open_call("bob")
+    call.close()
+    assert select.select([endpoint], [], [], 10)[0]
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(roamlink.endpoint, "convert_event", interrupt)
+        endpoint.wait_event(10)
+    assert select.select([endpoint], [], [], 0)[0]
+    with ThreadPoolExecutor() as executor:
+        assert executor.submit(endpoint.poll_event).result().call == call.id
+    assert not select.select([endpoint], [], [], 0)[0]
 
 
 def test_listing_works_in_a_signal_handler_and_at_exit(stopped_pool):

@@ -1,14 +1,17 @@
 """One device."""
 
 import atexit
+import contextlib
 import ctypes
 import logging
 import os
+import select
 import socket
 import threading
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Literal
 
 from roamlink import _native
@@ -84,23 +87,55 @@ class _PendingEvent:
     """
 
     def __init__(self) -> None:
-        self._pointer = ctypes.POINTER(_native.Event)()
-        self._event: Event | None = None
-
-    def receive_event(self, handle: ctypes.c_void_p, timeout_s: float | None) -> Event | None:
-        def wait_for_event(timeout_us: int) -> bool:
-            return bool(library.roamlink_wait_event(handle, timeout_us, self._pointer))
-
-        if self._event is None and (
-            self._pointer or _native.wait_in_slices(wait_for_event, timeout_s)
-        ):
-            self._event = convert_event(self._pointer.contents)
-            library.roamlink_free_event(self._pointer)
-        return self._event
+        self.pointer = ctypes.POINTER(_native.Event)()
+        self.event: Event | None = None
 
 
-class _ThreadState(threading.local):
-    interrupted_event: _PendingEvent | None = None
+class _EventReceiver:
+    """The native queue, preceded by the events whose `wait_event` an exception has interrupted."""
+
+    def __init__(self, handle: ctypes.c_void_p) -> None:
+        self._handle = handle
+        self._lock = threading.RLock()
+        self._interrupted_events: list[_PendingEvent] = []
+        # Readable while `_interrupted_events` is not empty.
+        self._notification = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+        weakref.finalize(self, os.close, self._notification).atexit = False
+        self._poller = select.epoll()
+        self._poller.register(self._notification, select.EPOLLIN)
+
+    def get_descriptor(self) -> int:
+        descriptor = ctypes.c_int()
+        library.roamlink_get_event_descriptor(self._handle, descriptor)
+        with contextlib.suppress(FileExistsError):
+            self._poller.register(descriptor.value, select.EPOLLIN)
+        return self._poller.fileno()
+
+    def receive_event(self, timeout_s: float | None) -> Event | None:
+        pending = _PendingEvent()
+        try:
+            has_event = _native.wait_in_slices(partial(self._take_event, pending), timeout_s)
+            if has_event and pending.event is None:
+                pending.event = convert_event(pending.pointer.contents)
+                library.roamlink_free_event(pending.pointer)
+        except BaseException:
+            if pending.pointer:
+                with self._lock:
+                    self._interrupted_events[:0] = [pending]
+                    os.eventfd_write(self._notification, 1)
+            raise
+        return pending.event
+
+    def _take_event(self, pending: _PendingEvent, timeout_us: int) -> bool:
+        if self._interrupted_events:
+            with self._lock:
+                for interrupted in self._interrupted_events:
+                    pending.pointer, pending.event = interrupted.pointer, interrupted.event
+                    del self._interrupted_events[0]
+                    if not self._interrupted_events:
+                        os.eventfd_read(self._notification)
+                    return True
+        return bool(library.roamlink_wait_event(self._handle, timeout_us, pending.pointer))
 
 
 class Endpoint:
@@ -160,13 +195,13 @@ class Endpoint:
             excluded_links=_encode_strings("excluded_links", excluded_links),
             excluded_link_count=len(excluded_links),
         )
-        self._thread_state = _ThreadState()
         self._handle = ctypes.c_void_p()
         library.roamlink_open_endpoint(options, self._handle)
         free = weakref.finalize(self._handle, library.roamlink_free_endpoint, self._handle.value)
         # At exit, daemon threads may still use the handle, so it is closed but not freed.
         free.atexit = False
         _open_handles[id(self._handle)] = self._handle
+        self._event_receiver = _EventReceiver(self._handle)
 
     def __enter__(self) -> "Endpoint":
         return self
@@ -186,22 +221,14 @@ class Endpoint:
 
     def fileno(self) -> int:
         """Return a descriptor that is readable while an event is queued, for select or asyncio."""
-        descriptor = ctypes.c_int()
-        library.roamlink_get_event_descriptor(self._handle, descriptor)
-        return descriptor.value
+        return self._event_receiver.get_descriptor()
 
     def poll_event(self) -> Event | None:
         return self.wait_event(0)
 
     def wait_event(self, timeout_s: float | None = None) -> Event | None:
         """Return the oldest event, or None after `timeout_s`. Raises after `close`."""
-        pending = self._thread_state.interrupted_event or _PendingEvent()
-        self._thread_state.interrupted_event = None
-        try:
-            return pending.receive_event(self._handle, timeout_s)
-        except BaseException:
-            self._thread_state.interrupted_event = pending
-            raise
+        return self._event_receiver.receive_event(timeout_s)
 
     def open_call(
         self,

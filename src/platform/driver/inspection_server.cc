@@ -22,7 +22,9 @@ InspectionServer::InspectionServer(EndpointDriver& driver, std::filesystem::path
       watcher_(loop_, listener_.get(), [this] { accept_client(); }),
       retry_timer_(loop_,
                    [this] { watcher_.set_interest(/*is_reading=*/true, /*is_writing=*/false); }),
-      thread_(std::in_place, loop_, "roamlink-status") {}
+      thread_(std::in_place, loop_, "roamlink-status") {
+  listener_.set_close_on_fork();
+}
 
 InspectionServer::~InspectionServer() {
   thread_.reset();
@@ -40,6 +42,7 @@ void InspectionServer::accept_client() {
     retry_timer_.set_deadline(read_clock() + kAcceptRetryInterval);
   }
   if (!socket.is_valid()) return;
+  socket.set_close_on_fork();
   const int key = socket.get();
   const auto remove_client = [this, key] {
     watcher_.set_interest(/*is_reading=*/true, /*is_writing=*/false);

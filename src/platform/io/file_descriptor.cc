@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <mutex>
+#include <set>
 #include <system_error>
 #include <tuple>
 
@@ -36,10 +39,54 @@ ErrorCode to_error_code(int error_number) {
   }
 }
 
+struct CloseOnForkSet {
+  std::mutex mutex;
+  std::set<int> descriptors;
+};
+
+// Never destroyed, because an Endpoint with static storage duration may be closed later.
+CloseOnForkSet& get_close_on_fork_set() {
+  static auto* const set = new CloseOnForkSet;
+  return *set;
+}
+
+// The numbers stay in use, because their FileDescriptor objects still own them.
+void replace_inherited_descriptors() {
+  CloseOnForkSet& set = get_close_on_fork_set();
+  for (const int descriptor : set.descriptors) {
+    close(descriptor);
+    const int placeholder = open("/dev/null", O_RDONLY | O_CLOEXEC);
+    if (placeholder == descriptor) continue;
+    dup3(placeholder, descriptor, O_CLOEXEC);
+    close(placeholder);
+  }
+  set.mutex.unlock();
+}
+
 }  // namespace
 
 FileDescriptor::~FileDescriptor() {
-  if (is_valid()) close(descriptor_);
+  if (is_valid()) close(release());
+}
+
+int FileDescriptor::release() {
+  if (std::exchange(closes_on_fork_, false)) {
+    const std::scoped_lock lock(get_close_on_fork_set().mutex);
+    get_close_on_fork_set().descriptors.erase(descriptor_);
+  }
+  return std::exchange(descriptor_, -1);
+}
+
+void FileDescriptor::set_close_on_fork() {
+  static std::once_flag registration;
+  std::call_once(registration, [] {
+    pthread_atfork([] { get_close_on_fork_set().mutex.lock(); },
+                   [] { get_close_on_fork_set().mutex.unlock(); }, replace_inherited_descriptors);
+  });
+  if (!is_valid()) return;
+  const std::scoped_lock lock(get_close_on_fork_set().mutex);
+  get_close_on_fork_set().descriptors.insert(descriptor_);
+  closes_on_fork_ = true;
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {

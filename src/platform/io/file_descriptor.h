@@ -14,9 +14,10 @@ class FileDescriptor {
   FileDescriptor() = default;
   /// A negative `descriptor`, as returned by a failed system call, gives an invalid object.
   explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor(FileDescriptor&& other) noexcept { *this = std::move(other); }
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
+    std::swap(closes_on_fork_, other.closes_on_fork_);
     return *this;
   }
   FileDescriptor(const FileDescriptor&) = delete;
@@ -25,10 +26,14 @@ class FileDescriptor {
 
   [[nodiscard]] int get() const { return descriptor_; }
   [[nodiscard]] bool is_valid() const { return descriptor_ >= 0; }
-  [[nodiscard]] int release() { return std::exchange(descriptor_, -1); }
+  [[nodiscard]] int release();
+  /// In a child of fork(), the descriptor then refers to /dev/null, so that the child holds no
+  /// port, connection or lock of this process.
+  void set_close_on_fork();
 
  private:
   int descriptor_ = -1;
+  bool closes_on_fork_ = false;
 };
 
 /// Returns the error "`operation`: <description of `error_number`>" with the closest ErrorCode.

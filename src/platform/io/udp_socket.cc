@@ -117,6 +117,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
 }
 
 Result<UdpSocket> UdpSocket::adopt(FileDescriptor descriptor) {
+  descriptor.set_close_on_fork();
   const Result<SocketAddress> address = read_local_address(descriptor.get());
   if (!address) return tl::unexpected(address.error());
   int protocol = 0;

@@ -20,6 +20,7 @@ FileDescriptor create_tcp_socket(AddressFamily family) {
   FileDescriptor descriptor(
       socket(to_native_family(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return descriptor;
+  descriptor.set_close_on_fork();
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, kEnabled);
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1);
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kStallTimeoutMs);
