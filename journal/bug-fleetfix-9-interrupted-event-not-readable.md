@@ -5,6 +5,6 @@
   thread got it.
 - **Cause:** The event was kept in thread-local state, which the descriptor did not reflect.
 - **Fix:** Interrupted events wait in a list of the Endpoint. `fileno()` is an epoll descriptor over the native one and
-  an eventfd for that list.
+  a pipe for that list.
 - **Test:** `test_interrupted_event_wakes_other_consumers`.
-- **Cost and remainder:** Two more descriptors for each Endpoint.
+- **Cost and remainder:** Three more descriptors for each Endpoint.

@@ -98,11 +98,12 @@ class _EventReceiver:
         self._handle = handle
         self._lock = threading.RLock()
         self._interrupted_events: list[_PendingEvent] = []
-        # Readable while `_interrupted_events` is not empty.
-        self._notification = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
-        weakref.finalize(self, os.close, self._notification).atexit = False
+        # The pipe holds one byte for each of `_interrupted_events`.
+        self._pipe_reader, self._pipe_writer = os.pipe()
+        for descriptor in (self._pipe_reader, self._pipe_writer):
+            weakref.finalize(self, os.close, descriptor).atexit = False
         self._poller = select.epoll()
-        self._poller.register(self._notification, select.EPOLLIN)
+        self._poller.register(self._pipe_reader, select.EPOLLIN)
 
     def get_descriptor(self) -> int:
         descriptor = ctypes.c_int()
@@ -122,7 +123,7 @@ class _EventReceiver:
             if pending.pointer:
                 with self._lock:
                     self._interrupted_events[:0] = [pending]
-                    os.eventfd_write(self._notification, 1)
+                    os.write(self._pipe_writer, b"1")
             raise
         return pending.event
 
@@ -132,8 +133,7 @@ class _EventReceiver:
                 for interrupted in self._interrupted_events:
                     pending.pointer, pending.event = interrupted.pointer, interrupted.event
                     del self._interrupted_events[0]
-                    if not self._interrupted_events:
-                        os.eventfd_read(self._notification)
+                    os.read(self._pipe_reader, 1)
                     return True
         return bool(library.roamlink_wait_event(self._handle, timeout_us, pending.pointer))
 
