@@ -12,6 +12,7 @@ from lab.stream_report import (
     StreamReport,
     check_stream,
 )
+from promise_check.check_bitrates import check_bitrates, list_throttled_intervals
 from promise_check.check_gaps import RESUME_LIMIT_S, check_gaps
 from promise_check.connectivity import find_outages
 from promise_check.history import (
@@ -30,6 +31,8 @@ MERGE_S = 6.0
 """Simultaneous opens have merged this long after a call connects."""
 CONNECT_LIMIT_S = 60.0
 """The hold's expiry after the last fault, and a new call."""
+KILL_LATENCY_S = 0.1
+"""From the record of a kill until the process has ended."""
 MIN_RETURN_S = 1.0
 """For the hold, a path that returns for less than this, two check intervals, ends no outage."""
 
@@ -45,6 +48,7 @@ def check_calls(history: History, verdict: Verdict) -> None:
         )
         outages = find_outages(history, [call.caller, call.callee], MIN_RETURN_S)
         exact_outages = find_outages(history, [call.caller, call.callee])
+        throttles = list_throttled_intervals(history, [call.caller, call.callee])
         for run in call.runs:
             _check_hold(history, call, run, outages, verdict)
         for session in sessions:
@@ -57,7 +61,9 @@ def check_calls(history: History, verdict: Verdict) -> None:
                 first, last = (bisect.bisect(send_times, each) for each in (start_time, end_time))
                 frames = report.frames[first:last]
                 phones, setup = [stream.sender, stream.receiver], (-math.inf, start_time)
-                check_gaps(history, phones, frames, [setup, *exact_outages], verdict)
+                check_gaps(history, phones, frames, [setup, *exact_outages, *throttles], verdict)
+                if call.is_elastic:
+                    check_bitrates(history, stream, frames, verdict)
                 _check_resumption(stream, frames, outages, verdict)
 
 
@@ -67,6 +73,8 @@ def _get_session(history: History, call: CallRecord, run: CommandRun) -> Interva
         return None
     start_time = connected[0]["lab_time"]
     kills = history.find_faults([call.caller, call.callee], start_time, run.end_time, *KILL_KINDS)
+    # A call can connect before the recorder has noted the end of the preceding restart.
+    kills = [kill for kill in kills if kill.start_time > run.start_time - KILL_LATENCY_S]
     end_times = [history.end_time, run.end_time, *(kill.start_time for kill in kills)]
     return start_time, min(end_times) - DEADLINE_MS / 1000
 
@@ -140,6 +148,8 @@ def _check_deliveries(
             stall_ms = frame.delay_ms
         else:
             stall_ms = history.get_stalls_ms(deadline, delivery_time)[stream.receiver]
+        # An application takes the time before `send_frame`, and SIGSTOP can come in between.
+        stall_ms += 1000 * history.send_durations_s.get(frame.data, 0)
         if frame.delay_ms > STALE_DELAY_MS + stall_ms:
             verdict.expect(False, "p2.never_stale", frame.send_time, message)
         else:

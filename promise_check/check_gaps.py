@@ -94,9 +94,12 @@ class _SpanChecker:
         if span_ms > GAP_LIMIT_MS:
             message = f"impaired span of {span_ms} ms, whose longest gap is {gap_ms} ms"
             self._report_frames("p2.gap", indexes, message, span_ms - GAP_LIMIT_MS)
-        elif indexes := [index for index in indexes if not self._has_network_cause(span, index)]:
-            message = f"{len(indexes)} frames lost while the network lost nothing"
-            self._report_frames("p2.needless_loss", indexes, message, DEADLINE_SLACK_MS)
+            return
+        needless_indexes = [index for index in indexes if not self._has_network_cause(span, index)]
+        self._verdict.counts["p2.frames_lost_at_a_fault"] += len(indexes) - len(needless_indexes)
+        if needless_indexes:
+            message = f"{len(needless_indexes)} frames lost while the network lost nothing"
+            self._report_frames("p2.needless_loss", needless_indexes, message, DEADLINE_SLACK_MS)
 
     def _list_gaps(self, outages: list[Interval]) -> Iterator[tuple[float, range]]:
         """Yield each run of lost frames that follows no outage, after the preceding send time."""
@@ -134,7 +137,13 @@ class _SpanChecker:
 
     def _has_network_cause(self, span: _Span, index: int) -> bool:
         """A fault explains the losses until the sender has had GAP_LIMIT_MS of audio to react."""
-        start_time = span.last_delivered_time - GAP_LIMIT_MS / 1000
+        earlier_index = span.gaps[0].start - 1 - GAP_LIMIT_MS // FRAME_INTERVAL_MS
+        # In a silence, the periodic checks must have found a fault within RESUME_LIMIT_S.
+        audio_time = max(
+            self._frames[max(earlier_index, 0)].send_time,
+            self._frames[span.gaps[0].start].send_time - RESUME_LIMIT_S,
+        )
+        start_time = min(span.last_delivered_time - GAP_LIMIT_MS / 1000, audio_time)
         end_time = self._frames[index].send_time + FLIGHT_S
         faults = self._history.find_faults(self._links + self._devices, start_time, end_time)
         return self._has_random_loss(index) or any(

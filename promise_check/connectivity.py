@@ -28,7 +28,8 @@ def has_working_path(
     """Whether both phones ran, and one and the same path worked, throughout the interval."""
 
     def is_faulty(target: str) -> bool:
-        return bool(history.find_faults([target], start_time, end_time))
+        faults = history.find_faults([target], start_time, end_time)
+        return any(fault.kind is not FaultKind.THROTTLE for fault in faults)
 
     if any(map(is_faulty, phones)):
         return False

@@ -9,9 +9,10 @@ from lab import LOSSY_LTE, LOSSY_WIFI, LTE, WIFI, Lab, Nat, Network, Phone, Proc
 from lab.fleet import Device
 from lab.process import Event
 from lab.sandbox import find_program
+from promise_check.application_phone import ApplicationPhone
 from promise_check.disks import Disk
 from promise_check.journal import Journal
-from promise_check.plan import FIRST_BYSTANDER_HOST_NUMBER, PHONES, ROAMER, Plan
+from promise_check.plan import APPLICATION_PHONES, FIRST_BYSTANDER_HOST_NUMBER, PHONES, ROAMER, Plan
 from promise_check.stall_monitor import StallMonitor
 
 BYSTANDER = "bystander"
@@ -55,7 +56,9 @@ class Command:
 
     def _record_event(self, event: Event) -> None:
         fields = {key: value for key, value in event.items() if key != "lab_time"}
-        self._journal.write_record("event", id=self._id, time=event["lab_time"], event=fields)
+        has_own_time = "frame" in event or event.get("event", "").startswith("member_")
+        event_time = event["time"] if has_own_time else event["lab_time"]
+        self._journal.write_record("event", id=self._id, time=event_time, event=fields)
         self.event_names.add(event.get("event", ""))
 
 
@@ -115,6 +118,8 @@ class Deployment:
         start_time = time.monotonic()
         if isinstance(device, Server):
             device.start()
+        elif isinstance(device, ApplicationPhone):
+            device.start_application(self.plan.seed)
         elif isinstance(device, Phone):
             # A wrong hint for every peer: the bystander may get challenges, but never media.
             address = f"{self.bystander.wired.ipv4}:{UNLEASED_PORT}"
@@ -187,7 +192,8 @@ class Deployment:
         return server
 
     def _add_phone(self, name: str) -> Phone:
-        phone = Phone(self.lab.sandbox, name, self._create_disk(name, "devices"))
+        phone_type = ApplicationPhone if name in APPLICATION_PHONES else Phone
+        phone = phone_type(self.lab.sandbox, name, self._create_disk(name, "devices"))
         phone.receive_directory = self.machine.disk_directory / f"{name}-received"
         phone.receive_directory.mkdir(exist_ok=True)
         if name == ROAMER:

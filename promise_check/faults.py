@@ -5,6 +5,7 @@ import random
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 from lab import Direction, Link, Network, Server
 from lab.fleet import Device
@@ -13,6 +14,8 @@ from promise_check.history import FaultKind
 from promise_check.schedule import DISK_LOSS_ACTIONS, NAT_ACTIONS, Action, ScheduledFault
 
 FLAP_COUNT = 3
+THROTTLED_MBIT_S = 0.06
+"""With 85 bytes of overhead, frames of 20 bytes fill 70% of it, and frames of 80 bytes 110%."""
 MAX_DISK_LOSS_DELAY_S = 1.5
 """Less than DISK_LOSS_SPACING_S, so that two machines never both find the pool recovered."""
 FAILED_DIRECTIONS = {
@@ -88,6 +91,13 @@ class FaultInjector:
     def _fail_links(self, links: list[Link], fault: ScheduledFault) -> None:
         deployment, link = self._deployment, links[0]
         generator = random.Random(fault.start_s)
+        if fault.action is Action.THROTTLE:
+            profile = link.port.uplink
+            with self._journal.record_faults(FaultKind.THROTTLE, [_get_name(link)], fault.action):
+                link.set_profile(replace(profile, rate_mbit_s=THROTTLED_MBIT_S), Direction.UPLINK)
+                time.sleep(fault.duration_s)
+                link.set_profile(profile, Direction.UPLINK)
+            return
         if fault.action in (Action.SILENT_FLAP, Action.SIGNALLED_FLAP):
             period_s = fault.duration_s / FLAP_COUNT
             down_s = period_s * generator.uniform(0.1, 0.9)

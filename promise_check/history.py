@@ -20,6 +20,8 @@ Interval = tuple[float, float]
 class FaultKind(enum.StrEnum):
     LINK_OUTAGE = "link_outage"
     """The target is PHONE/LINK. A NAT rebind or a new address is a very short outage."""
+    THROTTLE = "throttle"
+    """The uplink of PHONE/LINK carries one stream only below its maximum bitrate."""
     PAUSE = "pause"
     CUT_OFF = "cut_off"
     PARTITION = "partition"
@@ -95,6 +97,9 @@ class CallRecord:
     callee: str
     runs: list[CommandRun] = field(default_factory=list)
     streams: list[StreamRecord] = field(default_factory=list)
+    is_elastic: bool = False
+    group_owner: str = ""
+    """Set if the two phones are members of a group call."""
 
 
 @dataclass(frozen=True)
@@ -147,6 +152,8 @@ class History:
     end_time: float = math.inf
     clock_error_ms: float = 0
     """The largest error of a difference between the times of two machines."""
+    send_durations_s: dict[bytes, float] = field(default_factory=dict)
+    """How long an application's `send_frame` took, by the frame's data."""
     recorder_errors: list[tuple[float, str]] = field(default_factory=list)
     server_names: list[str] = field(default_factory=list)
     servers_by_address: dict[str, str] = field(default_factory=dict)
@@ -209,6 +216,20 @@ class History:
             if stall.start_time <= end_time and start_time <= stall.end_time:
                 stalls_ms[stall.target] += stall.duration_ms
         return stalls_ms
+
+    def get_longest_stall_ms(self, devices: list[str], start_time: float, end_time: float) -> float:
+        """Like `get_path_stall_ms`, but for one sample and not for their sum."""
+        other_devices = {*self.link_names, *self.server_names} - set(devices)
+        return max(
+            (
+                stall.duration_ms
+                for stall in self.stalls
+                if stall.target not in other_devices
+                and stall.start_time <= end_time
+                and start_time <= stall.end_time
+            ),
+            default=0,
+        )
 
     def get_path_stall_ms(self, devices: list[str], start_time: float, end_time: float) -> float:
         """Return the longest stall of one of `devices`, or of what carries their packets."""

@@ -9,6 +9,8 @@ from pathlib import Path
 
 from lab.capture import read_capture
 from lab.stream_report import FrameRecord
+from promise_check.application_phone import split_calls
+from promise_check.check_groups import list_member_runs
 from promise_check.clock import Clock
 from promise_check.deployment import BYSTANDER, UNLEASED_PORT
 from promise_check.files import NAME_SIZE
@@ -26,12 +28,21 @@ from promise_check.history import (
     TransferRecord,
 )
 from promise_check.journal import Record, find_recordings, read_journal
-from promise_check.plan import CALL_PAIRS, PHONES, ROAMER, Plan
+from promise_check.plan import (
+    APPLICATION_PHONES,
+    CALL_PAIRS,
+    ELASTIC_PHONES,
+    GROUP_PHONES,
+    PHONES,
+    ROAMER,
+    Plan,
+)
 
 MEDIA_HEADER_BITS = 0xC0
 """In the first byte of a media packet; see docs/formats/packet-protection.md."""
-PLAINTEXT_PATTERN = re.compile(rb"\x80\x6f.{10}\x00{68}", re.DOTALL)
-"""A voice probe's frame: an RTP header and a payload of zeros."""
+PLAINTEXT_PATTERN = re.compile(rb"\x80\x6f.{10}\x00{8}", re.DOTALL)
+"""A voice probe's frame: an RTP header and a payload of 8 or more zeros."""
+ELASTIC_CALL_INDEX = len(CALL_PAIRS)
 JOURNAL_LAG_S = 0.2
 """A recorder that loses its power may not have written the events of this last interval."""
 
@@ -62,15 +73,31 @@ def list_disk_samples(transfer: TransferRecord, scans: list[Record]) -> list[Dis
     ]
 
 
+def _list_call_indexes(history: History, phone: str, speaker: str) -> list[int]:
+    """Return the call of `phone` with `speaker` or, if it has none, all its calls."""
+    calls = {
+        index: (call.caller, call.callee)
+        for index, call in enumerate(history.calls)
+        if phone in (call.caller, call.callee)
+    }
+    return [index for index, phones in calls.items() if speaker in phones] or list(calls)
+
+
 class _Merger:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
         self._history = History(
             server_names=plan.servers,
             servers_by_address={plan.get_server_address(name): name for name in plan.servers},
-            link_names={phone: [f"{phone}/wlan0", f"{phone}/lte0"] for phone in PHONES},
+            link_names={
+                phone: [f"{phone}/wlan0", f"{phone}/lte0"]
+                for phone in (*PHONES, *APPLICATION_PHONES)
+            },
             calls=[CallRecord(*pair) for pair in CALL_PAIRS],
         )
+        self._history.calls.append(CallRecord(*ELASTIC_PHONES, is_elastic=True))
+        for pair in itertools.combinations(GROUP_PHONES, 2):
+            self._history.calls.append(CallRecord(*pair, group_owner=GROUP_PHONES[0]))
         self._history.link_names[ROAMER] = [f"{ROAMER}/wlan0"]
         self._transfers: dict[str, TransferRecord] = {}
         self._status_runs: list[CommandRun] = []
@@ -108,7 +135,12 @@ class _Merger:
 
     def complete_history(self) -> History:
         history = self._history
+        for run in history.daemon_runs:
+            if run.phone == ELASTIC_PHONES[0]:
+                history.calls[ELASTIC_CALL_INDEX].runs += split_calls(run)
         for call_index, call in enumerate(history.calls):
+            if call.group_owner:
+                call.runs = list_member_runs(history, call)
             for sender, receiver in itertools.permutations((call.caller, call.callee)):
                 call.streams.append(self._create_stream(call_index, sender, receiver))
         for record in self._delivered_files:
@@ -137,6 +169,13 @@ class _Merger:
                 self._frames[direction, record["call"], record["phone"]].append(frame)
             case "command":
                 self._add_command(record)
+            case "event" if "frame" in record["event"]:
+                event, phone = record["event"], self._runs[record["id"]].phone
+                frame = FrameRecord(time, event["frame"].encode())
+                if event["event"] == "sent":
+                    history.send_durations_s[frame.data] = event["duration_s"]
+                for call_index in _list_call_indexes(history, phone, event.get("speaker", phone)):
+                    self._frames[event["event"], call_index, phone].append(frame)
             case "event":
                 self._runs[record["id"]].events.append(record["event"] | {"lab_time": time})
             case "recovered_event":

@@ -1,6 +1,7 @@
 """What all machines of a run agree on in advance: devices, addresses, load and times."""
 
 import enum
+import itertools
 import json
 import random
 import subprocess
@@ -17,6 +18,14 @@ PHONES = tuple(f"phone{index}" for index in range(6))
 """They call, send files and look up. The first is the busiest."""
 ROAMER = "roamer"
 """A phone that only changes its address."""
+ELASTIC_PHONES = ("elastic0", "elastic1")
+"""The caller and the callee of an elastic call, through the library. They do nothing else."""
+GROUP_PHONES = tuple(f"member{index}" for index in range(4))
+"""The members of a group call, through the library. The first is its owner."""
+STREAM_PHONES = ("writer", "reader")
+"""The two ends of one stream after another, through the library."""
+APPLICATION_PHONES = (*ELASTIC_PHONES, *GROUP_PHONES, *STREAM_PHONES)
+MIN_BITS_PER_S, MAX_BITS_PER_S = 8_000, 32_000
 CALL_PAIRS = tuple(
     (PHONES[caller], PHONES[callee])
     for caller, callee in ((0, 1), (0, 2), (0, 3), (3, 4), (4, 5), (5, 0))
@@ -39,6 +48,9 @@ class FaultGroup(enum.StrEnum):
     OUTAGES = "outages"
     PHONES = "phones"
     SERVERS = "servers"
+    ELASTIC = "elastic"
+    GROUP_CALL = "group_call"
+    STREAMS = "streams"
 
 
 def choose_skewed(generator: random.Random, names: list[str] | tuple[str, ...]) -> str:
@@ -68,7 +80,8 @@ class Plan:
             f",zone=zone{index % ZONE_COUNT}"
             for index, name in enumerate(self.servers)
         ]
-        for arguments in (["init", *servers], ["enroll", "--no-publish", *PHONES, ROAMER]):
+        phones = [*PHONES, ROAMER, *APPLICATION_PHONES]
+        for arguments in (["init", *servers], ["enroll", "--no-publish", *phones]):
             subprocess.run(
                 [find_program("roamlink"), "fleet", *arguments, "--fleet-dir", fleet_directory],
                 stdout=subprocess.DEVNULL,
@@ -102,7 +115,9 @@ class Plan:
         """Phones are placed in pairs, so that some calls share an access point or a mesh."""
         pairs = [PHONES[index : index + 2] for index in range(0, len(PHONES), 2)]
         groups = [(ROAMER,), *pairs, *((server,) for server in self.servers)]
-        return [name for group in groups[machine_index :: self.machine_count] for name in group]
+        names = [name for group in groups[machine_index :: self.machine_count] for name in group]
+        hosts = zip(APPLICATION_PHONES, itertools.cycle(pairs))
+        return names + [phone for phone, pair in hosts if pair[0] in names]
 
     def get_host_number(self, server: str) -> int:
         return FIRST_SERVER_HOST_NUMBER + self.servers.index(server)

@@ -5,12 +5,23 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from promise_check.plan import PHONES, ROAMER, WARM_UP_S, FaultGroup, Plan, choose_skewed
+from promise_check.plan import (
+    ELASTIC_PHONES,
+    GROUP_PHONES,
+    PHONES,
+    ROAMER,
+    STREAM_PHONES,
+    WARM_UP_S,
+    FaultGroup,
+    Plan,
+    choose_skewed,
+)
 
 OUTAGE_DURATIONS_S = (0.5, 2, 5, 12, 25, 29.9)
 """Of all paths of a phone. The last is the 30 s of P5, less the recorder's own latency."""
 LATE_RETURN_S = 3
 """After an outage of all links, one of them returns this much later."""
+THROTTLE_SHARE = 0.4
 DISK_LOSS_SPACING_S = 2
 """The least time from a server's disk loss to the next; see `MAX_DISK_LOSS_DELAY_S`."""
 
@@ -24,6 +35,7 @@ class Action(enum.StrEnum):
     SIGNALLED_FLAP = "signalled flap"
     MOVE = "move"
     UDP_BLOCK = "UDP block"
+    THROTTLE = "throttle"
     NAT_REBIND = "NAT rebind"
     ADDRESS_TAKEOVER = "address takeover"
     PAUSE = "pause"
@@ -114,11 +126,48 @@ def _draw_server_faults(plan: Plan, generator: random.Random) -> list[ScheduledF
     return [ScheduledFault(action, server, duration_s) for server in servers]
 
 
+def _draw_elastic_faults(plan: Plan, generator: random.Random) -> list[ScheduledFault]:
+    """Slow uplinks, or another group's faults of one phone, on one of `ELASTIC_PHONES`."""
+    phone = generator.choice(ELASTIC_PHONES)
+    if generator.random() < THROTTLE_SHARE:
+        duration_s = generator.uniform(4, 12)
+        return [
+            ScheduledFault(Action.THROTTLE, phone, duration_s, link) for link in ("wlan0", "lte0")
+        ]
+    return _draw_faults_of_phone(phone, plan, generator)
+
+
+def _draw_group_call_faults(plan: Plan, generator: random.Random) -> list[ScheduledFault]:
+    return _draw_faults_of_phone(generator.choice(GROUP_PHONES), plan, generator)
+
+
+def _draw_stream_faults(plan: Plan, generator: random.Random) -> list[ScheduledFault]:
+    """Half are pauses and kills, since resumption is what a stream promises."""
+    phone = generator.choice(STREAM_PHONES)
+    if generator.getrandbits(1):
+        return [replace(fault, device=phone) for fault in _draw_phone_fault(plan, generator)]
+    return _draw_faults_of_phone(phone, plan, generator)
+
+
+def _draw_faults_of_phone(phone: str, plan: Plan, generator: random.Random) -> list[ScheduledFault]:
+    (draw_faults,) = generator.choices(
+        [_draw_link_faults, _draw_outage, _draw_phone_fault], [8, 1, 1]
+    )
+    return [
+        replace(fault, device=phone)
+        for fault in draw_faults(plan, generator)
+        if fault.device not in plan.servers and fault.link != "mesh0"
+    ]
+
+
 GROUPS: dict[str, tuple[Callable[[Plan, random.Random], list[ScheduledFault]], int]] = {
     FaultGroup.LINKS: (_draw_link_faults, 1),
     FaultGroup.OUTAGES: (_draw_outage, 6),
     FaultGroup.PHONES: (_draw_phone_fault, 4),
     FaultGroup.SERVERS: (_draw_server_faults, 2),
+    FaultGroup.ELASTIC: (_draw_elastic_faults, 2),
+    FaultGroup.GROUP_CALL: (_draw_group_call_faults, 2),
+    FaultGroup.STREAMS: (_draw_stream_faults, 2),
 }
 """What draws a group's next faults, and its mean interval in units of `Plan.fault_interval_s`."""
 

@@ -10,7 +10,7 @@ from lab import VoiceProbe
 from lab.fleet import ANSWER_BRIDGE_PORT
 from lab.process import Event
 from promise_check.deployment import Deployment
-from promise_check.plan import CALL_PAIRS, PHONES, ROAMER, choose_skewed
+from promise_check.plan import APPLICATION_PHONES, CALL_PAIRS, PHONES, ROAMER, choose_skewed
 
 Task = Callable[[random.Random], None]
 
@@ -29,7 +29,10 @@ class Workload:
         self._probes: list[VoiceProbe] = []
         self.tasks: list[Task] = [self._change_addresses] if ROAMER in deployment.phones else []
         if self._phones:
-            self.tasks += [self._sample_handshakes, *[self._run_lookups] * LOOKUP_CLIENT_COUNT]
+            self.tasks.append(partial(self._sample_handshakes, self._phones))
+            self.tasks += [self._run_lookups] * LOOKUP_CLIENT_COUNT
+        if application_phones := [name for name in deployment.phones if name in APPLICATION_PHONES]:
+            self.tasks.append(partial(self._sample_handshakes, application_phones))
         for call_index, (caller, callee) in enumerate(CALL_PAIRS):
             if caller in self._phones:
                 port = ANSWER_BRIDGE_PORT + 2 * (call_index + 1)
@@ -87,9 +90,9 @@ class Workload:
             peer = choose_skewed(generator, [peer for peer in (ROAMER, *PHONES) if peer != phone])
             self._run_to_exit(phone, "lookup", peer)
 
-    def _sample_handshakes(self, generator: random.Random) -> None:
+    def _sample_handshakes(self, phones: list[str], generator: random.Random) -> None:
         while not self._stop_event.wait(STATUS_INTERVAL_S):
-            self._run_to_exit(generator.choice(self._phones), "status")
+            self._run_to_exit(generator.choice(phones), "status")
 
     def _change_addresses(self, generator: random.Random) -> None:
         roamer = self._deployment.phones[ROAMER]

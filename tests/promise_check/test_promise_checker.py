@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from lab.stream_report import FrameRecord
+from promise_check.check_groups import list_member_runs
 from promise_check.checker import check_history
 from promise_check.history import (
     CallRecord,
@@ -166,6 +167,62 @@ def add_send_event(history, event):
     history.transfers[0].runs[0].events.insert(2, event)
 
 
+def set_targets(history, *targets):
+    """Each of alice's targets is a time and a bitrate."""
+    history.calls[0].is_elastic = True
+    events = [make_event("target_bitrate", time, bits_per_s=bitrate) for time, bitrate in targets]
+    history.daemon_runs.append(CommandRun("alice", "", 0, events=events))
+
+
+def throttle_uplinks(history, start_time, end_time):
+    """Half a second of frames is lost while the target falls."""
+    for link in history.link_names["alice"]:
+        history.add_fault(Fault(FaultKind.THROTTLE, link, start_time, end_time))
+    set_targets(history, (start_time + 0.3, 8000), (end_time + 4.9, 32_000))
+    drop_frames(history, start_time + 0.1, start_time + 0.6)
+
+
+def join_group(history, owner, *events):
+    """Make the call one of a group. `events` are those of alice, its caller."""
+    call = history.calls[0]
+    call.group_owner = owner
+    events = [make_event("member", 0, peer="bob", state="connected", reason=""), *events]
+    history.daemon_runs.append(CommandRun("alice", "", 0, events=events))
+    call.runs = list_member_runs(history, call)
+
+
+def remove_bob(history, last_delivery_time):
+    join_group(
+        history,
+        "alice",
+        make_event("member_removed", 50, peer="bob"),
+        make_event("member_excluded", 50.001, peer="bob"),
+        make_event("member", 50.002, peer="bob", state="left", reason="local_close"),
+        make_event("member_added", 53, peer="bob"),
+        make_event("member", 53.3, peer="bob", state="connected", reason=""),
+    )
+    drop_frames(history, last_delivery_time, 53.1)
+
+
+def lose_frame_after_failure_in_silence(history, loss_time, fault_time=51):
+    """Alice is silent from 45 to 53 s, and Bob's Wi-Fi fails at `fault_time`."""
+    sent = history.calls[0].streams[0].sent
+    sent[:] = [frame for frame in sent if not 45 <= frame.time < 53]
+    drop_frames(history, 45.02, 53.02)
+    history.add_fault(Fault(FaultKind.LINK_OUTAGE, "bob/wlan0", fault_time, 60))
+    drop_frames(history, loss_time + 0.02, loss_time + 0.04)
+
+
+def add_stream(history, *events, is_delivered=True):
+    """`events` follow the writer's report that 500 bytes are stored."""
+    history.link_names |= {phone: [f"{phone}/wlan0"] for phone in ("writer", "reader")}
+    events = [make_event("stream_stored", 10, offset=500), *events]
+    if is_delivered:
+        events += [make_event("stream_completed", 20), make_event("stream_ended", 21, transfer=1)]
+    events = [event | {"stream": "log"} for event in events]
+    history.daemon_runs.append(CommandRun("writer", "", 0, events=events))
+
+
 PLANTED_BUGS = {
     "no_crash": lambda h: setattr(h.daemon_runs[0], "exit_status", -11),
     "recorder": lambda h: h.recorder_errors.append((5, "a traceback")),
@@ -174,6 +231,7 @@ PLANTED_BUGS = {
     "p1.stop_after_unanswered": lambda h: h.stray_packets.append(make_stray_packet(20.4)),
     "p1.stop_after_change": lambda h: setattr(h, "stray_packets", [make_stray_packet(25.1)]),
     "p1.right_device": lambda h: get_received(h).append(FrameRecord(99, b"another call")),
+    "p1.removed_member": lambda h: remove_bob(h, 50.06),
     "p2.no_duplicate": lambda h: get_received(h).append(get_received(h)[-1]),
     "p2.in_order": lambda h: get_received(h).append(get_received(h).pop(-2)),
     "p2.deadline": lambda h: delay_last_frame(h, 0.082),
@@ -183,7 +241,19 @@ PLANTED_BUGS = {
     "p2.no_handshake": lambda h: h.handshake_samples.append(
         HandshakeSample("alice", "bob", 40, 40, 2)
     ),
+    "p2.bitrate_in_range": lambda h: set_targets(h, (40, 7600), (41, 32_000)),
+    "p2.bitrate_recovers": lambda h: set_targets(h, (40, 8000), (42, 24_000), (45.1, 32_000)),
+    "p2.bitrate_fits_link": lambda h: (
+        throttle_uplinks(h, 50, 60),
+        skip_frames(h, 50.6, 60, lambda index: index % 8 == 0),
+    ),
     "p3.resume": restart_transfer,
+    "p3.stream_content": lambda h: add_stream(h, make_event("stream_read", 11, is_correct=False)),
+    "p3.stream_resume": lambda h: add_stream(h, make_event("stream_stored", 11, offset=499)),
+    "p3.stream_once": lambda h: add_stream(h, make_event("stream_ended", 22, transfer=2)),
+    "p3.stream_completes": lambda h: add_stream(
+        h, make_event("stream_completed", 11), is_delivered=False
+    ),
     "p3.progress": lambda h: add_send_event(h, make_event("progress", 13, acknowledged_bytes=599)),
     "p3.data_lost": lambda h: add_send_event(
         h, make_event("receiver_data_lost", 13, offset_bytes=0)
@@ -221,6 +291,11 @@ GAPS_WITH_A_REMAINING_PATH = {
         h.mesh_pairs.extend([("alice", "bob"), ("bob", "alice")]),
         fail_all_links(h, 50, 51),
     ),
+    "after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 50, 50.4)),
+    "in a call that connected during a restart": lambda h: (
+        h.add_fault(Fault(FaultKind.KILL, "alice", -3, 0.05)),
+        fail_wifi(h, 50),
+    ),
     "with no fault": lambda h: drop_frames(h, 50, 50.4),
     "every third frame is skipped": lambda h: skip_frames(h, 0, 100, lambda index: index % 3 == 0),
     "four frames in five are skipped after a link fails": lambda h: (
@@ -240,6 +315,8 @@ GAPS_WITH_A_REMAINING_PATH = {
 
 NEEDLESS_LOSSES = {
     "one frame": lambda h: drop_frames(h, 50, 50.02),
+    "400 ms into a talkspurt": lambda h: lose_frame_after_failure_in_silence(h, 53.4),
+    "over 6 s after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.04, 46.9),
     "long after the failover": lambda h: drop_frames(h, 23, 23.02),
     "random loss in the other direction": lambda h: lose_frame_at_random(h, 50, is_uplink=False),
     "random loss after the deadline": lambda h: (
@@ -267,7 +344,20 @@ PERMITTED_BEHAVIORS = {
         h.add_fault(Fault(FaultKind.KILL, "server1", 20.45, 22)),
         drop_frames(h, 20.5, 20.6),
     ),
+    "low target while the uplink is slow": lambda h: throttle_uplinks(h, 50, 60),
+    "second decrease of the target": lambda h: set_targets(
+        h, (40, 16_000), (44, 8000), (48, 32_000)
+    ),
+    "second frame after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.02),
+    "under 6 s after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.04, 47.1),
     "unchanged": lambda h: None,
+    "stream that restarts after a disk loss": lambda h: (
+        h.add_fault(Fault(FaultKind.KILL_OLD_DISK, "writer", 10.2, 10.8)),
+        add_stream(h, make_event("stream_stored", 11, offset=0)),
+    ),
+    "stream in progress at the end": lambda h: add_stream(
+        h, make_event("stream_stored", 90, offset=600), is_delivered=False
+    ),
     "gap without a path": lambda h: fail_all_links(h, 50, 80),
     "close after the hold": lambda h: (fail_all_links(h, 50, 90), close_call(h, 86)),
     "refusal without a quorum": lambda h: add_failed_lookup(h, "no server answered"),
@@ -337,6 +427,31 @@ def test_pause_that_begins_at_the_end_of_stray_media_explains_none_of_it(history
     history.add_fault(Fault(FaultKind.PAUSE, "server1", 21.49, 24))
     history.stray_packets.append(make_stray_packet(21.5))
     assert get_violated_checks(history) == {"p1.stop_after_unanswered"}
+
+
+def test_removed_member_may_hear_the_frames_in_flight(history):
+    remove_bob(history, 50.04)
+    assert get_violated_checks(history) == set()
+
+
+@pytest.mark.parametrize(("is_owner_killed", "checks"), [(False, {"p5.hold"}), (True, set())])
+def test_members_stay_connected_until_the_owner_ends_the_call(history, is_owner_killed, checks):
+    if is_owner_killed:
+        history.add_fault(Fault(FaultKind.KILL, "carol", 89, 90))
+    join_group(history, "carol", make_event("call_closed", 90, reason="peer_restarted"))
+    drop_frames(history, 90, END_TIME + 1)
+    assert get_violated_checks(history) == checks
+
+
+@pytest.mark.parametrize(("send_duration_s", "checks"), [(2, set()), (0.001, {"p2.never_stale"})])
+def test_senders_pause_explains_a_late_frame_only_inside_send_frame(
+    history, send_duration_s, checks
+):
+    history.calls[0].is_elastic = True
+    history.add_fault(Fault(FaultKind.PAUSE, "alice", 99.98, 102))
+    history.send_durations_s[get_received(history)[-1].data] = send_duration_s
+    delay_last_frame(history, 2)
+    assert get_violated_checks(history) == checks
 
 
 def test_scan_that_began_before_the_send_can_complete_a_file(history):

@@ -13,8 +13,11 @@ from promise_check.recorder import record_machine
 
 EXPECTED_CHECKS = (
     "p1.control_packets_to_unleased",
+    "p1.removed_member",
+    "p2.bitrate_in_range",
     "p2.frames_delivered",
     "p3.exactly_once",
+    "p3.stream_content",
     "p4.acknowledged_is_visible",
     "p5.hold",
 )
