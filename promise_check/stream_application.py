@@ -2,6 +2,7 @@
 
 import random
 import secrets
+from dataclasses import dataclass
 
 import roamlink
 from roamlink import events
@@ -20,35 +21,46 @@ def _get_content(name: str) -> bytes:
     return create_content(name.encode(), int(name.rpartition("-")[2]))
 
 
+@dataclass
+class _OutgoingStream:
+    name: str
+    written_bytes: int = 0
+
+
 def _write_streams(endpoint: roamlink.Endpoint, generator: random.Random) -> None:
     """Each event is printed before the call that confirms it."""
-    names = {status.transfer: status.name for status in endpoint.list_transfers()}
+    streams: dict[int, _OutgoingStream] = {}
     for status in endpoint.list_transfers():
+        streams[status.transfer] = _OutgoingStream(status.name)
         if status.state != "completed":
             endpoint.open_stream(status.peer, status.name)
     while True:
         match endpoint.wait_event(IDLE_INTERVAL_S):
-            case None if not names:
+            case None if not streams:
                 name = f"{secrets.token_hex(8)}-{generator.choice(STREAM_SIZES)}"
-                names[endpoint.open_stream(STREAM_PHONES[1], name).id] = name
+                streams[endpoint.open_stream(STREAM_PHONES[1], name).id] = _OutgoingStream(name)
             case events.Registered(version=version):
                 print_event("registered", version=version)
-            case events.TransferEvent(transfer=transfer_id) as event if transfer_id in names:
-                if _handle_writer_event(endpoint, names[transfer_id], event, generator):
-                    del names[transfer_id]
+            case events.TransferEvent(transfer=transfer_id) as event if transfer_id in streams:
+                if _handle_writer_event(endpoint, streams[transfer_id], event, generator):
+                    del streams[transfer_id]
 
 
 def _handle_writer_event(
-    endpoint: roamlink.Endpoint, name: str, event: events.TransferEvent, generator: random.Random
+    endpoint: roamlink.Endpoint,
+    stream: _OutgoingStream,
+    event: events.TransferEvent,
+    generator: random.Random,
 ) -> bool:
     """Return whether the stream has ended."""
-    transfer = endpoint.get_transfer(event.transfer)
+    transfer, name = endpoint.get_transfer(event.transfer), stream.name
     match event:
-        case events.StreamWritable(offset_bytes=offset):
-            print_event("stream_stored", stream=name, offset=offset)
+        case events.StreamWritable(offset_bytes=stored_bytes):
+            print_event("stream_stored", stream=name, offset=stored_bytes)
+            offset = max(stream.written_bytes, stored_bytes)
             if data := _get_content(name)[offset : offset + generator.randint(1, MAX_CHUNK_SIZE)]:
-                transfer.write_stream(offset, data)
-            else:
+                stream.written_bytes = offset + transfer.write_stream(offset, data)
+            elif stored_bytes == offset:
                 transfer.finish_stream()
         case (
             events.TransferStarted(offset_bytes=offset)
