@@ -15,6 +15,8 @@ concept ConversationEvent = requires(Conversation& conversation, const SpecificE
   conversation.handle_event(event);
 };
 
+}  // namespace
+
 bool is_allowed_caller(const DaemonOptions& options, const std::string& peer) {
   if (options.allowed_callers.empty()) {
     return options.answer_media.microphone.empty();
@@ -23,8 +25,6 @@ bool is_allowed_caller(const DaemonOptions& options, const std::string& peer) {
     return fnmatch(pattern.c_str(), peer.c_str(), 0) == 0;
   });
 }
-
-}  // namespace
 
 Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options) {
   return open_media(options.answer_media).map([&](const std::shared_ptr<Media>& media) {
@@ -93,7 +93,14 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
     conversation->add_incoming_call(call);
     return;
   }
-  (void)context_.endpoint.get_call(call.call).decline();  // Fails only for an outgoing call.
+  const auto decline = [handle = context_.endpoint.get_call(call.call)] {
+    (void)handle.decline();  // Fails only for an outgoing call.
+  };
+  if (call.is_group && options_.role == DaemonRole::kResident) {
+    context_.tasks.start_task(decline);  // Leaving a group waits for the disk.
+  } else {
+    decline();
+  }
 }
 
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {

@@ -9,6 +9,9 @@
 
 namespace roamlink {
 
+/// Returns whether `peer` may take part in an answered call, as its caller or as a member.
+[[nodiscard]] bool is_allowed_caller(const DaemonOptions& options, const std::string& peer);
+
 /// Checks that answered calls can use `options`. Returns the Media that serves all of them for
 /// the life of the Daemon, or null if each call opens its own.
 [[nodiscard]] Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options);

@@ -20,6 +20,8 @@ constexpr std::string_view kOpusLabel = "opus";
 constexpr std::string_view kBridgeLabel = "udp-bridge";
 constexpr std::string_view kHeldMessage = "No path to {}; holding the call for 30 s";
 constexpr std::string_view kResumedMessage = "Call with {} resumed";
+constexpr std::string_view kExcludedMemberMessage =
+    "Declined member {} of a group call, which no --allow-caller matches; neither hears the other";
 /// After the input ends, the call lasts two deadlines and this margin, so that an echo of the last
 /// frame still arrives.
 constexpr std::chrono::milliseconds kInputEndMargin{200};
@@ -265,7 +267,12 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
 void Conversation::hang_up() {
   is_ending_ = true;
   for (const auto& [id, member] : members_) {
-    context_.endpoint.get_call(id).close();
+    const Call call = context_.endpoint.get_call(id);
+    if (member.is_group && !member.is_outgoing) {
+      context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
+    } else {
+      call.close();
+    }
   }
 }
 
@@ -307,6 +314,11 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     const Member& member = members_.at(event.call);
     if (!member.is_group) {
       frame->speaker = member.peer;
+    }
+    // The audio mixer removes copies itself, because it can choose among them until their playout.
+    if (member.is_group && !options_.media.udp_bridge.empty() &&
+        !copy_filter_.admit_frame(event.call, *frame, take_time)) {
+      continue;
     }
     if (media_) {
       media_->deliver_frame(event.call, *frame);
@@ -375,6 +387,11 @@ void Conversation::handle_event(const ReceptionReportEvent& event) {
 void Conversation::handle_event(const GroupMemberEvent& event) {
   Member& group = members_.at(event.call);
   const auto& [peer, state, reason, can_hear] = event.member;
+  if (!group.is_outgoing && peer != group.peer && state == MemberState::kLeft &&
+      reason == CloseReason::kDeclined) {
+    report_event(make_call_event("call_declined", event.call, kExcludedMemberMessage, peer));
+    return;
+  }
   if (!group.is_outgoing && peer != group.peer) {
     Json record = make_call_event("group_member", event.call,
                                   fmt::format("Member {{}}: {}", to_string(state)), peer);
@@ -389,7 +406,8 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     const bool is_reported = entry == group.group_states.end();
     if (state == MemberState::kLeft) {
       group.lost_peers.erase(peer);
-    } else if (group.is_outgoing && !is_reported && entry->second != MemberState::kConnecting) {
+    } else if (group.is_outgoing && !is_reported && entry->second != MemberState::kConnecting &&
+               reason != CloseReason::kDeclined) {
       group.lost_peers.insert(peer);
     }
     group.group_states.erase(peer);
@@ -400,7 +418,10 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     if (!is_reported && !is_empty && group.group_states.empty()) {
       schedule_empty_group_close(event.call);
     }
-    if (is_empty) {
+    if (is_empty && !group.is_outgoing) {
+      // The user has not hung up, so the owner's next invitation is answered.
+      (void)context_.endpoint.get_group_call(event.call).disconnect();
+    } else if (is_empty) {
       context_.endpoint.get_call(event.call).close();
     } else if (connection_time_) {
       start_media();
@@ -461,8 +482,8 @@ bool Conversation::has_outgoing_call(const std::string& peer) const {
 }
 
 bool Conversation::sends_to(CallId call, const Member& member) const {
-  if (member.is_outgoing || !is_outgoing()) {
-    return true;
+  if (is_ending_ || member.is_outgoing || !is_outgoing()) {
+    return !is_ending_;
   }
   // A merged call only receives while this device has its own call to the same peer.
   if (has_outgoing_call(member.peer)) {

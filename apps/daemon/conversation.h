@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "daemon/daemon_context.h"
+#include "daemon/frame_copy_filter.h"
 #include "daemon/media.h"
 
 namespace roamlink {
@@ -109,6 +110,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   EventSink emit_;
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
+  FrameCopyFilter copy_filter_;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
   bool is_declined_ = false;                  ///< By some peer.

@@ -43,6 +43,8 @@ Result<Endpoint> open_endpoint(const DaemonOptions& options) {
   endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
   endpoint_options.transfer.is_temporary = options.role != DaemonRole::kResident;
   endpoint_options.keeps_existing_record |= options.role == DaemonRole::kPrivate;
+  endpoint_options.keeps_invitations = options.role != DaemonRole::kResident;
+  endpoint_options.is_allowed_member = std::bind_front(is_allowed_caller, options);
   endpoint_options.serves_inspection = false;  // The Daemon serves the control socket itself.
   Result<Endpoint> endpoint = Endpoint::open(endpoint_options);
   for (const auto& [peer, address] : options.peer_addresses) {

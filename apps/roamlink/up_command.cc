@@ -137,7 +137,7 @@ void add_up_command(CLI::App& app) {
       ->excludes("--udp-bridge", "--input", "--record-dir");
   add_name_pattern_option(
       command, "--allow-caller", daemon.allowed_callers,
-      "Answer only these devices and decline others; required with a microphone");
+      "Answer only these devices, also among a group's members; required with a microphone");
   command.get_option("--input")->excludes("--speaker");
   set_action(command, [options] { return run_up(*options); });
 }

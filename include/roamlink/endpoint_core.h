@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -38,7 +39,10 @@ struct EndpointSettings {
   GatewaySettings gateway;
   /// Null except in the project's simulations. The constructor of EndpointCore copies the value.
   const InjectedDefects* defects = nullptr;
-  bool keeps_existing_record = false;  ///< See EndpointOptions.
+  /// See EndpointOptions for these.
+  bool keeps_existing_record = false;
+  std::function<bool(const std::string& name)> is_allowed_member;
+  bool keeps_invitations = false;
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.
@@ -89,6 +93,7 @@ class EndpointCore {
                                                const CallOptions& options, TimePoint now);
   Result<void> add_member(CallId call, std::string_view peer, TimePoint now);
   Result<void> remove_member(CallId call, std::string_view peer, TimePoint now);
+  Result<void> disconnect_call(CallId call, TimePoint now);
   [[nodiscard]] Result<std::vector<MemberStatus>> list_members(CallId call) const;
 
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);

@@ -54,6 +54,13 @@ struct EndpointOptions {
   /// Registers this Endpoint's addresses only if the pool has no record of the device. For a tool
   /// that may run on a copy of the state directory while the device is online.
   bool keeps_existing_record = false;
+  /// Selects the members of incoming group calls, besides the owner, with which this device
+  /// exchanges frames; all if empty. A GroupMemberEvent reports any other as kLeft with kDeclined.
+  /// It runs under the Endpoint's lock, so it must not block or use the Endpoint.
+  std::function<bool(const std::string& name)> is_allowed_member;
+  /// For a tool that runs in place of the device's application. Declining a group call or closing
+  /// this Endpoint does not leave the group, so the owner invites the device's next Endpoint.
+  bool keeps_invitations = false;
 };
 
 /// Returns $ROAMLINK_STATE_DIR, else $XDG_STATE_HOME/roamlink, else $HOME/.local/state/roamlink.

@@ -13,7 +13,8 @@ namespace roamlink {
 /// `get_stats` adds up the members.
 ///
 /// The device that opens it is its owner, whose member list applies to all. If the owner closes it,
-/// it ends for all.
+/// it ends for all. At another member, `close` and `decline` wait up to 250 ms for the disk, so that
+/// the device stays out of the group after a restart.
 class GroupCall : public Call {
  public:
   /// Invites `peer`, also after it has left. Another device than the owner can only undo its own
@@ -22,6 +23,9 @@ class GroupCall : public Call {
   /// `peer` can decrypt no later frame of this device. If this device is the owner, every member
   /// removes `peer` as soon as it learns of that.
   Result<void> remove_member(std::string_view peer) const;
+  /// Closes an incoming call without leaving the group, so the owner invites this device again.
+  /// Fails with kInvalidArgument at the owner.
+  Result<void> disconnect() const;
   /// Returns the other members in the order of their names.
   [[nodiscard]] Result<std::vector<MemberStatus>> list_members() const;
 

@@ -41,7 +41,8 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
-                 environment.random, now) {
+                 environment.random, now),
+      groups_(context_, events_, environment.cache, settings) {
   if (settings.keeps_existing_record) directory_.keep_existing_record();
   transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }

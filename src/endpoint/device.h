@@ -87,7 +87,7 @@ class Device : private PeerConnector, private GatewayHost {
   ConnectionContext context_{path_context_, keys_,  peers_,   connections_,       transfers_,
                              call_events_,  drops_, gateway_, peer_version_error_};
   DatagramDispatcher dispatcher_{context_};
-  GroupTable groups_{context_, events_};
+  GroupTable groups_;
   bool has_link_change_ = false;
   bool has_sessions_ = false;
   std::size_t connection_count_ = 0;

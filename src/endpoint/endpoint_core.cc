@@ -166,6 +166,18 @@ Result<void> EndpointCore::remove_member(CallId call, std::string_view peer, Tim
   });
 }
 
+Result<void> EndpointCore::disconnect_call(CallId call, TimePoint now) {
+  return find_open_group(*implementation_, call).and_then([&](GroupSession* group) -> Result<void> {
+    if (!group->get_definition().owner) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        fmt::format("this device is the owner of group call {}; close it instead",
+                                    to_underlying(call)));
+    }
+    group->close(CloseReason::kLocalClose, now, /*is_temporary=*/true);
+    return {};
+  });
+}
+
 Result<std::vector<MemberStatus>> EndpointCore::list_members(CallId call) const {
   return find_open_group(*implementation_, call).map(&GroupSession::list_members);
 }
@@ -235,7 +247,7 @@ void EndpointCore::close_call(CallId call, TimePoint now) {
 Result<void> EndpointCore::decline_call(CallId call, TimePoint now) {
   if (GroupSession* group = implementation_->get_groups().find_group(call)) {
     if (!group->get_definition().owner) return make_decline_error(call);
-    group->close(CloseReason::kDeclined, now);
+    group->decline(now);
     return {};
   }
   ConnectionTable& connections = implementation_->get_connections();

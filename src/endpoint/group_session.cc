@@ -179,17 +179,20 @@ std::optional<ReceivedFrame> GroupSession::receive_frame(FramePayload& storage, 
   return std::nullopt;
 }
 
-void GroupSession::close(CloseReason reason, TimePoint now) {
+void GroupSession::close(CloseReason reason, TimePoint now, bool is_temporary) {
   if (std::exchange(is_closed_, true)) return;
-  if (!is_owner() && (reason == CloseReason::kLocalClose || reason == CloseReason::kDeclined))
-    departure_ = {invitation_number_, reason == CloseReason::kDeclined};
+  const bool is_declined = reason == CloseReason::kDeclined;
+  if (!is_owner() && (is_declined || (reason == CloseReason::kLocalClose && !is_temporary)))
+    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary};
   cancel_query();
   for (auto& [name, slot] : slots_) {
     const std::optional<OpenCall> open = slot.member.find_call();
     if (!open) continue;
     open->connection.flush_call(open->call, now);
-    if (reason == CloseReason::kDeclined && !open->call.is_outgoing)
-      open->connection.get_calls().decline_call(open->call);
+    if ((is_declined || is_temporary) && !open->call.is_outgoing) {
+      open->connection.get_calls().close_call(open->call.id, reason,
+                                              is_temporary && name == definition_.owner);
+    }
     slot.member.detach_call(MemberState::kLeft, reason);
     context_.connections.table.request_advance(open->connection);
   }
@@ -268,10 +271,10 @@ void GroupSession::open_call(Slot& slot, TimePoint now) {
   slot.connect_timeout = now + kConnectTimeout;
 }
 
-void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now) {
+void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary) {
   const std::string& name = slot.member.get_status().name;
   const bool is_revoked = reason == CloseReason::kRevoked;
-  const bool is_deliberate = reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined;
+  const bool is_deliberate = !is_temporary && (reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined);
   const bool was_added_again = slot.dialed_number != slot.invitation_number;
   // Among the other members, only the owner's list says that one has left. Even a revoked member
   // may have a replacement that the owner has added.
@@ -342,6 +345,11 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                           handle_closure(slot, closed.reason, now);
                           report_status(slot.member);
                         },
+                        [&](const GroupMemberEvent& change) {
+                          timeout_ = kDistantPast;
+                          if (change.member.state != MemberState::kDisconnected) return;
+                          handle_closure(slot, CloseReason::kDeclined, now, /*is_temporary=*/true);
+                        },
                         [&](const auto& /*change of the call*/) { timeout_ = kDistantPast; }},
              event);
 }
@@ -353,6 +361,9 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     if (is_removal) {
       listed_names_.erase(name);
       erase_member(name);
+    } else if (context_.is_allowed_member && !context_.is_allowed_member(name)) {
+      context_.events.emplace_back(
+          GroupMemberEvent{definition_.call, {name, MemberState::kLeft, CloseReason::kDeclined}});
     } else if (listed_names_.size() + 2 < kMaxGroupSize) {
       listed_names_.insert(name);
       if (!blocked_names_.contains(name)) insert_member(name);

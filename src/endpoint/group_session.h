@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "endpoint/departure_log.h"
 #include "endpoint/group_member.h"
 
 namespace roamlink {
@@ -18,6 +20,9 @@ class GroupSession;
 struct GroupContext {
   const ConnectionContext& connections;
   EventQueue& events;  ///< The application's.
+  /// See EndpointOptions for these two.
+  std::function<bool(const std::string& name)> is_allowed_member;
+  bool keeps_invitations = false;
   /// For each call with a member whose CallClosedEvent is still to come: the group's CallId.
   absl::flat_hash_map<CallId, CallId> member_calls;
 };
@@ -35,12 +40,6 @@ class GroupSession {
     GroupId group{};
     std::optional<std::string> owner;  ///< Absent if that is this device.
     CallOptions options;
-  };
-
-  /// A member's own hang-up or decline.
-  struct Departure {
-    std::uint32_t invitation_number = 0;
-    bool is_declined = false;
   };
 
   GroupSession(GroupContext& context, Definition definition);
@@ -63,7 +62,9 @@ class GroupSession {
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame(FramePayload& storage, TimePoint now);
   /// The application has polled the FrameReadyEvent.
   void clear_frame_event() { has_frame_event_ = false; }
-  void close(CloseReason reason, TimePoint now);
+  /// With `is_temporary`, a member does not leave the group, and the owner invites it again.
+  void close(CloseReason reason, TimePoint now, bool is_temporary = false);
+  void decline(TimePoint now) { close(CloseReason::kDeclined, now, context_.keeps_invitations); }
 
   /// Closes the call if its owner or this device is revoked.
   void check_revocation(TimePoint now);
@@ -100,7 +101,7 @@ class GroupSession {
   void query_owner(TimePoint now);
   void cancel_query();
   void handle_query_closure(CloseReason reason, TimePoint now);
-  void handle_closure(Slot& slot, CloseReason reason, TimePoint now);
+  void handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary = false);
   void apply_member_list(const GroupUpdate& update);
   void replace_key();
   void send_updates();

@@ -9,9 +9,6 @@
 namespace roamlink {
 namespace {
 
-// An owner redials until it gets an answer, so no time limits how long a departure is needed.
-constexpr std::size_t kMaxLeftGroupCount = 1024;
-
 std::optional<CallId> get_call_id(const Event& event) {
   return std::visit(
       [](const auto& specific) -> std::optional<CallId> {
@@ -52,7 +49,9 @@ Result<CallId> GroupTable::open_group(std::span<const std::string> members,
 }
 
 void GroupTable::close_groups(TimePoint now) {
-  for (auto& [call, session] : groups_) session.close(CloseReason::kLocalClose, now);
+  is_closing_ = true;
+  for (auto& [call, session] : groups_)
+    session.close(CloseReason::kLocalClose, now, context_.keeps_invitations);
 }
 
 void GroupTable::close_revoked_groups(TimePoint now) {
@@ -62,17 +61,16 @@ void GroupTable::close_revoked_groups(TimePoint now) {
 void GroupTable::erase_closed_groups() {
   std::erase_if(groups_, [this](const auto& entry) {
     const GroupSession& session = entry.second;
-    if (const std::optional<GroupSession::Departure> departure = session.get_departure()) {
-      if (left_groups_.size() == kMaxLeftGroupCount) left_groups_.pop_front();
-      left_groups_.push_back({session.get_definition().group, *departure});
-    }
+    if (const std::optional<Departure> departure = session.get_departure())
+      departures_.add_departure(*departure);
     return session.is_closed();
   });
 }
 
-void GroupTable::reject_call(const OpenCall& open, bool is_declined) {
+void GroupTable::reject_call(const OpenCall& open, const Departure& departure) {
   open.connection.get_calls().close_call(
-      open.call.id, is_declined ? CloseReason::kDeclined : CloseReason::kLocalClose);
+      open.call.id, departure.is_declined ? CloseReason::kDeclined : CloseReason::kLocalClose,
+      departure.is_temporary);
   context_.connections.table.request_advance(open.connection);
 }
 
@@ -86,7 +84,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
       return definition.group == fields.id && !definition.owner &&
              entry.second.has_member(incoming.peer);
     });
-    reject_call(*open, /*is_declined=*/!is_member);
+    reject_call(*open, {.is_declined = !is_member});
     return true;
   }
   for (auto& [call, session] : groups_) {
@@ -94,9 +92,9 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
       return true;
   }
   if (fields.kind != GroupCallKind::kInvitation) return false;
-  for (const auto& [group, departure] : left_groups_) {
-    if (group != fields.id || departure.invitation_number != fields.invitation_number) continue;
-    reject_call(*open, departure.is_declined);
+  const Departure* departure = departures_.find_departure(fields.id, fields.invitation_number);
+  if (departure != nullptr || is_closing_) {
+    reject_call(*open, departure != nullptr ? *departure : Departure{.is_temporary = true});
     return true;
   }
   GroupSession& session = add_group(fields.id, incoming.peer, incoming.options);

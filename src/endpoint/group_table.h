@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "endpoint/group_session.h"
+#include "roamlink/endpoint_core.h"
 
 namespace roamlink {
 
@@ -15,14 +15,17 @@ namespace roamlink {
 class GroupTable {
  public:
   /// Takes events from `connections.events` and adds the application's to `events`.
-  GroupTable(const ConnectionContext& connections, EventQueue& events)
-      : context_{connections, events} {}
+  GroupTable(const ConnectionContext& connections, EventQueue& events, StateCache& cache,
+             const EndpointSettings& settings)
+      : context_{connections, events, settings.is_allowed_member, settings.keeps_invitations},
+        departures_(cache) {}
 
   /// Returns null if `call` is not an open group call.
   [[nodiscard]] GroupSession* find_group(CallId call);
   /// Precondition: `members` are valid names of other devices, and `options` is valid.
   [[nodiscard]] Result<CallId> open_group(std::span<const std::string> members,
                                           const CallOptions& options, TimePoint now);
+  /// Closes every group, because the Endpoint closes.
   void close_groups(TimePoint now);
   /// Closes the groups whose owner is revoked, or all if this device is.
   void close_revoked_groups(TimePoint now);
@@ -39,13 +42,8 @@ class GroupTable {
     TimePoint expiry_time;
   };
 
-  struct LeftGroup {
-    GroupId group{};
-    GroupSession::Departure departure;
-  };
-
-  /// Closes the incoming call `open`, or declines it.
-  void reject_call(const OpenCall& open, bool is_declined);
+  /// Closes the incoming call `open` in the way that `departure` states.
+  void reject_call(const OpenCall& open, const Departure& departure);
   /// Deletes the closed groups, and remembers those that this device has left.
   void erase_closed_groups();
   GroupSession& add_group(GroupId group, std::optional<std::string> owner,
@@ -59,8 +57,9 @@ class GroupTable {
   GroupContext context_;
   std::map<CallId, GroupSession> groups_;
   std::vector<PendingCall> pending_calls_;
-  std::deque<LeftGroup> left_groups_;  ///< Oldest first.
+  DepartureLog departures_;
   std::uint32_t last_call_id_ = 0;     ///< No connection has the serial 0, so these ids are free.
+  bool is_closing_ = false;
 };
 
 }  // namespace roamlink

@@ -143,13 +143,13 @@ void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) 
   has_changed_ |= is_list_trimmed_;
 }
 
-void CallTable::close_call(CallId id, CloseReason reason) {
+void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const CallState* call = find_call(id);
   if (call == nullptr) return;
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!call->is_outgoing && !call->is_closing() &&
       (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back({call->entry.token, is_declined, call->entry.number});
+    closures_.push_back({call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -200,7 +200,7 @@ void CallTable::handle_offer(const CallEntry& entry) {
   const auto closure = std::ranges::find_if(
       closures_, [&](const Closure& each) { return !each.number && each.token == entry.token; });
   if (closure != closures_.end()) {
-    *closure = {entry.token, closure->is_declined, entry.number};
+    *closure = {entry.token, closure->is_declined, closure->is_temporary, entry.number};
     return;
   }
   // The caller counted neither the calls that it has closed nor those that this end just opened.
@@ -233,8 +233,10 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
       merge_deadline(call.entry, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
-      const bool is_declined = std::ranges::count(list.declined_numbers, call.entry.number) > 0;
-      schedule_peer_close(call, is_declined ? CloseReason::kDeclined : CloseReason::kPeerClose,
+      const auto decline_count = std::ranges::count(list.declined_numbers, call.entry.number);
+      if (decline_count > 1 && call.member && call.is_outgoing)
+        events_.emplace_back(GroupMemberEvent{call.id, {.state = MemberState::kDisconnected}});
+      schedule_peer_close(call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose,
                           now);
     }
   }
@@ -256,7 +258,10 @@ std::optional<CallList> CallTable::poll_changed_list() {
   has_changed_ = false;
   CallList list{++own_version_, own_number_limit_, peer_number_limit_};
   for (const Closure& closure : closures_) {
-    if (closure.is_declined && closure.number) list.declined_numbers.push_back(*closure.number);
+    if (closure.is_declined && closure.number) {
+      list.declined_numbers.insert(list.declined_numbers.end(), closure.is_temporary ? 2 : 1,
+                                   *closure.number);
+    }
   }
   for (const CallState& call : get_calls()) {
     if (call.is_closing()) continue;

@@ -87,7 +87,9 @@ class CallTable {
   /// Applies a change of the deadline with the number `revision`, unless a later one is known.
   void restore_deadline(CallState& call, std::uint32_t revision, Duration deadline);
   void set_group_fields(CallState& call, GroupFields fields);
-  void close_call(CallId id, CloseReason reason);
+  /// `is_temporary` asks the owner of a group to repeat the invitation `id`. There, a
+  /// GroupMemberEvent with kDisconnected precedes the CallClosedEvent.
+  void close_call(CallId id, CloseReason reason, bool is_temporary = false);
   /// Closes `call` with kDeclined at both ends. Precondition: the peer opened `call`.
   void decline_call(const CallState& call);
   void close_calls(CloseReason reason);
@@ -113,6 +115,7 @@ class CallTable {
   struct Closure {
     CallToken token{};
     bool is_declined = false;
+    bool is_temporary = false;
     std::optional<CallNumber> number;  ///< Absent after `restart_table`.
     TimePoint expiry_time = kNever;    ///< Set only without a `number`.
   };

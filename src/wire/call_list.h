@@ -40,6 +40,7 @@ struct CallList {
   std::uint32_t peer_number_limit = 0;  ///< Above every number of the peer that the sender saw.
   std::vector<CallEntry> calls;
   /// The closed calls that the sender declined and that the peer's newest list still has.
+  /// An invitation that the owner should repeat is listed twice.
   std::vector<CallNumber> declined_numbers;
 };
 

@@ -112,3 +112,58 @@ def test_silent_group_is_recorded_although_a_member_declines(alice, bob, carol, 
     options = ["--output", tmp_path / "mix.wav", "--duration=2"]
     alice.run_command("call", "bob", "carol", *options, expected_status=1)
     assert len(measure_amplitudes(tmp_path / "mix.wav", 400)) > 50
+
+
+def test_member_that_is_not_allowed_gets_no_frame(loopback_pool, alice, bob, carol):
+    at_alice, at_bob, at_carol = (loopback_pool.create_bridge() for _ in range(3))
+    bob_up = bob.start_up(at_bob.option, "--allow-caller=alice")
+    carol.start_up(at_carol.option)
+    alice.start_call("bob", "carol", at_alice.option)
+    at_alice.wait_for_delivery(at_carol, b"from alice")
+    time.sleep(1)
+    at_bob.wait_for_delivery(at_alice, b"from bob")
+    assert b"from bob" not in at_carol.receive_frames(0.5)
+    assert bob_up.wait_for_event("call_declined")["peer"] == "carol"
+
+
+def test_bridge_forwards_a_speaker_of_two_groups_once(loopback_pool, alice, bob, carol):
+    at_carol, at_dave = loopback_pool.create_bridge(), loopback_pool.create_bridge()
+    carol.start_up(at_carol.option)
+    dave_up = loopback_pool.add_device("dave").start_up(at_dave.option)
+    for owner in (alice, bob):
+        owner.start_call("carol", "dave", "--silent", "--deadline=1000")
+
+    def count_groups_with_carol():
+        events = dave_up.get_events("group_member")
+        return len({event["call"] for event in events if event["state"] == "connected"})
+
+    wait_until(lambda: count_groups_with_carol() == 2, "carol in both groups")
+    payloads = [b"%d" % (index // 2) for index in range(50)]
+    for payload in payloads:
+        at_carol.send_frame(payload)
+        time.sleep(0.02)
+    assert at_dave.receive_frames(1) == payloads
+
+
+def test_command_between_a_crash_and_the_restart_keeps_the_invitation(alice, bob, carol):
+    up = bob.start_up()
+    carol.start_up()
+    call = alice.start_call("bob", "carol", "--silent")
+    up.wait_for_event("incoming_call")
+    up.kill()
+    other_call = bob.start_call("carol", "--silent")
+    call.wait_for_event("call_closed", timeout_s=60)
+    time.sleep(2)  # The owner redials after 250 ms.
+    other_call.terminate()
+    bob.start_up().wait_for_event("incoming_call", timeout_s=60)
+
+
+def test_member_returns_after_the_owner_was_out_of_reach(alice, bob, carol):
+    up = bob.start_up()
+    carol.start_up()
+    call = alice.start_call("bob", "carol", "--silent")
+    wait_until(lambda: any(e["can_hear"] for e in up.get_events("group_member")), "both members")
+    call.pause()
+    up.wait_for_event("call_closed", timeout_s=90)
+    call.resume()
+    wait_until(lambda: len(up.get_events("incoming_call")) == 2, "a new invitation", timeout_s=60)

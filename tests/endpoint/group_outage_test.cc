@@ -164,6 +164,76 @@ TEST_F(GroupOutageTest, MemberThatLeftBeyondTheHoldReturnsOnlyWhenAdded) {
   EXPECT_EQ(count_heard_frames(bob, carol), 10);
 }
 
+TEST_F(GroupOutageTest, MemberThatLeftInAnOutageStaysOutAfterItsRestart) {
+  bob.set_connectivity(false);
+  carol.set_connectivity(false);
+  ASSERT_TRUE(bob.core->decline_call(get_group_call(bob), network.now));
+  carol.core->close_call(get_group_call(carol), network.now);
+  network.run_for(1ms);
+  for (Phone* phone : {&bob, &carol}) {
+    network.restart_phone(*phone);
+    phone->set_connectivity(true);
+  }
+  network.run_for(60s);
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(alice.core->list_members(call).value(),
+              ElementsAre(Field(&MemberStatus::reason, CloseReason::kDeclined),
+                          Field(&MemberStatus::reason, CloseReason::kPeerClose)));
+
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  EXPECT_EQ(count_heard_frames(carol, alice), 10);
+}
+
+TEST_F(GroupOutageTest, ToolThatDeclinesOrClosesKeepsTheInvitation) {
+  for (const bool declines : {true, false}) {
+    SCOPED_TRACE(declines);
+    carol.events.clear();
+    carol.settings.keeps_invitations = true;
+    network.restart_phone(carol);
+    network.run_for(20s);
+    ASSERT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+    if (declines) {
+      ASSERT_TRUE(carol.core->decline_call(get_group_call(carol), network.now));
+    } else {
+      carol.core->close_calls(network.now);
+    }
+    network.run_for(30s);
+    EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+    EXPECT_EQ(alice.core->list_members(call)->back().state, MemberState::kDisconnected);
+    carol.core->close_connections(network.now);
+    network.run_for(10ms);
+
+    carol.settings.keeps_invitations = false;
+    network.restart_phone(carol);
+    network.run_for(20s);
+    ASSERT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
+    EXPECT_EQ(count_heard_frames(bob, carol), 10);
+  }
+}
+
+TEST_F(GroupOutageTest, MemberThatDisconnectsIsInvitedAgain) {
+  EXPECT_FALSE(alice.core->disconnect_call(call, network.now));
+  ASSERT_TRUE(carol.core->disconnect_call(get_group_call(carol), network.now));
+  network.run_for(5s);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
+  EXPECT_EQ(count_heard_frames(bob, carol), 10);
+}
+
+TEST_F(GroupOutageTest, MemberThatIsNotAllowedExchangesNoFrame) {
+  for (const auto& [phone, other] : {std::pair(&bob, &carol), std::pair(&carol, &bob)}) {
+    other->settings.is_allowed_member = nullptr;
+    phone->settings.is_allowed_member = [](const std::string& /*name*/) { return false; };
+    network.restart_phone(*other);
+    network.restart_phone(*phone);
+    network.run_for(30s);
+    EXPECT_EQ(count_heard_frames(*phone, alice), 10);
+    EXPECT_EQ(count_heard_frames(*phone, *other), 0);
+    EXPECT_EQ(count_heard_frames(*other, *phone), 0);
+  }
+}
+
 TEST_F(GroupOutageTest, MemberThatLeftReturnsIfAddedDuringItsOutage) {
   carol.core->close_call(get_group_call(carol), network.now);
   disconnect_for(carol, 45s);

@@ -16,6 +16,7 @@ Phone& LocalNetwork::add_phone(const std::string& name, DevicePermissions permis
   phone.identity =
       std::make_shared<DeviceIdentity>(fleet_.issue_device(name, random_, permissions));
   phone.host_number = static_cast<std::uint8_t>(phones_.size());
+  phone.settings.tuning = tuning_;
   restart_phone(phone);
   return phone;
 }
@@ -25,7 +26,7 @@ void LocalNetwork::restart_phone(Phone& phone) {
   phone.storage.discard_tasks();
   phone.core = std::make_unique<EndpointCore>(
       phone.identity, EndpointEnvironment{phone.sink, random_, phone.cache, phone.storage},
-      EndpointSettings{.transfer = {.receive_directory = "/inbox"}, .tuning = tuning_}, now);
+      phone.settings, now);
   for (std::size_t index = 0; index < segments.size(); ++index)
     add_link(phone, static_cast<LinkId>(index));
 }

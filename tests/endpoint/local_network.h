@@ -39,6 +39,7 @@ struct Phone {
   RecordingSink sink;
   MemoryStateCache cache;
   VirtualTransferStorage storage;
+  EndpointSettings settings{.transfer = {.receive_directory = "/inbox"}};  ///< Of the next start.
   std::unique_ptr<EndpointCore> core;
   std::vector<Event> events;  ///< Except FrameReadyEvent.
   std::vector<Delivery> deliveries;

@@ -1,8 +1,26 @@
 #include "roamlink/call.h"
 
+#include "endpoint/departure_log.h"
 #include "platform/driver/endpoint_driver.h"
 
 namespace roamlink {
+namespace {
+
+constexpr Duration kDepartureWriteTimeout = std::chrono::milliseconds(250);
+
+/// Runs `close_call`. If that leaves a group, it waits until the departure is on disk.
+template <typename Function>
+Result<void> close_durably(EndpointDriver& driver, CallId call, const Function& close_call) {
+  bool is_group = false;
+  Result<void> result = driver.get_core().update_core([&](EndpointCore& core, TimePoint now) {
+    is_group = core.list_members(call).has_value();
+    return close_call(core, now);
+  });
+  if (is_group) driver.get_cache().wait_for_write(DepartureLog::kCacheKey, kDepartureWriteTimeout);
+  return result;
+}
+
+}  // namespace
 
 Result<void> Call::send_frame(ByteView payload, FrameOptions options) const {
   const TimePoint call_time = read_clock();
@@ -33,12 +51,11 @@ Result<CallStats> Call::get_stats() const {
 }
 
 void Call::close() const {
-  driver_->get_core().update_core(
-      [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
+  close_durably(*driver_, id_, [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
 }
 
 Result<void> Call::decline() const {
-  return driver_->get_core().update_core(
+  return close_durably(*driver_, id_,
       [&](EndpointCore& core, TimePoint now) { return core.decline_call(id_, now); });
 }
 

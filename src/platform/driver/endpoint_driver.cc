@@ -74,7 +74,9 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
               {.transfer = options.transfer,
                .tuning = options.tuning,
                .gateway = options.gateway,
-               .keeps_existing_record = options.keeps_existing_record});
+               .keeps_existing_record = options.keeps_existing_record,
+               .is_allowed_member = options.is_allowed_member,
+               .keeps_invitations = options.keeps_invitations});
 }
 
 Result<void> EndpointDriver::start(const EndpointOptions& options) {

@@ -41,6 +41,7 @@ class EndpointDriver : public std::enable_shared_from_this<EndpointDriver> {
   [[nodiscard]] std::vector<TransferStatus> list_transfers();
 
   [[nodiscard]] GuardedCore& get_core() { return core_; }
+  [[nodiscard]] FileStateCache& get_cache() { return cache_; }
   [[nodiscard]] LinkManager& get_link_manager() { return network_.get_link_manager(); }
   [[nodiscard]] const LogFunction& get_log() const { return log_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }

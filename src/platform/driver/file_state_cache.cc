@@ -89,8 +89,18 @@ void FileStateCache::store_value(std::string_view key, ByteView value) {
   }
   values_[std::string(key)].assign(value.begin(), value.end());
   if (unwritten_keys_.emplace(key).second) {
-    disk_loop_.post([this, owned_key = std::string(key)] { write_value(owned_key); });
+    disk_loop_.post([this, pending = pending_writes_.emplace(key)] {
+      write_value(*pending);
+      const std::scoped_lock completion_lock(mutex_);
+      pending_writes_.erase(pending);
+      has_written_.notify_all();
+    });
   }
+}
+
+void FileStateCache::wait_for_write(std::string_view key, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  has_written_.wait_for(lock, timeout, [&] { return !pending_writes_.contains(key); });
 }
 
 void FileStateCache::write_value(const std::string& key) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -28,6 +29,9 @@ class FileStateCache final : public StateCache {
   [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
   void store_value(std::string_view key, ByteView value) override;
 
+  /// Blocks until the write of the value of `key` has succeeded or failed, or for `timeout`.
+  void wait_for_write(std::string_view key, Duration timeout);
+
   /// Writes the pool map and the revocations if they are not on disk yet. Call it on `disk_loop`,
   /// or after that has stopped.
   void flush_pool_map();
@@ -46,6 +50,8 @@ class FileStateCache final : public StateCache {
   std::mutex mutex_;
   std::map<std::string, Bytes, std::less<>> values_;
   std::set<std::string> unwritten_keys_;
+  std::multiset<std::string, std::less<>> pending_writes_;  // Keys, until their write has ended.
+  std::condition_variable has_written_;
 };
 
 }  // namespace roamlink

@@ -14,6 +14,11 @@ Result<void> GroupCall::remove_member(std::string_view peer) const {
       [&](EndpointCore& core, TimePoint now) { return core.remove_member(get_id(), peer, now); });
 }
 
+Result<void> GroupCall::disconnect() const {
+  return get_driver().get_core().update_core(
+      [&](EndpointCore& core, TimePoint now) { return core.disconnect_call(get_id(), now); });
+}
+
 Result<std::vector<MemberStatus>> GroupCall::list_members() const {
   return get_driver().get_core().read_core(
       [&](EndpointCore& core, TimePoint /*now*/) { return core.list_members(get_id()); });

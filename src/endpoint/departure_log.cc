@@ -1,0 +1,51 @@
+#include "endpoint/departure_log.h"
+
+#include <algorithm>
+
+#include "wire/byte_io.h"
+
+namespace roamlink {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::size_t kMaxDepartureCount = 1024;
+constexpr std::size_t kEntrySize = sizeof(GroupId) + sizeof(std::uint32_t) + 1;
+
+}  // namespace
+
+DepartureLog::DepartureLog(StateCache& cache) : cache_(cache) {
+  const Bytes encoded = cache.load_value(kCacheKey).value_or(Bytes{});
+  ByteReader reader(encoded);
+  if (reader.read<std::uint8_t>() != kFormatVersion) return;
+  while (reader.get_remaining_size() >= kEntrySize && departures_.size() < kMaxDepartureCount) {
+    departures_.push_back({.group = reader.read<GroupId>(),
+                           .invitation_number = reader.read<std::uint32_t>(),
+                           .is_declined = reader.read<std::uint8_t>() != 0});
+  }
+}
+
+void DepartureLog::add_departure(const Departure& departure) {
+  if (departures_.size() == kMaxDepartureCount) departures_.pop_front();
+  departures_.push_back(departure);
+  if (departure.is_temporary) return;
+  Bytes buffer(1 + departures_.size() * kEntrySize);
+  ByteWriter writer(buffer);
+  writer.write(kFormatVersion);
+  for (const Departure& each : departures_) {
+    if (each.is_temporary) continue;
+    writer.write(each.group);
+    writer.write(each.invitation_number);
+    writer.write(static_cast<std::uint8_t>(each.is_declined));
+  }
+  cache_.store_value(kCacheKey, writer.get_written());
+}
+
+const Departure* DepartureLog::find_departure(GroupId group,
+                                              std::uint32_t invitation_number) const {
+  const auto departure = std::ranges::find_if(departures_, [&](const Departure& each) {
+    return each.group == group && each.invitation_number == invitation_number;
+  });
+  return departure == departures_.end() ? nullptr : &*departure;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string_view>
+
+#include "roamlink/environment.h"
+#include "wire/group_update.h"
+
+namespace roamlink {
+
+/// A member's own hang-up or decline of a group call.
+struct Departure {
+  GroupId group{};
+  std::uint32_t invitation_number = 0;
+  bool is_declined = false;
+  bool is_temporary = false;  ///< It applies only until this Endpoint closes.
+};
+
+/// The group calls that this device has left. The owner may not have learned of a departure, and
+/// redials until it gets an answer, so they are kept across restarts and do not expire.
+class DepartureLog {
+ public:
+  static constexpr std::string_view kCacheKey = "left-groups";
+
+  explicit DepartureLog(StateCache& cache);
+
+  void add_departure(const Departure& departure);
+  /// Returns null unless this device has left `group` after that invitation.
+  [[nodiscard]] const Departure* find_departure(GroupId group,
+                                                std::uint32_t invitation_number) const;
+
+ private:
+  StateCache& cache_;
+  std::deque<Departure> departures_;  ///< Oldest first.
+};
+
+}  // namespace roamlink
