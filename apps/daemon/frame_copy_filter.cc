@@ -17,10 +17,12 @@ constexpr std::chrono::milliseconds kMinOrderOffset{5};
 
 bool FrameCopyFilter::admit_frame(CallId call, const Frame& frame, TimePoint now) {
   std::deque<Record>& records = records_[frame.speaker];
-  while (!records.empty() && now - records.front().submit_time > kMaxFrameDeadline + kMaxCopyOffset) {
+  while (!records.empty() &&
+         now - records.front().submit_time > kMaxFrameDeadline + kMaxCopyOffset) {
     records.pop_front();
   }
-  Record added{std::hash<std::string_view>()(as_string_view(frame.payload)), now - frame.age, {call}};
+  Record added{
+      std::hash<std::string_view>()(as_string_view(frame.payload)), now - frame.age, {call}};
   const auto get_offset = [&](const Record& record) {
     return std::chrono::abs(record.submit_time - added.submit_time);
   };
@@ -34,7 +36,8 @@ bool FrameCopyFilter::admit_frame(CallId call, const Frame& frame, TimePoint now
     if (has_call(record, call)) {
       common = record.calls.size() > 1 ? &record : common;
     } else if (record.payload_hash == added.payload_hash &&
-               get_offset(record) < (original != nullptr ? get_offset(*original) : kMaxCopyOffset)) {
+               get_offset(record) <
+                   (original != nullptr ? get_offset(*original) : kMaxCopyOffset)) {
       original = &record;
     }
   }

@@ -13,8 +13,8 @@ namespace roamlink {
 /// `get_stats` adds up the members.
 ///
 /// The device that opens it is its owner, whose member list applies to all. If the owner closes it,
-/// it ends for all. At another member, `close` and `decline` wait up to 250 ms for the disk, so that
-/// the device stays out of the group after a restart.
+/// it ends for all. At another member, `close` and `decline` wait up to 250 ms for the disk, so
+/// that the device stays out of the group after a restart.
 class GroupCall : public Call {
  public:
   /// Invites `peer`, also after it has left. Another device than the owner can only undo its own

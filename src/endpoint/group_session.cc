@@ -271,10 +271,12 @@ void GroupSession::open_call(Slot& slot, TimePoint now) {
   slot.connect_timeout = now + kConnectTimeout;
 }
 
-void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary) {
+void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now,
+                                  bool is_temporary) {
   const std::string& name = slot.member.get_status().name;
   const bool is_revoked = reason == CloseReason::kRevoked;
-  const bool is_deliberate = !is_temporary && (reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined);
+  const bool is_deliberate =
+      !is_temporary && (reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined);
   const bool was_added_again = slot.dialed_number != slot.invitation_number;
   // Among the other members, only the owner's list says that one has left. Even a revoked member
   // may have a replacement that the owner has added.

@@ -58,7 +58,7 @@ class GroupTable {
   std::map<CallId, GroupSession> groups_;
   std::vector<PendingCall> pending_calls_;
   DepartureLog departures_;
-  std::uint32_t last_call_id_ = 0;     ///< No connection has the serial 0, so these ids are free.
+  std::uint32_t last_call_id_ = 0;  ///< No connection has the serial 0, so these ids are free.
   bool is_closing_ = false;
 };
 

@@ -149,7 +149,8 @@ void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!call->is_outgoing && !call->is_closing() &&
       (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back({call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
+    closures_.push_back(
+        {call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -236,8 +237,8 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       const auto decline_count = std::ranges::count(list.declined_numbers, call.entry.number);
       if (decline_count > 1 && call.member && call.is_outgoing)
         events_.emplace_back(GroupMemberEvent{call.id, {.state = MemberState::kDisconnected}});
-      schedule_peer_close(call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose,
-                          now);
+      schedule_peer_close(
+          call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose, now);
     }
   }
   for (const CallEntry& entry : list.calls) {

@@ -51,12 +51,14 @@ Result<CallStats> Call::get_stats() const {
 }
 
 void Call::close() const {
-  close_durably(*driver_, id_, [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
+  close_durably(*driver_, id_,
+                [&](EndpointCore& core, TimePoint now) { core.close_call(id_, now); });
 }
 
 Result<void> Call::decline() const {
-  return close_durably(*driver_, id_,
-      [&](EndpointCore& core, TimePoint now) { return core.decline_call(id_, now); });
+  return close_durably(*driver_, id_, [&](EndpointCore& core, TimePoint now) {
+    return core.decline_call(id_, now);
+  });
 }
 
 }  // namespace roamlink
