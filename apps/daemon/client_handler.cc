@@ -26,17 +26,25 @@ Result<Transfer> find_transfer(const Endpoint& endpoint, const Json& request) {
 
 }  // namespace
 
-ClientHandler::ClientHandler(const DaemonContext& context, CallManager& calls, SendTracker& sends,
+ClientHandler::ClientHandler(const DaemonContext& context, CallManager& calls,
                              FileDescriptor socket, Callback on_close)
     : InspectionHandler(EndpointDriver::get_driver(context.endpoint), context.loop, context.worker,
                         std::move(socket), std::move(on_close)),
       context_(context),
       calls_(calls),
-      sends_(sends) {}
+      sends_(EndpointDriver::get_driver(context.endpoint).get_core()) {}
 
-ClientHandler::~ClientHandler() {
-  sends_.remove_client(*this);
-  calls_.hang_up(conversation_);
+ClientHandler::~ClientHandler() { calls_.hang_up(conversation_); }
+
+void ClientHandler::handle_transfer_event(TransferId id, const TransferEvent& event,
+                                          const Json& description) {
+  if (sends_.follows_transfer(id) && std::holds_alternative<TransferFailedEvent>(event)) {
+    sends_.handle_failure();
+  }
+  if ((sends_.follows_transfer(id) || cancelled_ids_.contains(id)) &&
+      !(std::holds_alternative<TransferProgressEvent>(event) && has_backlog())) {
+    send_event(description);
+  }
 }
 
 Result<void> ClientHandler::execute_other_request(const std::string& command, const Json& request) {
@@ -96,23 +104,27 @@ Result<void> ClientHandler::send_file(const Json& request) {
                       fmt::format("peer '{}' is this device; name another device of the fleet",
                                   context_.endpoint.get_name()));
   }
-  return sends_
-      .send_file(*this,
-                 {request.at("peer").get<std::string>(), request.at("path").get<std::string>(),
-                  request.at("name").get<std::string>()})
+  const SourceVersion version{get_integer<std::uint64_t>(request, "size_bytes"),
+                              get_integer<std::uint64_t>(request, "modification_time_ns")};
+  return sends_.send_file(request.at("peer"), request.at("path"), request.at("name"), version)
       .map([this](TransferId id) { send_reply(to_string(id)); });
 }
 
 Result<void> ClientHandler::sync_transfers(const Json& /*request*/) {
-  context_.run_in_background([&endpoint = context_.endpoint] { return endpoint.sync_transfers(); },
-                             [this, weak_self = weak_from_this()](const Result<void>& result) {
-                               if (const auto self = weak_self.lock()) {
-                                 context_.forward_events();
-                                 result ? send_reply(nullptr)
-                                        : send_event(make_error_event(result.error()));
-                               }
-                             });
+  reply_after_sync(std::identity());
   return {};
+}
+
+void ClientHandler::reply_after_sync(std::function<Result<void>(const Result<void>&)> check) {
+  context_.run_in_background(
+      [&endpoint = context_.endpoint] { return endpoint.sync_transfers(); },
+      [this, weak_self = weak_from_this(), check = std::move(check)](const Result<void>& synced) {
+        if (const auto self = weak_self.lock()) {
+          context_.forward_events();
+          const Result<void> result = check(synced);
+          result ? send_reply(nullptr) : send_event(make_error_event(result.error()));
+        }
+      });
 }
 
 Result<void> ClientHandler::confirm_transfer(const Json& request) {
@@ -120,9 +132,11 @@ Result<void> ClientHandler::confirm_transfer(const Json& request) {
   return {};
 }
 
-Result<void> ClientHandler::confirm_sent_files(const Json& request) {
-  sends_.confirm_transfers(*this);
-  return sync_transfers(request);
+Result<void> ClientHandler::confirm_sent_files(const Json& /*request*/) {
+  sends_.confirm_transfers();
+  // The sync also fails for other commands' transfers that could not be stored.
+  reply_after_sync([this](const Result<void>& /*result*/) { return sends_.check_confirmations(); });
+  return {};
 }
 
 Result<void> ClientHandler::cancel_transfer(const Json& request) {

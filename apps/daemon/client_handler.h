@@ -14,8 +14,8 @@ namespace roamlink {
 class ClientHandler final : public InspectionHandler {
  public:
   /// `on_close` must destroy the handler.
-  ClientHandler(const DaemonContext& context, CallManager& calls, SendTracker& sends,
-                FileDescriptor socket, Callback on_close);
+  ClientHandler(const DaemonContext& context, CallManager& calls, FileDescriptor socket,
+                Callback on_close);
   /// Ends the client's calls. Its transfers continue.
   ~ClientHandler() override;
   ClientHandler(const ClientHandler&) = delete;
@@ -24,9 +24,8 @@ class ClientHandler final : public InspectionHandler {
   /// For a client of an Endpoint that runs in another command's process. During its call, Ctrl-Z
   /// does not pause that process.
   void enable_stop_signal_guard() { guards_stop_signal_ = true; }
-  [[nodiscard]] bool follows_transfer(TransferId id) const {
-    return sends_.follows_transfer(*this, id) || cancelled_ids_.contains(id);
-  }
+  /// Passes on the `description` of `event` if the client follows the transfer `id`.
+  void handle_transfer_event(TransferId id, const TransferEvent& event, const Json& description);
 
  private:
   Result<void> execute_other_request(const std::string& command, const Json& request) override;
@@ -34,13 +33,15 @@ class ClientHandler final : public InspectionHandler {
   Result<void> hang_up(const Json& request);
   Result<void> send_file(const Json& request);
   Result<void> sync_transfers(const Json& request);
+  /// Replies with the result of `check`, which gets that of a sync of the transfers.
+  void reply_after_sync(std::function<Result<void>(const Result<void>&)> check);
   Result<void> confirm_transfer(const Json& request);
   Result<void> confirm_sent_files(const Json& request);
   Result<void> cancel_transfer(const Json& request);
 
   DaemonContext context_;
   CallManager& calls_;
-  SendTracker& sends_;
+  SendTracker sends_;
   std::weak_ptr<Conversation> conversation_;
   std::set<TransferId> cancelled_ids_;
   bool guards_stop_signal_ = false;

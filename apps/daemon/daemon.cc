@@ -138,8 +138,8 @@ bool Daemon::stop_if_unused() {
 
 std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
   const int key = socket.get();
-  return clients_[key] = std::make_shared<ClientHandler>(
-             context_, calls_, sends_, std::move(socket), [this, key] { clients_.erase(key); });
+  return clients_[key] = std::make_shared<ClientHandler>(context_, calls_, std::move(socket),
+                                                         [this, key] { clients_.erase(key); });
 }
 
 void Daemon::watch_listener() {
@@ -205,11 +205,8 @@ void Daemon::handle_transfer_event(const TransferEvent& event) {
     return;
   }
   const TransferId id = std::visit([](const auto& specific) { return specific.transfer; }, event);
-  const bool is_progress = std::holds_alternative<TransferProgressEvent>(event);
   for (const auto& [key, client] : clients_) {
-    if (client->follows_transfer(id) && !(is_progress && client->has_backlog())) {
-      client->send_event(*description);
-    }
+    client->handle_transfer_event(id, event, *description);
   }
   if (description->contains("message")) {
     emit_device_event(*description);

@@ -69,7 +69,6 @@ class Daemon {
   TransferDescriber transfer_describer_{endpoint_};
   std::weak_ptr<ClientHandler> owner_;
   CallManager calls_;
-  SendTracker sends_{endpoint_};
   std::map<int, std::shared_ptr<ClientHandler>> clients_;  ///< By descriptor.
   FileDescriptor owner_socket_;
   FileDescriptor listener_;

@@ -32,7 +32,7 @@ std::vector<std::string> list_unfinished_ids(const Json& status, const std::stri
   return ids;
 }
 
-/// With --peer, a transfer that is delivered after it was listed is only a warning.
+/// With --peer, a transfer that is or may be delivered is only a warning.
 void record_failure(const CancelOptions& options, const std::string& message,
                     std::vector<std::string>& failures) {
   if (options.peer.empty()) {
@@ -57,7 +57,10 @@ Result<void> wait_for_cancellations(DeviceSession& session, const CancelOptions&
           fmt::format("{} cancellations are unconfirmed; check 'roamlink status'", ids.size()));
       break;
     }
-    if (name == "transfer_failed" && ids.erase(id) > 0) {
+    if (event->value("reason", "") == to_string(TransferFailure::kPeerUnreachable) &&
+        ids.erase(id) > 0) {
+      record_failure(options, event->at("message"), failures);
+    } else if (name == "transfer_failed" && ids.erase(id) > 0) {
       print_event(options.device.is_json,
                   {{"event", "transfer_cancelled"}, {"id", id}, {"message", "Cancelled " + id}});
     } else if ((name == "transfer_completed" || name.ends_with("_received")) && ids.erase(id) > 0) {

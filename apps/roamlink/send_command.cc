@@ -61,6 +61,7 @@ class SendOperation {
     std::string name;
     std::uint64_t acknowledged_bytes = 0;
     bool has_started = false;
+    bool was_delivered = false;  ///< The receiver had all bytes when this command first reached it.
     bool is_finished = false;
   };
 
@@ -70,10 +71,13 @@ class SendOperation {
 
   Result<void> submit_files(const std::vector<SourceFile>& sources) {
     for (const SourceFile& source : sources) {
-      const Result<Json> id = session_.execute_request({{"command", "send_file"},
-                                                        {"peer", options_.peer},
-                                                        {"path", source.path},
-                                                        {"name", source.name}});
+      const Result<Json> id =
+          session_.execute_request({{"command", "send_file"},
+                                    {"peer", options_.peer},
+                                    {"path", source.path},
+                                    {"name", source.name},
+                                    {"size_bytes", source.size_bytes},
+                                    {"modification_time_ns", source.modification_time_ns}});
       if (!id) {
         return make_submission_error(id.error(), sources.size());
       }
@@ -166,7 +170,10 @@ class SendOperation {
       return;
     }
     TrackedTransfer& transfer = entry->second;
-    transfer.has_started |= name == "transfer_started";
+    if (name == "transfer_started" && !std::exchange(transfer.has_started, true)) {
+      transfer.was_delivered =
+          event.at("offset_bytes") != 0 && event.at("offset_bytes") == event.at("size_bytes");
+    }
     // Such an event precedes this submission, after which the source is checked again.
     if (name == "transfer_completed" && !transfer.has_started) {
       return;
@@ -180,7 +187,7 @@ class SendOperation {
     if (options_.device.is_json) {
       print_line(format_json(event));
     } else {
-      print_text(name, event);
+      print_text(transfer, name, event);
     }
     if (name == "transfer_failed") {
       transfer.is_finished = true;
@@ -217,12 +224,15 @@ class SendOperation {
     transfer.acknowledged_bytes = offset;
   }
 
-  void print_text(const std::string& name, const Json& event) {
+  void print_text(const TrackedTransfer& transfer, const std::string& name, const Json& event) {
     const std::string file_name = event.at("name");
     std::string text;
     if (name == "transfer_completed") {
-      text = fmt::format("Sent {} ({})", file_name, format_size(event.at("size_bytes")));
-    } else if (name == "transfer_started" && event.at("offset_bytes") != 0) {
+      text = fmt::format(
+          "Sent {} ({}){}", file_name, format_size(event.at("size_bytes")),
+          transfer.was_delivered ? " for an earlier 'send'; this one made no new copy" : "");
+    } else if (name == "transfer_started" && event.at("offset_bytes") != 0 &&
+               !transfer.was_delivered) {
       text = fmt::format("Resuming {} at {}", file_name, format_size(event.at("offset_bytes")));
     } else if (name == "receiver_data_lost") {
       text = fmt::format("{}: {}", file_name, event.at("message").get<std::string>());
@@ -243,8 +253,7 @@ class SendOperation {
     }
     const Result<Json> reply = session_.execute_request(
         {{"command", "confirm_sent_files"}}, OnSignal::kQueueEvent, /*timeout=*/std::nullopt);
-    // kIo concerns a transfer that could not be stored, which a delivered one no longer needs.
-    if (reply || reply.error().code == ErrorCode::kIo) {
+    if (reply) {
       return {};
     }
     return make_error(ErrorCode::kClosed,

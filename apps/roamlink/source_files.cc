@@ -34,7 +34,10 @@ Result<void> append_sources(const fs::path& path, const fs::path& name,
         path, fmt::format("more than {} files; send an archive instead", kMaxStoredTransferCount));
   }
   if (fs::is_regular_file(path)) {
-    sources.push_back({path, name, fs::file_size(path)});
+    const auto time = std::chrono::file_clock::to_sys(fs::last_write_time(path));
+    sources.push_back(
+        {path, name, fs::file_size(path),
+         static_cast<std::uint64_t>(time.time_since_epoch() / std::chrono::nanoseconds(1))});
     return {};
   }
   if (!fs::is_directory(path)) {

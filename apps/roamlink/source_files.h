@@ -13,6 +13,7 @@ struct SourceFile {
   std::string path;  ///< Canonical, so that every spelling resumes the same transfer.
   std::string name;  ///< The path below the receive directory.
   std::uint64_t size_bytes = 0;
+  std::uint64_t modification_time_ns = 0;
 };
 
 /// Expands the FILE arguments of `send`. Fails if any file is missing or unreadable. Symbolic links

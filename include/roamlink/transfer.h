@@ -21,8 +21,8 @@ class Transfer {
 
   /// Ends an unfinished transfer in either direction and deletes its partial data. A
   /// TransferFailedEvent follows when that is durable. A sender gets a TransferCompletedEvent
-  /// instead if the receiver answers within 3 s that it has delivered the transfer. At the
-  /// receiver, fails with kClosed once the delivery has started.
+  /// instead if the receiver answers within 3 s that it has delivered the transfer, and the reason
+  /// kPeerUnreachable if that is unknown. At the receiver, fails with kClosed during the delivery.
   Result<void> cancel() const;
   /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
   /// end of an incoming stream. Until then, the event repeats after each restart.

@@ -21,6 +21,12 @@ class PeerChannel;
 class PeerConnector;
 struct TransferPacket;
 
+/// The FileInfo::size and FileInfo::modification_stamp of a source.
+struct SourceVersion {
+  std::uint64_t size = 0;
+  std::uint64_t modification_stamp = 0;
+};
+
 struct TransferPage {
   std::vector<TransferStatus> transfers;
   std::optional<TransferId> next_id;  ///< Starts the next page, if there is one.
@@ -47,6 +53,13 @@ class TransferManager {
   /// one, returns its id and repeats its TransferStartedEvent.
   [[nodiscard]] Result<TransferId> send_file(std::string_view peer, std::string_view path,
                                              const SendOptions& options, TimePoint now);
+  /// As `send_file`, for a caller that may be gone when the file is delivered. The delivery counts
+  /// as confirmed once this is called with another `version`, or after twice the expiry.
+  [[nodiscard]] Result<TransferId> queue_file(std::string_view peer, std::string_view path,
+                                              const SendOptions& options, SourceVersion version,
+                                              TimePoint now);
+  /// Makes the transfers `ids` from `queue_file` wait for a confirmation, as after `send_file`.
+  void require_confirmation(std::span<const TransferId> ids, TimePoint now);
 
   /// Opens an outgoing stream, or returns the stored one with the same peer and name. A
   /// StreamWritableEvent follows.
@@ -70,9 +83,13 @@ class TransferManager {
   /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
+  /// Fails while a result of `confirm_transfers` could not be stored. That is retried.
+  [[nodiscard]] Result<void> check_confirmations() const;
   /// Makes `advance` call `callback` as Endpoint::sync_transfers returns. It must not use this
   /// object.
   void request_sync(SyncCallback callback);
+  /// Sets aside disk space for the records of files that are sent after the disk has filled.
+  void reserve_record_space(TimePoint now);
   /// Queues the storage tasks for all changes that are not yet stored. Call it last before the
   /// destruction of this object.
   void store_submitted_transfers(TimePoint now);

@@ -77,7 +77,7 @@ enum class TransferFailure : std::uint8_t {
   kCancelled,
   kCancelledByPeer,
   kUnknownPeer,
-  kPeerUnreachable,  ///< Never ends a transfer, which waits for its peer instead.
+  kPeerUnreachable,  ///< Only after Transfer::cancel: the receiver may have delivered it.
   kRefused,          ///< The receiver accepts no transfers of this kind or from this sender.
   kInvalidName,
   kSizeLimitExceeded,

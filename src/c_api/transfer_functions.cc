@@ -34,6 +34,10 @@ roamlink_status roamlink_send_file(roamlink_endpoint* endpoint, const char* peer
   });
 }
 
+roamlink_status roamlink_sync_transfers(roamlink_endpoint* endpoint) {
+  return use_endpoint(endpoint, std::mem_fn(&Endpoint::sync_transfers));
+}
+
 roamlink_status roamlink_cancel_transfer(roamlink_endpoint* endpoint, uint64_t transfer) {
   return use_transfer(endpoint, transfer, std::mem_fn(&Transfer::cancel));
 }

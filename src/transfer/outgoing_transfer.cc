@@ -67,7 +67,9 @@ void verify_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader
 OutgoingTransfer::OutgoingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      record_file_(std::make_shared<RecordFile>(context.store, record.id)) {}
+      record_file_(std::make_shared<RecordFile>(context.store, record.id)) {
+  if (record.is_offered) record_file_->adopt_marker(record);
+}
 
 OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
     : StoredTransfer(context, loaded, now),
@@ -95,8 +97,9 @@ bool OutgoingTransfer::submit() {
   return !std::exchange(is_queued_, true);
 }
 
-void OutgoingTransfer::store_submission(TimePoint now) {
+void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) {
   if (!is_running_) return;
+  record_.is_self_confirming = is_self_confirming;
   activity_time_ = now;
   if (!sync_token_) sync_token_ = context_.sync_token;
   if (stage_ == Stage::kSubmitted) stage_ = Stage::kPreparing;
@@ -104,6 +107,16 @@ void OutgoingTransfer::store_submission(TimePoint now) {
   record_.is_resubmitted = record_.phase == RecordPhase::kCompleted && !is_delivery_reported_;
   is_inspection_due_ = is_submission_unsaved_ = true;
   save_record(now);
+}
+
+void OutgoingTransfer::require_confirmation(TimePoint now) {
+  if (std::exchange(record_.is_self_confirming, false)) save_record(now);
+}
+
+bool OutgoingTransfer::is_superseded_by(SourceVersion version) const {
+  return record_.is_self_confirming && record_.kind == TransferKind::kFile &&
+         accepts_submission() && is_confirmable() &&
+         (record_.size != version.size || record_.source_stamp != version.modification_stamp);
 }
 
 void OutgoingTransfer::prepare(TimePoint now) {
@@ -335,6 +348,10 @@ void OutgoingTransfer::handle_record_saved(TransferRecord saved, const Result<vo
                   /*tells_peer=*/true, now);
     }
   }
+  if (attempt_ && attempt_->final_digest && record_.may_be_delivered && current.may_be_delivered &&
+      !std::exchange(attempt_->is_digest_released, true)) {
+    attempt_->message_time = now;
+  }
   if (!previous || record_.phase == RecordPhase::kFailed) return;
   if (!current.is_size_final && previous->size != current.size && is_running_ && is_prepared()) {
     raise_event(StreamWritableEvent{current.id, current.size});
@@ -403,7 +420,7 @@ void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, Time
   assert(attempt_ && acceptance.handle == attempt_->handle);
   if (attempt_->reader) return;
   record_.phase = RecordPhase::kTransferring;
-  record_.is_resubmitted = false;
+  record_.is_resubmitted = record_.may_be_delivered = false;
   attempt_->reader = std::make_shared<SourceReader>(record_);
   is_source_unread_ = false;
   attempt_->limit = acceptance.limit;
@@ -454,7 +471,7 @@ void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoin
   Attempt& attempt = *attempt_;
   attempt.limit = std::max(attempt.limit, progress.limit);
   if (!attempt.buffer || progress.durable_offset > attempt.buffer->get_sent_offset()) return;
-  if (progress.has_final_digest || !attempt.final_digest) {
+  if (progress.has_final_digest || !attempt.is_digest_released) {
     attempt.unanswered_count = 0;
     attempt.message_time = now + kProgressTimeout;
   }
@@ -522,7 +539,8 @@ void OutgoingTransfer::handle_message(const TransferRejection& rejection, TimePo
 bool OutgoingTransfer::is_awaiting_answer() const {
   if (!attempt_) return false;
   if (!attempt_->reader) return true;
-  return attempt_->buffer && (attempt_->final_digest || record_.acknowledged.size < record_.size);
+  return attempt_->buffer &&
+         (attempt_->is_digest_released || record_.acknowledged.size < record_.size);
 }
 
 std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, TimePoint now) {
@@ -531,7 +549,10 @@ std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, Time
   const unsigned backoff = 1U << std::min(attempt.unanswered_count++ / 2, 5U);
   attempt.message_time =
       now + rtt + std::min((rtt / 2 + kAnswerMargin) * backoff, kMaxMessageInterval);
-  if (attempt.reader) return TransferQuery{attempt.handle, attempt.final_digest};
+  if (attempt.reader) {
+    return TransferQuery{attempt.handle,
+                         attempt.is_digest_released ? attempt.final_digest : std::nullopt};
+  }
   return TransferOffer{
       attempt.handle, record_.id, record_.kind, record_.size, record_.acknowledged.size,
       record_.name};
@@ -550,7 +571,8 @@ SendBuffer::Segment OutgoingTransfer::take_segment(std::size_t max_size) {
 }
 
 void OutgoingTransfer::read_ahead(TimePoint now) {
-  if (!attempt_ || !attempt_->buffer || attempt_->is_reading || attempt_->final_digest) return;
+  if (!attempt_ || !attempt_->buffer || attempt_->is_reading) return;
+  if (attempt_->final_digest) return prepare_digest_release(now);
   // Only saved bytes of a stream are sent, because a restart discards the others.
   const TransferRecord& saved = *saved_record_;
   const SendBuffer& buffer = *attempt_->buffer;
@@ -577,8 +599,12 @@ void OutgoingTransfer::handle_chunk(TransferResult<SourceReader::Chunk> chunk, T
   attempt_->is_reading = false;
   attempt_->buffer->append(std::move(chunk->data));
   attempt_->final_digest = chunk->final_digest;
-  if (chunk->final_digest) attempt_->message_time = now;
   request_advance();
+}
+
+void OutgoingTransfer::prepare_digest_release(TimePoint now) {
+  if (attempt_->buffer->get_sent_offset() < attempt_->buffer->get_read_offset()) return;
+  if (!std::exchange(record_.may_be_delivered, true)) retry_save(now);
 }
 
 void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
@@ -616,7 +642,10 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
                                  escape_transfer_name(record_.path));
   }
   if (error.reason == TransferFailure::kCancelled) {
-    cancellation_event_ = std::move(event);
+    // Only the receiver's answer proves that it has not delivered.
+    cancellation_event_ = record_.may_be_delivered
+                              ? make_failed_event(record_, {TransferFailure::kPeerUnreachable})
+                              : std::move(event);
     awaits_abort_confirmation_ = tells_peer;
   } else {
     raise_event(std::move(event));
@@ -652,6 +681,14 @@ void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDiges
     raise_started_event();
     return save_record(now);
   }
+  if (cancellation_event_ && !delivered) {
+    cancellation_event_ = make_failed_event(record_, {TransferFailure::kCancelled});
+  }
+  discard_abort(now);
+}
+
+void OutgoingTransfer::discard_abort(TimePoint now) {
+  if (!needs_abort()) return;
   record_.is_offered = false;
   return keeps_spool() ? save_record(now) : remove(now);
 }
@@ -722,12 +759,13 @@ void OutgoingTransfer::confirm(TimePoint now) {
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
   const bool is_completed = record_.phase == RecordPhase::kCompleted;
+  if (record_.is_self_confirming && is_retired(now)) return true;
   const bool is_exempt = !is_running_ && (is_completed || context_.settings.is_temporary);
   return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }
 
 void OutgoingTransfer::expire(TimePoint now) {
-  if (record_.phase == RecordPhase::kFailed) return remove(now);
+  if (record_.phase == RecordPhase::kFailed || is_retired(now)) return remove(now);
   fail({TransferFailure::kExpired}, attempt_ != nullptr, now);
 }
 

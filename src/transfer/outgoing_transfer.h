@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "roamlink/transfer_manager.h"
 #include "transfer/source_inspection.h"
 #include "transfer/source_reader.h"
 #include "transfer/spool_writer.h"
@@ -16,7 +17,7 @@ namespace roamlink {
 class OutgoingTransfer final : public StoredTransfer,
                                public std::enable_shared_from_this<OutgoingTransfer> {
  public:
-  /// Constructs a new transfer, which `submit` starts.
+  /// Constructs a new transfer, which `submit` starts. If `record` is offered, it has an id marker.
   OutgoingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
   OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now);
@@ -24,7 +25,11 @@ class OutgoingTransfer final : public StoredTransfer,
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();
   /// Checks the source and saves the record for a submission by the application. Follows `submit`.
-  void store_submission(TimePoint now);
+  void store_submission(bool is_self_confirming, TimePoint now);
+  /// See TransferManager::require_confirmation.
+  void require_confirmation(TimePoint now);
+  /// Returns whether this is a self-confirming delivery of another version than `version`.
+  [[nodiscard]] bool is_superseded_by(SourceVersion version) const;
   [[nodiscard]] bool needs_preparation() const {
     return is_running_ && stage_ == Stage::kSubmitted;
   }
@@ -51,6 +56,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void handle_abort_confirmation(const std::optional<PrefixDigest>& delivered, TimePoint now);
   /// Raises the event of a cancellation without waiting for the receiver any longer.
   void handle_abort_timeout(TimePoint now);
+  /// Gives up telling the receiver, which can never answer.
+  void discard_abort(TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
   [[nodiscard]] bool is_attempt_due(TimePoint now) const;
@@ -95,6 +102,9 @@ class OutgoingTransfer final : public StoredTransfer,
     std::uint64_t limit = 0;
     bool is_reading = false;
     std::optional<PrefixDigest> final_digest;
+    /// The receiver cannot deliver without `final_digest`, so the sender withholds it until it has
+    /// sent every byte and saved TransferRecord::may_be_delivered.
+    bool is_digest_released = false;
   };
 
   /// The application's bytes on their way to the spool file.
@@ -113,6 +123,7 @@ class OutgoingTransfer final : public StoredTransfer,
   void repeat_completion(const TransferResult<void>& verification, TimePoint now);
   void start_sending(const TransferAcceptance& acceptance, TimePoint now);
   void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
+  void prepare_digest_release(TimePoint now);
   void complete_stream(const PrefixDigest& delivered, TimePoint now);
   void complete(const ContentHash& delivered_hash, TimePoint now);
   void end_attempt(TimePoint now);

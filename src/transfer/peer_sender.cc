@@ -47,7 +47,7 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
   if (reason == TransferFailure::kRevoked) {
     for (const Abort& abort : std::exchange(aborts_, {})) {
-      abort.transfer->handle_abort_confirmation(std::nullopt, now);
+      abort.transfer->discard_abort(now);
     }
   }
   if (reason != TransferFailure::kPeerUnreachable) {

@@ -7,14 +7,10 @@ namespace {
 
 /// The callbacks of this many changes take about a millisecond.
 constexpr std::size_t kMaxBatchSize = 256;
-/// Smaller batches sync each file, because a sync of the file system also waits for the data of
-/// other programs.
-constexpr std::size_t kMinSharedSyncCount = 8;
 
 std::vector<Result<void>> write_batch(const std::vector<RecordBatcher::Change>& changes,
                                       const std::string& directory, FileSystem& file_system) {
-  const SyncMode mode =
-      changes.size() < kMinSharedSyncCount ? SyncMode::kImmediate : SyncMode::kDeferred;
+  const SyncMode mode = choose_sync_mode(changes.size());
   std::vector<Result<void>> results;
   std::vector<std::size_t> saved_indices;
   for (const RecordBatcher::Change& change : changes) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cassert>
 
 #include "transfer/file_operations.h"
 #include "transfer/partial_path.h"
@@ -12,19 +11,22 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kRecordExtension = ".transfer";
-/// A file of copies of the records that are being deleted. Its own deletion commits theirs.
+/// Release 0.2.0 copies the records that it deletes into such a file, whose own deletion commits.
 constexpr std::string_view kUndoLogExtension = ".undo";
 /// Follows the name of a record file while its replacement is written.
 constexpr std::string_view kReplacementExtension = ".new";
 constexpr std::uint32_t kRecordMagic = 0x524c5452;  // "RLTR"
 constexpr std::uint8_t kRecordVersion = 1;
-constexpr std::uint8_t kTrailerVersion = 1;
+constexpr std::uint8_t kTrailerVersion = 2;
 /// 35 years; keeps time points far from overflow.
 constexpr std::uint64_t kMaxUptimeMs = std::uint64_t{1} << 40;
 constexpr std::size_t kSectorSize = 512;
 constexpr std::size_t kMaxSlotSize = 16384;
 /// Room for the collision suffixes in `stored_name` and for its length.
 constexpr std::size_t kStoredNameSpareSize = 128;
+/// Fewer changes sync each file, because a sync of the file system also waits for the data of other
+/// programs.
+constexpr std::size_t kMinSharedSyncCount = 8;
 
 struct Slot {
   std::uint64_t sequence = 0;
@@ -34,6 +36,11 @@ struct Slot {
 
 bool is_outgoing_stream(const TransferRecord& record) {
   return record.direction == TransferDirection::kOutgoing && record.kind == TransferKind::kStream;
+}
+
+/// An empty directory counts as a file.
+bool is_outgoing_file(const TransferRecord& record) {
+  return record.direction == TransferDirection::kOutgoing && record.kind != TransferKind::kStream;
 }
 
 /// Reads a checksum, and returns whether it is that of the part of `bytes` before it.
@@ -52,8 +59,15 @@ void decode_trailer(ByteView bytes, ByteReader& reader, TransferRecord& record) 
   const bool is_offered = read_enumerator(reader, true);
   const bool is_resubmitted = read_enumerator(reader, true);
   const ContentHash hash = reader.read_array<sizeof(ContentHash)>();
-  record.is_offered = true;
-  if (version != kTrailerVersion || !verify_checksum(bytes, reader)) return;
+  const bool is_version_1 = version == 1;
+  const bool may_be_delivered = is_version_1 ? is_offered : read_enumerator(reader, true);
+  const bool is_self_confirming = !is_version_1 && read_enumerator(reader, true);
+  const TransferId commit_id = is_version_1 ? record.id : reader.read<TransferId>();
+  record.is_offered = record.may_be_delivered = true;
+  if (version > kTrailerVersion || !verify_checksum(bytes, reader)) return;
+  record.may_be_delivered = may_be_delivered;
+  record.is_self_confirming = is_self_confirming;
+  if (commit_id != record.id) record.commit_id = commit_id;
   record.submission_index = submission_index;
   record.is_inspected = is_inspected;
   record.is_offered = is_offered;
@@ -90,6 +104,9 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
     writer.write(record.is_offered);
     writer.write(record.is_resubmitted);
     writer.write_bytes(record.acknowledged.hash);
+    writer.write(record.may_be_delivered);
+    writer.write(record.is_self_confirming);
+    writer.write(record.commit_id.value_or(record.id));
     writer.write_bytes(compute_content_hash(writer.get_written()));
   }
   slot.resize(writer.get_size());
@@ -152,7 +169,7 @@ Result<Bytes> read_record_file(File& file) {
 
 Result<LoadedRecord> load_record(FileSystem& file_system,
                                  const std::shared_ptr<TransferStore>& store,
-                                 const std::string& path) {
+                                 const std::string& path, SyncMode mode = SyncMode::kImmediate) {
   auto file = file_system.open_file(path, OpenMode::kRead);
   const Result<Bytes> content =
       file.and_then([](auto& opened) { return read_record_file(*opened); });
@@ -161,7 +178,7 @@ Result<LoadedRecord> load_record(FileSystem& file_system,
   TransferRecord& record = slot->record;
   // A killed process may have left the newest slot in the page cache only. A confirmed record
   // promises nothing more than its predecessor, and a sender's record promises nothing to the peer.
-  if (record.phase != RecordPhase::kConfirmed) {
+  if (record.phase != RecordPhase::kConfirmed && mode == SyncMode::kImmediate) {
     const Result<void> synced = (*file)->sync();
     if (!synced && record.direction == TransferDirection::kIncoming) {
       return tl::unexpected(synced.error());
@@ -184,26 +201,25 @@ Result<void> write_file(FileSystem& file_system, const std::string& path, std::u
   });
 }
 
-/// Writes the newest slot of each record of `ids`, preceded by its size in 2 bytes.
-Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
-                            std::span<const TransferId> ids, File& log) {
-  std::uint64_t offset = 0;
-  for (const TransferId id : ids) {
-    const Result<Slot> slot =
-        file_system.open_file(make_store_path(store, id, kRecordExtension), OpenMode::kRead)
-            .and_then([](const auto& file) { return read_record_file(*file); })
-            .and_then(decode_newest_slot);
-    if (!slot) continue;
-    const Bytes encoded = encode_slot(0, slot->save_uptime, slot->record);
-    Bytes entry(sizeof(std::uint16_t) + encoded.size());
-    ByteWriter writer(entry);
-    writer.write(static_cast<std::uint16_t>(encoded.size()));
-    writer.write_bytes(encoded);
-    if (auto written = log.write(offset, entry); !written) return written;
-    offset += entry.size();
-  }
-  return log.sync().and_then(
-      [&] { return file_system.sync_directory(store.get_record_directory()); });
+Result<void> remove_existing_file(FileSystem& file_system, const std::string& path) {
+  const Result<void> removed = file_system.remove_file(path);
+  return removed || removed.error().code != ErrorCode::kNotFound ? removed : Result<void>();
+}
+
+/// Completes or undoes an interrupted `remove_records_atomically` for `loaded`. Returns whether the
+/// record is deleted.
+Result<bool> recover_removal(FileSystem& file_system, const TransferStore& store,
+                             LoadedRecord& loaded) {
+  const std::optional<TransferId> commit_id = std::exchange(loaded.record.commit_id, std::nullopt);
+  if (!commit_id) return false;
+  const auto info = file_system.get_info(make_store_path(store, *commit_id, kRecordExtension));
+  if (info) return loaded.file.save(file_system, loaded.record).map([] { return false; });
+  if (info.error().code != ErrorCode::kNotFound) return tl::unexpected(info.error());
+  // A killed process may not have synced the commit.
+  return file_system.sync_directory(store.get_record_directory()).map([&] {
+    std::ignore = loaded.file.remove(file_system, SyncMode::kDeferred);
+    return true;
+  });
 }
 
 /// Saves the records of `log` that have no file, and adds them to `records`. A torn log ends early,
@@ -234,6 +250,10 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
 
 }  // namespace
 
+SyncMode choose_sync_mode(std::size_t change_count) {
+  return change_count < kMinSharedSyncCount ? SyncMode::kImmediate : SyncMode::kDeferred;
+}
+
 RecordFile::RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std::uint64_t sequence,
                        std::size_t slot_size)
     : store_(std::move(store)),
@@ -256,6 +276,10 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   Result<Position> position = next;
   if (next.slot_size == 0) {
     position = create(file_system, path_, record, mode);
+    if (!position && position.error().code == ErrorCode::kLimitExceeded &&
+        is_outgoing_file(record) && store_->remove_spare_file(file_system)) {
+      position = create(file_system, path_, record, mode);
+    }
   } else if (slot.size() > next.slot_size) {
     position = enlarge(file_system, record);
     mode = SyncMode::kImmediate;
@@ -266,12 +290,42 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
         });
   }
   // Until a slot is durable, each save overwrites it again, so that the other one stays valid.
-  return position.map([&](const Position& written) {
-    if (mode == SyncMode::kImmediate) {
-      durable_ = written;
-    } else {
-      unsynced_ = written;
-    }
+  if (position && mode == SyncMode::kImmediate) {
+    durable_ = *position;
+  } else if (position) {
+    unsynced_ = *position;
+  }
+  update_marker(file_system, record, mode);
+  return position.map([](const Position& /*written*/) {});
+}
+
+void RecordFile::update_marker(FileSystem& file_system, const TransferRecord& record,
+                               SyncMode mode) {
+  if (!is_outgoing_file(record)) return;
+  bool is_changed = false;
+  if (is_stored() || record.phase == RecordPhase::kFailed) {
+    is_changed = remove_marker(file_system).value_or(false);
+  } else if (!unsynced_ && marker_path_.empty()) {
+    adopt_marker(record);
+    is_changed = file_system.open_file(marker_path_, OpenMode::kWrite).has_value();
+    if (!is_changed) marker_path_.clear();
+  }
+  if (is_changed && mode == SyncMode::kImmediate) {
+    std::ignore = file_system.sync_directory(store_->get_record_directory());
+  }
+}
+
+void RecordFile::adopt_marker(const TransferRecord& record) {
+  const std::scoped_lock lock(*mutex_);
+  marker_path_ = fmt::format("{}/{}", store_->get_record_directory(), make_marker_name(record));
+}
+
+Result<bool> RecordFile::remove_marker(FileSystem& file_system) {
+  const std::scoped_lock lock(*mutex_);
+  if (marker_path_.empty()) return false;
+  return remove_existing_file(file_system, marker_path_).map([&] {
+    marker_path_.clear();
+    return true;
   });
 }
 
@@ -327,29 +381,47 @@ Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   is_final_ = true;
   // A read-only file system refuses the removal even of a file that it does not have.
   const Result<void> removed = file_system.remove_file(path_);
-  if (!removed && durable_.slot_size == 0) return {};
-  if (!removed && removed.error().code != ErrorCode::kNotFound) return removed;
+  if (!removed && is_stored() && removed.error().code != ErrorCode::kNotFound) return removed;
+  const Result<bool> had_marker = remove_marker(file_system);
+  if (!had_marker) return tl::unexpected(had_marker.error());
+  if (!removed && !is_stored() && !*had_marker) return {};
   if (mode == SyncMode::kDeferred) return {};
   return file_system.sync_directory(store_->get_record_directory());
 }
 
-void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
-                               std::span<const TransferId> ids) {
-  assert(!ids.empty());
+Result<void> remove_records_atomically(FileSystem& file_system,
+                                       const std::shared_ptr<TransferStore>& store,
+                                       std::span<const TransferId> ids) {
   const std::string& directory = store->get_record_directory();
-  const std::string log_path = make_store_path(*store, ids.front(), kUndoLogExtension);
-  if (ids.size() > 1) {
-    // Without the log, as on a full disk, a crash can leave a part of the records.
-    std::ignore = file_system.open_file(log_path, OpenMode::kWrite).and_then([&](const auto& log) {
-      return write_undo_log(file_system, *store, ids, *log);
-    });
-  }
+  const SyncMode mode = choose_sync_mode(ids.size());
+  // The other records are bound to the first one in place. Its deletion commits theirs.
+  std::vector<TransferId> stored_ids;
   for (const TransferId id : ids) {
-    std::ignore = file_system.remove_file(make_store_path(*store, id, kRecordExtension));
+    Result<LoadedRecord> loaded =
+        load_record(file_system, store, make_store_path(*store, id, kRecordExtension), mode);
+    if (!loaded) {
+      const ErrorCode code = loaded.error().code;
+      if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruptData) continue;
+      return tl::unexpected(loaded.error());
+    }
+    stored_ids.push_back(id);
+    if (stored_ids.size() == 1 || loaded->record.commit_id) continue;
+    loaded->record.commit_id = stored_ids.front();
+    if (auto saved = loaded->file.save(file_system, loaded->record, mode); !saved) return saved;
   }
-  std::ignore = file_system.sync_directory(directory)
-                    .and_then([&] { return file_system.remove_file(log_path); })
-                    .and_then([&] { return file_system.sync_directory(directory); });
+  Result<void> result;
+  if (stored_ids.size() > 1 && mode == SyncMode::kDeferred) {
+    result = file_system.sync_file_system(directory);
+  }
+  for (const TransferId id : stored_ids) {
+    result = result.and_then([&] {
+      return remove_existing_file(file_system, make_store_path(*store, id, kRecordExtension));
+    });
+    if (id == stored_ids.front() || id == stored_ids.back()) {
+      result = result.and_then([&] { return file_system.sync_directory(directory); });
+    }
+  }
+  return result;
 }
 
 bool UnreadRecords::may_contain(TransferId id) const {
@@ -401,9 +473,24 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
   }
   store->raise_uptime(store->read_uptime(file_system));
   for (const LoadedRecord& loaded : records) store->raise_uptime(loaded.save_uptime);
+  std::erase_if(records, [&](LoadedRecord& loaded) {
+    const Result<bool> is_removed = recover_removal(file_system, *store, loaded);
+    if (!is_removed) {
+      record_failure(to_string(loaded.record.id) + std::string(kRecordExtension),
+                     is_removed.error());
+    }
+    return is_removed.value_or(true);
+  });
   for (const std::string& name : *names) {
-    if (!name.ends_with(kUndoLogExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
+    if (const auto marker = parse_marker_name(name)) {
+      if (file_system.get_info(make_store_path(*store, marker->second, kRecordExtension))) {
+        std::ignore = file_system.remove_file(path);
+      } else {
+        unread.markers.insert(*marker);
+      }
+    }
+    if (!name.ends_with(kUndoLogExtension)) continue;
     const Result<void> applied =
         file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& log) {
           return apply_undo_log(file_system, store, *log, records);

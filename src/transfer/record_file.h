@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "roamlink/transfer_storage.h"
+#include "transfer/id_marker.h"
 #include "transfer/transfer_store.h"
 #include "wire/transfer_messages.h"
 
@@ -53,6 +54,12 @@ struct TransferRecord {
   bool is_offered = false;
   /// In RecordPhase::kCompleted: a later submission awaits the receiver's answer.
   bool is_resubmitted = false;
+  /// The receiver may have all bytes and the final digest, so it may deliver without the sender.
+  bool may_be_delivered = false;
+  /// See TransferManager::queue_file.
+  bool is_self_confirming = false;
+  /// Set during `remove_records_atomically`: this record counts only while that one exists.
+  std::optional<TransferId> commit_id;
 
   friend bool operator==(const TransferRecord&, const TransferRecord&) = default;
 };
@@ -61,6 +68,9 @@ enum class SyncMode : std::uint8_t {
   kImmediate,  ///< The change is durable when the call returns.
   kDeferred,   ///< The change survives a kill, but a power loss only after a later sync.
 };
+
+/// Returns SyncMode::kDeferred if `change_count` changes should share one sync of the file system.
+[[nodiscard]] SyncMode choose_sync_mode(std::size_t change_count);
 
 /// The file that holds one record in two slots, which are overwritten alternately, so that a torn
 /// write leaves the previous version. All methods block. Thread-safe.
@@ -74,7 +84,8 @@ class RecordFile {
   /// Returns whether a version of the record is durable.
   [[nodiscard]] bool is_stored() const;
 
-  /// With `is_final`, all later saves are ignored, as they are after `remove`.
+  /// With `is_final`, all later saves are ignored, as they are after `remove`. If the record of an
+  /// outgoing file cannot be created, leaves an id marker.
   Result<void> save(FileSystem& file_system, const TransferRecord& record,
                     SyncMode mode = SyncMode::kImmediate, bool is_final = false);
   /// Reports that the whole file system was synced after a save with SyncMode::kDeferred.
@@ -82,6 +93,10 @@ class RecordFile {
   /// Makes all later saves have no effect.
   void mark_final();
   Result<void> remove(FileSystem& file_system, SyncMode mode = SyncMode::kImmediate);
+  /// Takes over the id marker that an earlier process left for `record`.
+  void adopt_marker(const TransferRecord& record);
+  /// Returns whether there was an id marker. The caller syncs the record directory.
+  Result<bool> remove_marker(FileSystem& file_system);
 
  private:
   /// Where the newest version of the record is.
@@ -95,9 +110,13 @@ class RecordFile {
   /// Replaces the file with one whose slots are large enough for `record`.
   Result<Position> enlarge(FileSystem& file_system, const TransferRecord& record);
 
+  /// Keeps an id marker for as long as `record` is neither stored nor failed.
+  void update_marker(FileSystem& file_system, const TransferRecord& record, SyncMode mode);
+
   std::shared_ptr<TransferStore> store_;
   std::string path_;
-  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
+  std::string marker_path_;  ///< Empty without an id marker.
+  std::unique_ptr<std::recursive_mutex> mutex_ = std::make_unique<std::recursive_mutex>();
   Position durable_;
   std::optional<Position> unsynced_;
   bool is_final_ = false;
@@ -109,10 +128,12 @@ struct LoadedRecord {
   Duration save_uptime{};  ///< TransferStore::get_uptime when the record was last saved.
 };
 
-/// Deletes the records of `ids`. After a crash at any instant, `load_records` returns all of them
-/// or none. Blocks. Precondition: `ids` is not empty, and no RecordFile of these records is in use.
-void remove_records_atomically(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
-                               std::span<const TransferId> ids);
+/// Deletes the outgoing records of `ids`, and needs no free space. After a failure or a crash at
+/// any instant, `load_records` returns all of them or none. Blocks. Precondition: no RecordFile of
+/// these records is in use.
+Result<void> remove_records_atomically(FileSystem& file_system,
+                                       const std::shared_ptr<TransferStore>& store,
+                                       std::span<const TransferId> ids);
 
 /// What a load could not read. Any transfer may be stored there.
 struct UnreadRecords {
@@ -120,6 +141,7 @@ struct UnreadRecords {
   /// The files that failed. Empty, despite `error`, if the directory could not be listed.
   std::set<std::string> names;
   std::set<std::string> newer_names;  ///< The records of an unknown version.
+  IdMarkers markers;                  ///< Of the outgoing transfers that have no record.
 
   [[nodiscard]] bool may_contain(TransferId id) const;
 };

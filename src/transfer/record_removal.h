@@ -11,4 +11,7 @@ void enqueue_removal(TransferContext& context, RecordRemoval removal, SyncToken 
 void finish_removal(TransferContext& context, const RecordRemoval& removal,
                     const Result<void>& result);
 
+/// Stores `confirmation` in the next batch, or adds it to TransferContext::failed_confirmations.
+void enqueue_confirmation(TransferContext& context, const Confirmation& confirmation);
+
 }  // namespace roamlink

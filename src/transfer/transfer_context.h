@@ -51,6 +51,12 @@ struct RecordRemoval {
   std::optional<TransferFailedEvent> event;
 };
 
+/// The removal of the records of confirmed outgoing transfers, all or none.
+struct Confirmation {
+  std::vector<TransferId> ids;
+  std::vector<std::shared_ptr<RecordFile>> files;
+};
+
 /// What the transfers of one Endpoint share, and their requests to the TransferManager.
 struct TransferContext {
   TransferSettings settings;
@@ -64,6 +70,7 @@ struct TransferContext {
   bool is_load_failure_persistent = false;
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
   std::deque<std::pair<RecordRemoval, Error>> failed_removals;
+  std::deque<std::pair<Confirmation, Error>> failed_confirmations;
   std::map<DeviceId, RetiredTransfers> retired_transfers;
 
   std::list<TransferEvent> events;

@@ -17,7 +17,8 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
     {"it was cancelled", ""},
     {"the peer cancelled it", ""},
     {"the pool has no device of that name", "check the name, and that the device has been online"},
-    {"the peer is offline or unreachable", "send again when it is online"},
+    {"it was stopped after its last byte, and the receiver did not say whether it has delivered it",
+     "check at the receiver"},
     {"the receiver does not accept transfers of this kind or from this sender",
      "give the receiver a receive directory (roamlink up --receive-dir DIR) or enable streams, "
      "and allow the sender"},

@@ -42,6 +42,14 @@ Result<void> validate_submission(const TransferRecord& record) {
   return {};
 }
 
+TransferRecord make_file_record(std::string_view peer, std::string_view path,
+                                const SendOptions& options) {
+  return {.peer = std::string(peer),
+          .name = options.name.empty() ? std::string(get_base_name(path)) : options.name,
+          .path = std::string(path),
+          .is_inspected = false};
+}
+
 }  // namespace
 
 class TransferManager::Implementation {
@@ -66,13 +74,15 @@ class TransferManager::Implementation {
   TransferContext& get_context() { return context_; }
   [[nodiscard]] const TransferTable& get_table() const { return table_; }
 
-  Result<TransferId> submit_transfer(TransferRecord record, TimePoint now) {
+  Result<TransferId> submit_transfer(TransferRecord record, TimePoint now,
+                                     std::optional<SourceVersion> version = std::nullopt) {
     record.id = generate_random<TransferId>(context_.random);
     if (record.kind == TransferKind::kStream) {
       record.path = get_partial_path(context_.settings.record_directory, record.id);
     }
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
+    if (transfer && version && transfer->is_superseded_by(*version)) transfer->confirm(now);
     if (!transfer || !transfer->accepts_submission()) {
       if (const std::optional<Error>& error = context_.unread_records.error) {
         return make_error(ErrorCode::kIo,
@@ -85,12 +95,17 @@ class TransferManager::Implementation {
                           fmt::format("{} transfers are stored; confirm or cancel some",
                                       kMaxStoredTransferCount));
       }
+      IdMarkers& markers = context_.unread_records.markers;
+      if (auto marker = markers.extract(compute_submission_key(record))) {
+        record.id = marker.mapped();
+        record.is_offered = record.may_be_delivered = true;
+      }
       record.submission_index = ++latest_submission_index_;
       transfer = std::make_shared<OutgoingTransfer>(context_, record, now);
       table_.insert_transfer(transfer);
     }
     enqueue_transfer(transfer, now);
-    transfer->store_submission(now);
+    transfer->store_submission(/*is_self_confirming=*/version.has_value(), now);
     return transfer->get_record().id;
   }
 
@@ -98,6 +113,15 @@ class TransferManager::Implementation {
     pending_syncs_.emplace_back(
         std::exchange(context_.sync_token, std::make_shared<std::monostate>()),
         std::move(callback));
+  }
+
+  [[nodiscard]] Result<void> check_confirmations() const {
+    if (context_.failed_confirmations.empty()) return {};
+    return make_error(ErrorCode::kIo, context_.failed_confirmations.front().second.message);
+  }
+
+  void reserve_record_space(TimePoint now) {
+    tasks_.run_task(std::bind_front(&TransferStore::create_spare_file, context_.store), now);
   }
 
   void store_at_shutdown(TimePoint now) {
@@ -227,7 +251,7 @@ class TransferManager::Implementation {
                         fmt::format(R"(cannot store the transfer of "{}": {})",
                                     escape_transfer_name(record.name), error.message));
     }
-    return {};
+    return check_confirmations();
   }
 
   void retry_storage(TimePoint now) {
@@ -240,7 +264,7 @@ class TransferManager::Implementation {
       retry_removals(kMaxSaveRetryCount);
     }
     if (context_.unread_records.error || !context_.save_errors.empty() ||
-        !context_.failed_removals.empty()) {
+        !context_.failed_removals.empty() || !context_.failed_confirmations.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }
@@ -249,6 +273,9 @@ class TransferManager::Implementation {
     auto& removals = context_.failed_removals;
     for (; max_count > 0 && !removals.empty(); --max_count, removals.pop_front()) {
       enqueue_removal(context_, std::move(removals.front().first), context_.sync_token);
+    }
+    for (const auto& [confirmation, error] : std::exchange(context_.failed_confirmations, {})) {
+      enqueue_confirmation(context_, confirmation);
     }
   }
 
@@ -344,12 +371,13 @@ TransferManager::~TransferManager() = default;
 
 Result<TransferId> TransferManager::send_file(std::string_view peer, std::string_view path,
                                               const SendOptions& options, TimePoint now) {
-  return implementation_->submit_transfer(
-      {.peer = std::string(peer),
-       .name = options.name.empty() ? std::string(get_base_name(path)) : options.name,
-       .path = std::string(path),
-       .is_inspected = false},
-      now);
+  return implementation_->submit_transfer(make_file_record(peer, path, options), now);
+}
+
+Result<TransferId> TransferManager::queue_file(std::string_view peer, std::string_view path,
+                                               const SendOptions& options, SourceVersion version,
+                                               TimePoint now) {
+  return implementation_->submit_transfer(make_file_record(peer, path, options), now, version);
 }
 
 Result<TransferId> TransferManager::open_stream(std::string_view peer, std::string_view name,
@@ -405,35 +433,38 @@ Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
 }
 
 void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoint now) {
-  std::vector<TransferId> detached_ids;
-  std::vector<std::shared_ptr<RecordFile>> files;
+  Confirmation confirmation;
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer(id);
     if (!transfer || !transfer->is_confirmable()) continue;
     auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
     if (auto file = outgoing != nullptr ? outgoing->detach_record() : nullptr) {
-      files.push_back(std::move(file));
-      detached_ids.push_back(id);
+      confirmation.files.push_back(std::move(file));
+      confirmation.ids.push_back(id);
     } else {
       transfer->confirm(now);
     }
   }
-  if (detached_ids.empty()) return;
-  TransferContext& context = implementation_->get_context();
-  // In the batcher's order, so that a later record of the same file is not durable earlier.
-  context.batcher.add_change(
-      {nullptr,
-       [store = context.store, removed_ids = std::move(detached_ids), files = std::move(files)](
-           FileSystem& file_system, SyncMode /*mode*/) {
-         for (const auto& file : files) file->mark_final();
-         remove_records_atomically(file_system, store, removed_ids);
-         return Result<bool>(false);
-       },
-       [token = context.sync_token](const Result<void>& /*result*/, TimePoint /*time*/) {}});
+  if (!confirmation.ids.empty()) enqueue_confirmation(implementation_->get_context(), confirmation);
+}
+
+Result<void> TransferManager::check_confirmations() const {
+  return implementation_->check_confirmations();
+}
+
+void TransferManager::require_confirmation(std::span<const TransferId> ids, TimePoint now) {
+  for (const TransferId id : ids) {
+    const auto transfer = implementation_->find_transfer<OutgoingTransfer>(id);
+    if (transfer) (*transfer)->require_confirmation(now);
+  }
 }
 
 void TransferManager::request_sync(SyncCallback callback) {
   implementation_->request_sync(std::move(callback));
+}
+
+void TransferManager::reserve_record_space(TimePoint now) {
+  implementation_->reserve_record_space(now);
 }
 
 void TransferManager::store_submitted_transfers(TimePoint now) {

@@ -18,6 +18,8 @@ using UptimeBytes =
     std::array<std::uint8_t, sizeof(kUptimeMagic) + sizeof(kUptimeVersion) + kUptimeValueSize>;
 /// A file occupies whole blocks, which commonly have this size.
 constexpr std::uint64_t kBlockSize = 4096;
+/// The record directory and about 60 records.
+constexpr std::uint64_t kSpareFileSize = 64 * kBlockSize;
 
 }  // namespace
 
@@ -55,6 +57,22 @@ void TransferStore::save_uptime(FileSystem& file_system) const {
 
 void TransferStore::remove_uptime(FileSystem& file_system) const {
   std::ignore = file_system.remove_file(get_uptime_path());
+}
+
+void TransferStore::create_spare_file(FileSystem& file_system) const {
+  const std::string path = get_spare_path();
+  if (file_system.get_info(path).value_or(FileInfo()).size == kSpareFileSize ||
+      file_system.get_free_bytes(get_parent_path(path)).value_or(0) < 2 * kSpareFileSize) {
+    return;
+  }
+  std::ignore = write_durably(file_system, path, 0, Bytes(kSpareFileSize));
+}
+
+bool TransferStore::remove_spare_file(FileSystem& file_system) const {
+  if (!file_system.remove_file(get_spare_path())) return false;
+  // A journaling file system reuses the blocks only after that.
+  std::ignore = file_system.sync_directory(get_parent_path(get_spare_path()));
+  return true;
 }
 
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {

@@ -31,6 +31,11 @@ class TransferStore {
   void save_uptime(FileSystem& file_system) const;
   void remove_uptime(FileSystem& file_system) const;
 
+  /// Creates the spare file, which holds space for records, unless it exists or space is short.
+  void create_spare_file(FileSystem& file_system) const;
+  /// Frees the space of the spare file. Returns whether it existed.
+  bool remove_spare_file(FileSystem& file_system) const;
+
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
@@ -50,6 +55,7 @@ class TransferStore {
 
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
   [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
+  [[nodiscard]] std::string get_spare_path() const { return record_directory_ + ".spare"; }
 
   std::string record_directory_;
   std::atomic<Duration> uptime_{};

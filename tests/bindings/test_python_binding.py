@@ -199,6 +199,20 @@ def test_receiver_limits_its_senders(caller, bob, tmp_path, options, reason):
         assert wait_for_event(caller, events.TransferFailed).reason == reason
 
 
+def test_sync_transfers_tells_whether_a_submission_is_stored(alice, bob, caller, tmp_path):
+    bob.start_up().terminate()
+    (tmp_path / "map.bin").write_bytes(bytes(10))
+    record_directory = alice.state_directory / "transfers"
+    caller.send_file("bob", tmp_path / "map.bin", "first")
+    caller.sync_transfers()
+    assert len(list(record_directory.glob("*.transfer"))) == 1
+    record_directory.rename(tmp_path / "moved")
+    record_directory.touch()
+    caller.send_file("bob", tmp_path / "map.bin", "second")
+    with pytest.raises(roamlink.RoamlinkError, match="second"):
+        caller.sync_transfers()
+
+
 def test_stream_delivers_its_bytes_in_order(caller, callee):
     data = random.Random(2).randbytes(100_000)
     stream = caller.open_stream("bob", "log")

@@ -219,7 +219,7 @@ def test_source_changed_after_an_unconfirmed_delivery_is_reported(alice, bob, ph
     assert len(read_tree(bob.receive_directory / "photos")) == 201
 
 
-def test_overlapping_sends_deliver_one_copy_although_the_later_one_is_killed(alice, bob, photos):
+def test_overlapping_sends_deliver_one_copy(alice, bob, photos):
     up = bob.start_receiver()
     alice.start_up()
     up.pause()
@@ -228,9 +228,8 @@ def test_overlapping_sends_deliver_one_copy_although_the_later_one_is_killed(ali
     second.pause()
     up.resume()
     alice.run_command("send", "bob", *sorted(photos.iterdir()))
-    second.kill()
-
-    alice.run_command("send", "bob", *sorted(photos.iterdir()))
+    second.resume()
+    second.wait_for_success()
     assert read_tree(bob.receive_directory) == read_tree(photos)
     assert alice.get_status()["transfers"] == []
 
@@ -392,16 +391,59 @@ def test_cancel_without_up_tells_the_receiver_and_continues_after_an_error(alice
     assert (failure["reason"], failure["name"]) == ("cancelled_by_peer", large_file.name)
 
 
-def test_send_makes_a_new_copy_after_its_concurrent_duplicate_is_killed(alice, bob, tmp_path):
+@pytest.mark.parametrize("kills_up", [False, True])
+@pytest.mark.parametrize("other_names", ["a", "ab", "abc", "bc"])
+def test_send_makes_new_copies_after_an_overlapping_one_is_killed(
+    alice, bob, tmp_path, other_names, kills_up
+):
+    receiver = bob.start_receiver()
+    up = alice.start_up()
+    paths = {name: write_random_file(tmp_path / name, 10) for name in "abc"}
+    receiver.pause()
+    other = alice.start_command("send", "bob", *map(paths.get, other_names))
+    wait_until(lambda: count_records(alice) == len(other_names), "the other submissions")
+    other.pause()
+    receiver.resume()
+    alice.run_command("send", "bob", paths["a"], paths["b"])
+    if kills_up:
+        up.kill()
+    other.kill()
+    alice.run_command("send", "bob", paths["a"], paths["b"])
+    assert len(list(bob.receive_directory.glob("[ab]*"))) == 4
+
+
+@pytest.fixture
+def queued_report(alice, bob, tmp_path):
+    """A file that `up` has delivered after its `send` timed out."""
+    path = write_random_file(tmp_path / "report", 10)
+    bob.start_receiver().terminate()
+    alice.run_command("send", "bob", path, "--timeout=0.001", expected_status=1)
+    bob.start_receiver()
+    alice.start_up().wait_for_event("transfer_completed")
+    return path
+
+
+def test_edited_file_is_sent_after_its_queued_delivery(alice, bob, queued_report):
+    write_random_file(queued_report, 20)
+    alice.run_command("send", "bob", queued_report)
+    assert (bob.receive_directory / "report (1)").read_bytes() == queued_report.read_bytes()
+    assert count_records(alice) == 0
+
+
+def test_send_says_that_it_made_no_new_copy(alice, bob, queued_report):
+    for expected_count in (1, 2):
+        output = alice.run_command("send", "bob", queued_report, is_json=False).read_stdout()
+        assert ("no new copy" in output) == (expected_count == 1)
+        assert len(list(bob.receive_directory.glob("report*"))) == expected_count
+
+
+def test_cancel_does_not_claim_a_file_that_the_receiver_may_have(alice, bob, tiles):
     up = bob.start_receiver()
-    alice.start_up()
-    path = write_random_file(tmp_path / "report.txt", 10)
-    up.pause()
-    duplicate = alice.start_command("send", "bob", path)
-    wait_until(lambda: count_records(alice), "the duplicate's submission")
-    duplicate.pause()
-    up.resume()
-    alice.run_command("send", "bob", path)
-    duplicate.kill()
-    alice.run_command("send", "bob", path)
-    assert len(list(bob.receive_directory.glob("report*.txt"))) == 2
+    send = alice.start_command("send", "bob", tiles)
+    send.wait_for_event("transfer_completed", timeout_s=60)
+    send.kill()
+    time.sleep(0.5)
+    up.terminate()
+    cancelled_ids = {event["id"] for event in alice.run_command("cancel", "--peer=bob").events}
+    assert cancelled_ids
+    assert not cancelled_ids & {event["id"] for event in up.get_events("file_received")}

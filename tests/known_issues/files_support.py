@@ -26,12 +26,6 @@ def write_random_file(path, size, seed=0):
     return path
 
 
-def write_directory(directory, file_count, file_size):
-    for index in range(file_count):
-        write_random_file(directory / f"IMG_{index:05}.jpg", file_size, index)
-    return directory
-
-
 def list_delivered_files(directory):
     return sorted(
         str(path.relative_to(directory))
@@ -48,10 +42,6 @@ def wait_for_progress(send, min_bytes=1):
     wait_until(has_progress, f"{min_bytes} acknowledged bytes")
 
 
-def format_expiry_option(expiry_s):
-    return f"--partial-expiry={expiry_s / 3600:.8f}"
-
-
 @contextlib.contextmanager
 def mount_file_system(mount_point, *arguments):
     """Run `mount ARGUMENTS MOUNT_POINT`, and unmount at the end of the context."""
@@ -63,19 +53,10 @@ def mount_file_system(mount_point, *arguments):
         subprocess.run(["umount", "--lazy", mount_point], check=False)
 
 
-def fill_file_system(path):
-    """Write to the file `path` until its file system has no free block."""
-    with path.open("wb", buffering=0) as file:
-        for block_size in (MIB, 1024):
-            with contextlib.suppress(OSError):
-                while True:
-                    file.write(bytes(block_size))
-
-
-def start_up_with_slow_sync(device, tmp_path, *options):
-    """Start `up` with an fsync that takes 20 ms."""
-    library = tmp_path / "slow_sync.so"
-    source = Path(__file__).with_name("files_slow_sync.c")
+def start_up_with_library(device, tmp_path, source_name, *options):
+    """Start `up` with the C file `source_name` preloaded."""
+    library = tmp_path / "preload.so"
+    source = Path(__file__).with_name(source_name)
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     command = [find_program("roamlink"), "up", "--json", "--state-dir", device.state_directory]
     up = device.pool.start_process("env", f"LD_PRELOAD={library}", *command, *options)

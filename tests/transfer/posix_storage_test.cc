@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -5,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <future>
 #include <semaphore>
 #include <thread>
 
@@ -19,6 +21,8 @@
 namespace {
 
 bool rejects_rename_flags = false;
+bool rejects_links = false;
+std::function<void()> before_plain_rename;
 
 }  // namespace
 
@@ -26,12 +30,20 @@ bool rejects_rename_flags = false;
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int renameat2(int source_directory, const char* source, int target_directory,
                          const char* target, unsigned flags) noexcept {
+  if (flags == 0 && before_plain_rename) std::exchange(before_plain_rename, nullptr)();
   if (!rejects_rename_flags || flags == 0) {
     return static_cast<int>(
         syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
   }
   if (std::string_view(target).ends_with("contested")) std::ofstream(target) << "other";
   errno = EINVAL;
+  return -1;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int link(const char* source, const char* target) noexcept {
+  if (!rejects_links) return linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
+  errno = EPERM;
   return -1;
 }
 
@@ -111,6 +123,23 @@ TEST_F(PosixStorageTest, NeverOverwritesANewEntryWithoutRenameFlags) {
   EXPECT_EQ(read_text(inbox_ / "contested"), "other");
   EXPECT_THAT(file_system_.list_directory(inbox_).value(),
               ElementsAre("contested", "contested (1)"));
+}
+
+TEST_F(PosixStorageTest, TwoReceiversNeverTakeOneNameWithoutRenameFlagsAndLinks) {
+  std::ofstream(inbox_ / "a") << "a";
+  std::ofstream(inbox_ / "b") << "b";
+  rejects_rename_flags = rejects_links = true;
+  std::future<Result<void>> other_rename;
+  before_plain_rename = [&] {
+    other_rename = std::async(std::launch::async, [&] {
+      return PosixFileSystem().rename_file(inbox_ / "b", inbox_ / "map");
+    });
+    other_rename.wait_for(std::chrono::milliseconds(100));
+  };
+  EXPECT_THAT(file_system_.rename_file(inbox_ / "a", inbox_ / "map"), IsOk());
+  EXPECT_THAT(other_rename.get(), IsError(ErrorCode::kAlreadyExists, "map"));
+  rejects_rename_flags = rejects_links = false;
+  EXPECT_EQ(read_text(inbox_ / "map"), "a");
 }
 
 TEST_F(PosixStorageTest, NeverFollowsSymbolicLink) {

@@ -33,8 +33,9 @@ TEST(RecordFileTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
 }
 
 TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
-  const std::array ids{TransferId{1}, TransferId{2}, TransferId{3}};
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    std::vector<TransferId> ids(seed % 3 == 0 ? 9 : 3);
+    for (std::size_t index = 0; index < ids.size(); ++index) ids[index] = TransferId{index ^ 2};
     bool is_halted = true;
     for (std::uint64_t operation_count = 0; is_halted; ++operation_count) {
       VirtualFileSystem disk;
@@ -42,9 +43,11 @@ TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
       for (const TransferId id : ids) {
         ASSERT_THAT(RecordFile(store, id).save(disk, {.id = id, .peer = "bob"}), IsOk());
       }
+      if (seed >= 20) disk.set_capacity(0);
       disk.set_operation_limit(disk.get_operation_count() + operation_count);
-      remove_records_atomically(disk, store, ids);
+      const Result<void> removed = remove_records_atomically(disk, store, ids);
       is_halted = disk.is_halted();
+      EXPECT_EQ(removed.has_value(), !is_halted);
       disk.set_operation_limit(std::nullopt);
       if (seed % 4 != 1) disk.lose_power(seed);
 
@@ -56,6 +59,23 @@ TEST(RecordFileTest, CrashAtAnyOperationOfARemovalLeavesAllRecordsOrNone) {
       EXPECT_EQ(disk.list_directory("/records")->size(), record_count);
     }
   }
+}
+
+TEST(RecordFileTest, UndoLogRestoresItsRecord) {
+  VirtualFileSystem disk;
+  const auto store = std::make_shared<TransferStore>("/records");
+  const TransferRecord record{.id = TransferId{1}, .peer = "bob"};
+  RecordFile file(store, record.id);
+  ASSERT_THAT(file.save(disk, record), IsOk());
+  Bytes entry{2, 0};  // The size of one slot.
+  entry.resize(2 + 512);
+  disk.find_node("/records/0000000000000001.transfer")
+      ->content.read(0, std::span(entry).subspan(2));
+  SparseContent log;
+  log.write(0, entry);
+  disk.put_file("/records/0000000000000001.undo", log);
+  ASSERT_THAT(file.remove(disk), IsOk());
+  EXPECT_EQ(load_all_records(disk, store).at(0).record, record);
 }
 
 TEST(RecordFileTest, DefaultsOfTheFileSystemKeepARecord) {

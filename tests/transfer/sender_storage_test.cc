@@ -105,6 +105,19 @@ TEST_F(SenderStorageTest, StoresTheQueueOnceTheDiskHasSpace) {
   EXPECT_EQ(count_transfers(), 3);
 }
 
+TEST_F(SenderStorageTest, ReservedSpaceStoresTheQueueOnAFullDisk) {
+  bob.kill();
+  alice.get_disk().set_capacity(kFileSize);
+  alice.get_disk().put_file("/state/identity", {});
+  alice.get_manager().reserve_record_space(get_time());
+  network.run_for(1s);
+  create_source("filler", alice.get_disk().get_free_bytes("/").value());
+  send_files(50);
+  EXPECT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 50);
+}
+
 TEST_F(SenderStorageTest, ReportsAFailureAtOnceWhileThePeerIsOffline) {
   create_and_send("map", kFileSize);
   ASSERT_TRUE(wait_for_progress(1));
@@ -191,6 +204,24 @@ TEST_F(SenderStorageTest, UnconfirmedDeliveryDoesNotExpire) {
   EXPECT_THAT(list_inbox(), ElementsAre("map"));
 }
 
+TEST_F(SenderStorageTest, QueuedDeliveryConfirmsItselfAfterTwiceTheExpiry) {
+  const auto queue_file = [&](const std::string& name) {
+    create_source(name, 10);
+    return alice.get_manager().queue_file("bob", "/outbox/" + name, {}, {}, get_time()).value();
+  };
+  queue_file("0");
+  const std::array kept_ids{queue_file("1")};
+  ASSERT_TRUE(wait_for_completion(2));
+  alice.get_manager().require_confirmation(kept_ids, get_time());
+  network.run_for(13 * 24h);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 2);
+  network.run_for(30 * 24h);
+  EXPECT_EQ(count_transfers(), 1);
+  EXPECT_EQ(send_file("1"), kept_ids[0]);
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
 TEST_F(SenderStorageTest, SubmissionDeliversAgainToAReplacedDevice) {
   create_and_send("map", 1000);
   ASSERT_TRUE(wait_for_completion());
@@ -249,6 +280,80 @@ TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {
   alice.close();
   alice.start();
   EXPECT_EQ(count_transfers(), 1);
+}
+
+TEST_F(SenderStorageTest, CancellationDuringAnOutageNeverClaimsADeliveredFile) {
+  for (const bool loses_power : {false, true}) {
+    std::map<TransferFailure, int> counts;
+    for (Duration delay = 0ms; delay < 800ms; delay += 5ms) {
+      TransferWorld world;
+      const TransferId id = world.create_and_send("map", 20'000);
+      world.network.run_for(delay);
+      world.set_links_down(true);
+      if (loses_power) {
+        world.alice.kill();
+        world.alice.get_disk().lose_power(0);
+        world.alice.start();
+      }
+      if (!world.alice.get_manager().cancel_transfer(id, world.get_time())) continue;
+      ASSERT_TRUE(world.wait_for_events<TransferFailedEvent>(world.alice, 1, 4s));
+      world.set_links_down(false);
+      world.network.run_for(20s);
+      const TransferFailure reason = list_failures(world.alice).at(0);
+      ++counts[reason];
+      if (world.bob.count_events<FileReceivedEvent>() == 0) continue;
+      ASSERT_EQ(reason, TransferFailure::kPeerUnreachable) << "delay " << delay / 1ms << " ms";
+    }
+    EXPECT_GT(counts[TransferFailure::kCancelled], 10);
+    EXPECT_GT(counts[TransferFailure::kPeerUnreachable], 0);
+  }
+}
+
+TEST_F(SenderStorageTest, ResumesAfterARestartWithAFullDisk) {
+  for (const bool frees_space : {false, true}) {
+    TransferWorld world;
+    world.alice.get_disk().set_capacity(0);
+    world.create_and_send("note", 10);
+    const TransferId id = world.create_and_send("map", kFileSize);
+    ASSERT_TRUE(world.wait_for_progress(kFileSize / 2));
+    world.alice.kill();
+    world.alice.get_disk().lose_power(0);
+    if (frees_space) world.alice.get_disk().set_capacity(2 * kFileSize);
+    world.alice.start();
+    const std::array ids{world.send_file("note"), world.send_file("map")};
+    EXPECT_EQ(ids[1], id);
+    ASSERT_TRUE(world.wait_for_completion(3));
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map", "note"));
+
+    world.alice.get_manager().confirm_transfers(ids, world.get_time());
+    world.network.run_for(1s);
+    restart_device(world.alice);
+    EXPECT_NE(world.send_file("note"), ids[0]);
+  }
+}
+
+TEST_F(SenderStorageTest, CancelledFileWithoutARecordStartsAgain) {
+  alice.get_disk().set_capacity(0);
+  const TransferId id = create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  set_links_down(true);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  restart_after_power_loss();
+  EXPECT_NE(send_file("map"), id);
+}
+
+TEST_F(SenderStorageTest, FailedConfirmationIsReportedAndRepeated) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
+  ASSERT_TRUE(wait_for_completion(2));
+  alice.get_disk().set_read_only(true);
+  alice.get_manager().confirm_transfers(ids, get_time());
+  EXPECT_THAT(sync_transfers(), IsError(ErrorCode::kIo, ""));
+  alice.get_disk().set_read_only(false);
+  network.run_for(10s);
+  EXPECT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 0);
 }
 
 TEST_F(SenderStorageTest, CancellingManyActiveFilesFailsNoOther) {

@@ -1,5 +1,6 @@
 """Files and streams between real programs, on real disks that lose power or restrict names."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -158,6 +159,25 @@ def test_stalled_reader_stops_the_sender_until_it_reads_again(alice, bob, outbox
 
     reader.kill()
     assert_stream_arrives(writer, start_stream_reader(bob, output), source, output)
+
+
+@requires_loop_devices
+def test_up_resumes_a_file_that_was_sent_from_a_full_disk(alice, bob, create_disk, outbox):
+    disk = create_disk("ext4")
+    alice.state_directory = shutil.copytree(alice.state_directory, disk.path / "state")
+    alice.start_up().terminate()
+    with (disk.path / "filler").open("wb") as filler:
+        for step_size in (1 << 20, 1024):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), step_size)
+    bob.start_receiver().terminate()
+    source = write_source(outbox / "map", 1000)
+    send = alice.run_command("send", "bob", source, "--timeout=0.001", expected_status=1)
+    assert "stay queued" in send.read_stderr()
+    receiver = bob.start_receiver()
+    alice.start_up()
+    receiver.wait_for_event("file_received", timeout_s=TIMEOUT_S)
 
 
 @requires_loop_devices

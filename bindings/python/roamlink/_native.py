@@ -202,6 +202,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "remove_member": [c_uint64, c_char_p],
     "list_members": [c_uint64, Visitor, ctypes.py_object],
     "send_file": [c_char_p, c_char_p, c_char_p, POINTER(c_uint64)],
+    "sync_transfers": [],
     "cancel_transfer": [c_uint64],
     "confirm_transfer": [c_uint64],
     "open_stream": [c_char_p, c_char_p, POINTER(c_uint64)],

@@ -284,6 +284,10 @@ class Endpoint:
     def get_transfer(self, transfer_id: int) -> Transfer:
         return Transfer(self._handle, transfer_id)
 
+    def sync_transfers(self) -> None:
+        """Wait until earlier submissions, cancellations and confirmations are durable, or raise."""
+        library.roamlink_sync_transfers(self._handle)
+
     def list_transfers(self) -> list[TransferStatus]:
         """Return the unfinished and the unconfirmed transfers."""
         return _native.collect_records(

@@ -24,8 +24,11 @@ Result<std::filesystem::path> find_default_state_directory() {
 }
 
 Result<Endpoint> Endpoint::open(const EndpointOptions& options) {
-  return EndpointDriver::open(options).map(
-      [](std::shared_ptr<EndpointDriver> driver) { return Endpoint(std::move(driver)); });
+  return EndpointDriver::open(options).map([](std::shared_ptr<EndpointDriver> driver) {
+    driver->get_core().update_core(
+        [](EndpointCore& core, TimePoint now) { core.get_transfers().reserve_record_space(now); });
+    return Endpoint(std::move(driver));
+  });
 }
 
 Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {

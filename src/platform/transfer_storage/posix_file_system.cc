@@ -1,6 +1,7 @@
 #include "platform/transfer_storage/posix_file_system.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -79,6 +80,25 @@ Result<void> sync_path(const std::string& directory, int (*sync_function)(int)) 
   return open_descriptor(directory, O_RDONLY | O_DIRECTORY).and_then([&](const auto& descriptor) {
     return check_status(sync_function(descriptor.get()), "synchronize", directory);
   });
+}
+
+/// Fails if `target` exists. Only a program that takes no flock on its directory can create it
+/// between that check and the rename.
+Result<void> rename_under_lock(const std::string& source, const std::string& target) {
+  const std::string directory = (std::filesystem::path(".") / target).parent_path();
+  return open_descriptor(directory, O_RDONLY | O_DIRECTORY)
+      .and_then([&](const FileDescriptor& descriptor) -> Result<void> {
+        if (TEMP_FAILURE_RETRY(flock(descriptor.get(), LOCK_EX)) != 0) {
+          return make_storage_error("lock", directory);
+        }
+        struct stat info {};
+        if (lstat(target.c_str(), &info) == 0) errno = EEXIST;
+        const int status =
+            errno == ENOENT ? renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0) : -1;
+        Result<void> result = check_creation_status(status, target);
+        flock(descriptor.get(), LOCK_UN);  // A child of fork() may share `descriptor`.
+        return result;
+      });
 }
 
 class PosixFile final : public File {
@@ -219,20 +239,13 @@ Result<void> PosixFileSystem::replace_file(const std::string& source, const std:
 }
 
 Result<void> PosixFileSystem::rename_file(const std::string& source, const std::string& target) {
-  const auto rename_entry = [&](unsigned flags) {
-    return renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags);
-  };
-  const std::scoped_lock lock(rename_mutex_);
-  int status = rename_entry(RENAME_NOREPLACE);
-  // NFS and many FUSE file systems reject the flag, but a hard link refuses an existing `target`
-  // too. Where there are no links either, the kernel has just found that `target` does not exist,
-  // and the lock keeps other workers from renaming to it in the meantime.
-  if (status != 0 && errno == EINVAL) {
-    status = link(source.c_str(), target.c_str());
-    if (status == 0) return remove_file(source);
-    if (errno != EEXIST) status = rename_entry(0);
-  }
-  return check_creation_status(status, target);
+  const int status =
+      renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE);
+  if (status == 0 || errno != EINVAL) return check_creation_status(status, target);
+  // NFS and many FUSE file systems reject the flag, but a hard link refuses an existing `target`.
+  if (link(source.c_str(), target.c_str()) == 0) return remove_file(source);
+  if (errno == EEXIST) return make_storage_error("create", target);
+  return rename_under_lock(source, target);
 }
 
 Result<void> PosixFileSystem::remove_file(const std::string& path) {

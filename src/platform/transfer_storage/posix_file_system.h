@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
 #include "roamlink/transfer_storage.h"
 
@@ -21,7 +20,6 @@ class PosixFileSystem final : public FileSystem {
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
 
  private:
-  std::mutex rename_mutex_;
   /// Each file that keeps its descriptor has a copy.
   std::shared_ptr<void> descriptor_token_ = std::make_shared<char>();
 };
