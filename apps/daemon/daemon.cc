@@ -43,6 +43,8 @@ Result<Endpoint> open_endpoint(const DaemonOptions& options) {
   endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
   endpoint_options.transfer.is_temporary = options.role != DaemonRole::kResident;
   endpoint_options.keeps_existing_record |= options.role == DaemonRole::kPrivate;
+  endpoint_options.keeps_invitations = options.role != DaemonRole::kResident;
+  endpoint_options.is_allowed_member = std::bind_front(is_allowed_caller, options);
   endpoint_options.serves_inspection = false;  // The Daemon serves the control socket itself.
   Result<Endpoint> endpoint = Endpoint::open(endpoint_options);
   for (const auto& [peer, address] : options.peer_addresses) {
@@ -138,8 +140,8 @@ bool Daemon::stop_if_unused() {
 
 std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
   const int key = socket.get();
-  return clients_[key] = std::make_shared<ClientHandler>(
-             context_, calls_, sends_, std::move(socket), [this, key] { clients_.erase(key); });
+  return clients_[key] = std::make_shared<ClientHandler>(context_, calls_, std::move(socket),
+                                                         [this, key] { clients_.erase(key); });
 }
 
 void Daemon::watch_listener() {
@@ -205,11 +207,8 @@ void Daemon::handle_transfer_event(const TransferEvent& event) {
     return;
   }
   const TransferId id = std::visit([](const auto& specific) { return specific.transfer; }, event);
-  const bool is_progress = std::holds_alternative<TransferProgressEvent>(event);
   for (const auto& [key, client] : clients_) {
-    if (client->follows_transfer(id) && !(is_progress && client->has_backlog())) {
-      client->send_event(*description);
-    }
+    client->handle_transfer_event(id, event, *description);
   }
   if (description->contains("message")) {
     emit_device_event(*description);
