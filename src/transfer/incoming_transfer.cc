@@ -59,6 +59,10 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
   }
   if (record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (record_.phase <= RecordPhase::kCompleted) announce_stream();
+  // A crash may have undone or prevented that after the confirmation.
+  if (record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream) {
+    tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), now);
+  }
 }
 
 void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {

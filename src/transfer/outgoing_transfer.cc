@@ -100,6 +100,13 @@ bool OutgoingTransfer::submit() {
 void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) {
   if (!is_running_) return;
   record_.is_self_confirming = is_self_confirming;
+  has_submission_ = true;
+  // The application would take that event for the result of this submission.
+  if (record_.kind != TransferKind::kStream) {
+    if (auto entry = context_.completion_events.extract(record_.id)) {
+      context_.events.erase(entry.mapped());
+    }
+  }
   activity_time_ = now;
   if (!sync_token_) sync_token_ = context_.sync_token;
   if (stage_ == Stage::kSubmitted) stage_ = Stage::kPreparing;
@@ -456,6 +463,7 @@ void OutgoingTransfer::start_sending(const TransferAcceptance& acceptance, TimeP
 
 void OutgoingTransfer::raise_completed_event() {
   raise_event(TransferCompletedEvent{record_.id, record_.size, record_.peer, record_.name});
+  context_.completion_events[record_.id] = std::prev(context_.events.end());
 }
 
 void OutgoingTransfer::raise_started_event() {
@@ -611,28 +619,35 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   retry_time_ = kDistantPast;
   is_running_ = is_inspection_due_ = false;
   end_attempt(now);
-  if (record_.phase == RecordPhase::kCompleted) {
-    record_.is_resubmitted = false;
-    if (error.reason == TransferFailure::kCancelled) {
-      cancellation_event_ = make_failed_event(record_, error);
-      return is_confirmed_ ? remove(now) : save_record(now);
-    }
+  record_.is_resubmitted = false;
+  if (record_.phase == RecordPhase::kCompleted && error.reason == TransferFailure::kCancelled) {
+    record_.is_offered = record_.may_be_delivered = true;
+  } else if (record_.phase == RecordPhase::kCompleted) {
     raise_event(make_failed_event(record_, error));
     // The record prevents a second copy for as long as the source is the one that was delivered.
     return error.reason == TransferFailure::kSourceChanged ? remove(now) : save_record(now);
   }
-  tells_peer = tells_peer && record_.is_offered;
-  if (tells_peer) context_.aborts.push_back({shared_from_this(), error.reason});
-  // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
   const bool is_stream = record_.kind == TransferKind::kStream;
+  // The source may have been deleted after a completion that could not be saved.
+  const bool asks_peer = error.reason == TransferFailure::kSourceUnreadable && !is_stream &&
+                         !has_submission_ && is_source_unread_;
+  tells_peer = asks_peer || (tells_peer && record_.is_offered);
+  if (tells_peer) context_.aborts.push_back({shared_from_this(), error.reason});
+  record_.failure = error.reason;
+  awaits_abort_confirmation_ =
+      asks_peer || (tells_peer && error.reason == TransferFailure::kCancelled);
+  // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
   if (is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size,
                    saved_record_.has_value())) {
-    raise_event(make_failed_event(record_, error));
+    if (asks_peer) {
+      cancellation_event_ = make_failed_event(record_, error);
+    } else {
+      raise_event(make_failed_event(record_, error));
+    }
     record_.phase = RecordPhase::kSuspended;
     return save_record(now);
   }
   record_.phase = RecordPhase::kFailed;
-  record_.failure = error.reason;
   // The receiver's part expires by itself.
   record_.is_offered = tells_peer && error.reason != TransferFailure::kExpired;
   activity_time_ = now;
@@ -646,7 +661,6 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
     cancellation_event_ = record_.may_be_delivered
                               ? make_failed_event(record_, {TransferFailure::kPeerUnreachable})
                               : std::move(event);
-    awaits_abort_confirmation_ = tells_peer;
   } else {
     raise_event(std::move(event));
   }
@@ -670,7 +684,8 @@ bool OutgoingTransfer::needs_abort() const {
 
 void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDigest>& delivered,
                                                  TimePoint now) {
-  if (!needs_abort()) return;
+  if (!needs_abort() && (has_ended_ || !awaits_abort_confirmation_)) return;
+  awaits_abort_confirmation_ = false;
   const bool is_delivered = delivered && record_.is_size_final && delivered->size == record_.size &&
                             (record_.kind != TransferKind::kStream || record_.size == 0 ||
                              delivered->hash == record_.acknowledged.hash);
@@ -681,6 +696,7 @@ void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDiges
     raise_started_event();
     return save_record(now);
   }
+  if (!needs_abort()) return save_record(now);
   if (cancellation_event_ && !delivered) {
     cancellation_event_ = make_failed_event(record_, {TransferFailure::kCancelled});
   }

@@ -146,7 +146,8 @@ class OutgoingTransfer final : public StoredTransfer,
   std::unique_ptr<Attempt> attempt_;
   StreamInput input_;
   SyncToken sync_token_;  ///< Of a change that no task has taken yet.
-  /// Raised when it is durable, so that a cancelled transfer does not return after a crash.
+  /// Raised when it is durable, so that a cancelled transfer does not return after a crash. Also
+  /// holds a suspension that the receiver's answer may turn into a completion.
   std::optional<TransferFailedEvent> cancellation_event_;
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   bool is_queued_ = false;
@@ -163,6 +164,7 @@ class OutgoingTransfer final : public StoredTransfer,
   bool awaits_abort_confirmation_ = false;
   /// No attempt has opened the source since the latest submission.
   bool is_source_unread_ = false;
+  bool has_submission_ = false;  ///< False while it has only resumed by itself.
   bool is_confirmed_ = false;
   bool was_stored_ = false;  ///< A save has succeeded.
   bool has_waited_ = false;

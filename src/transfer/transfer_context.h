@@ -74,6 +74,8 @@ struct TransferContext {
   std::map<DeviceId, RetiredTransfers> retired_transfers;
 
   std::list<TransferEvent> events;
+  /// The newest TransferCompletedEvent of each transfer in `events`.
+  std::map<TransferId, std::list<TransferEvent>::iterator> completion_events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
   std::deque<TransferId> ended_transfers;
   std::map<DeviceId, SenderUsage> sender_usage;

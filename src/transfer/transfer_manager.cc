@@ -545,8 +545,15 @@ void TransferManager::advance(TimePoint now) { implementation_->advance(now); }
 TimePoint TransferManager::get_next_timeout() const { return implementation_->get_next_timeout(); }
 
 std::optional<TransferEvent> TransferManager::poll_event() {
-  std::list<TransferEvent>& events = implementation_->get_context().events;
+  TransferContext& context = implementation_->get_context();
+  std::list<TransferEvent>& events = context.events;
   if (events.empty()) return std::nullopt;
+  if (const auto* completion = std::get_if<TransferCompletedEvent>(&events.front())) {
+    const auto entry = context.completion_events.find(completion->transfer);
+    if (entry != context.completion_events.end() && entry->second == events.begin()) {
+      context.completion_events.erase(entry);
+    }
+  }
   TransferEvent event = std::move(events.front());
   events.pop_front();
   return event;

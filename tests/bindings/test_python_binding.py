@@ -199,6 +199,16 @@ def test_receiver_limits_its_senders(caller, bob, tmp_path, options, reason):
         assert wait_for_event(caller, events.TransferFailed).reason == reason
 
 
+def test_edited_file_does_not_get_the_completion_of_the_earlier_run(alice, callee, tmp_path):
+    path = tmp_path / "map.bin"
+    for content, expected_type in ((b"a", events.TransferCompleted), (b"bb", events.TransferFailed)):
+        path.write_bytes(content)
+        with roamlink.Endpoint(alice.state_directory) as endpoint:
+            endpoint.send_file("bob", path)
+            result_types = (events.TransferCompleted, events.TransferFailed)
+            assert isinstance(wait_for_event(endpoint, result_types), expected_type)
+
+
 def test_sync_transfers_tells_whether_a_submission_is_stored(alice, bob, caller, tmp_path):
     bob.start_up().terminate()
     (tmp_path / "map.bin").write_bytes(bytes(10))

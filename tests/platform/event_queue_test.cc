@@ -32,6 +32,21 @@ TEST(EventQueueTest, DescriptorIsReadableExactlyWhileEventsAreQueued) {
   }
 }
 
+TEST(EventQueueTest, WithdrawnCompletionIsNeitherReturnedNorSignalled) {
+  BlockingEventQueue queue;
+  const int descriptor = queue.get_descriptor();
+  for (const int id : {1, 2, 3}) {
+    queue.push_event(TransferEvent(TransferCompletedEvent{TransferId(id)}));
+  }
+  queue.withdraw_completion(TransferId{3});
+  queue.withdraw_completion(TransferId{1});
+  EXPECT_TRUE(is_readable(descriptor));
+  const auto event = std::get<TransferEvent>(queue.pop_event({}).value());
+  EXPECT_EQ(std::get<TransferCompletedEvent>(event).transfer, TransferId{2});
+  EXPECT_FALSE(is_readable(descriptor));
+  EXPECT_FALSE(queue.pop_event({}));
+}
+
 TEST(EventQueueTest, DropsTheOldestEventBeyondTheLimit) {
   BlockingEventQueue queue;
   for (std::uint64_t index = 0; index <= 1 << 20; ++index) {

@@ -249,6 +249,7 @@ TEST_F(ResumptionTest, CompletedRecordWithoutHashGetsItFromTheReceiver) {
   loaded.record.acknowledged.hash = {};
   ASSERT_THAT(loaded.file.save(alice.get_disk(), loaded.record), IsOk());
   alice.start();
+  ASSERT_TRUE(wait_for_completion(2));
   EXPECT_EQ(send_file("map"), id_);
   ASSERT_TRUE(wait_for_completion(3));
   EXPECT_THAT(list_failures(alice), IsEmpty());

@@ -261,11 +261,56 @@ TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceCanBeCancelled) {
             TransferState::kWaiting);
   ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
   ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
-  EXPECT_THAT(list_failures(alice), testing::ElementsAre(TransferFailure::kCancelled));
+  EXPECT_THAT(list_failures(alice), testing::ElementsAre(TransferFailure::kPeerUnreachable));
   restart_after_power_loss();
   bob.start();
   network.run_for(1min);
   EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+}
+
+TEST_F(SenderStorageTest, CancellingASubmissionOfADeliveredFileAsksTheReceiver) {
+  for (const bool is_replaced : {false, true}) {
+    TransferWorld world;
+    const TransferId id = world.create_and_send("map", 1000);
+    ASSERT_TRUE(world.wait_for_completion());
+    world.alice.kill();
+    world.bob.kill();
+    if (is_replaced) world.bob.get_disk().restore_snapshot({});
+    world.bob.start();
+    world.alice.start();
+    ASSERT_TRUE(world.wait_for_completion(2));
+    world.send_file("map");
+    ASSERT_THAT(world.alice.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+    world.network.run_for(10s);
+    EXPECT_EQ(world.alice.count_events<TransferCompletedEvent>(), is_replaced ? 2 : 3);
+    EXPECT_EQ(list_failures(world.alice),
+              std::vector(is_replaced ? 1 : 0, TransferFailure::kCancelled));
+  }
+}
+
+TEST_F(SenderStorageTest, SubmissionWithdrawsTheCompletionOfAnEarlierVersion) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  restart_device(alice);
+  create_and_send("map", 2000);
+  network.run_for(10s);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SenderStorageTest, UnstoredCompletionRepeatsAlthoughTheSourceIsDeleted) {
+  bob.kill();
+  create_and_send("map", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_disk().set_read_only(true);
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  alice.kill();
+  alice.get_disk().set_read_only(false);
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  alice.start();
+  EXPECT_TRUE(wait_for_completion(2));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
 }
 
 TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {

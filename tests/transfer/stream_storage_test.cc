@@ -226,6 +226,18 @@ TEST_F(StreamStorageTest, SenderSendsNoDamagedBytesOfAnOpenStream) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
 }
 
+TEST_F(StreamStorageTest, ConfirmedStreamHasNoSpoolAfterAPowerLoss) {
+  ASSERT_THAT(finish_stream(), IsOk());
+  ASSERT_TRUE(wait_for_completion());
+  ASSERT_THAT(bob.get_manager().confirm_transfer(id_, get_time()), IsOk());
+  network.run_for(1s);
+  bob.kill();
+  bob.get_disk().lose_power(0);
+  bob.start();
+  network.run_for(1s);
+  EXPECT_EQ(bob.get_disk().find_node(get_partial_path("/state/transfers", id_)), nullptr);
+}
+
 TEST(FirstStreamTest, ShutdownStoresItsBytesWithoutARecordDirectory) {
   TransferWorld world;
   TransferManager& manager = world.alice.get_manager();

@@ -71,7 +71,9 @@ Result<Transfer> Endpoint::send_file(std::string_view peer, const std::filesyste
   }
   return driver_->get_core()
       .update_core([&](EndpointCore& core, TimePoint now) {
-        return core.get_transfers().send_file(peer, absolute_path, options, now);
+        Result<TransferId> id = core.get_transfers().send_file(peer, absolute_path, options, now);
+        if (id) driver_->get_core().get_events().withdraw_completion(*id);
+        return id;
       })
       .map([this](TransferId id) { return get_transfer(id); });
 }

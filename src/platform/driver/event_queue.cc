@@ -11,6 +11,10 @@ TransferProgressEvent* find_progress(Event& event) {
   return std::get_if<TransferProgressEvent>(std::get_if<TransferEvent>(&event));
 }
 
+const TransferCompletedEvent* find_completion(const Event& event) {
+  return std::get_if<TransferCompletedEvent>(std::get_if<TransferEvent>(&event));
+}
+
 }  // namespace
 
 void BlockingEventQueue::push_event(Event event) {
@@ -21,6 +25,9 @@ void BlockingEventQueue::push_event(Event event) {
     if (events_.empty() && uses_notification_) notification_.set();
     if (TransferProgressEvent* progress = find_progress(events_.emplace_back(std::move(event)))) {
       progress_events_[progress->transfer] = progress;
+    } else if (const TransferCompletedEvent* completion = find_completion(events_.back())) {
+      completion_events_[completion->transfer] = completion;
+      drop_withdrawn_events();
     }
   }
   has_event_.notify_one();
@@ -46,7 +53,6 @@ std::optional<Event> BlockingEventQueue::pop_event(Duration timeout) {
   std::unique_lock lock(mutex_);
   wait_with_timeout(has_event_, lock, timeout, [this] { return !events_.empty() || is_closed_; });
   if (events_.empty()) return std::nullopt;
-  if (events_.size() == 1 && uses_notification_) notification_.clear();
   return take_oldest_event();
 }
 
@@ -58,10 +64,28 @@ Event BlockingEventQueue::take_oldest_event() {
     if (queued != progress_events_.end() && queued->second == progress) {
       progress_events_.erase(queued);
     }
+  } else if (const TransferCompletedEvent* completion = find_completion(events_.front())) {
+    completion_events_.erase(completion->transfer);
   }
   Event event = std::move(events_.front());
   events_.pop_front();
+  drop_withdrawn_events();
   return event;
+}
+
+void BlockingEventQueue::withdraw_completion(TransferId transfer) {
+  const std::scoped_lock lock(mutex_);
+  if (completion_events_.erase(transfer) > 0) drop_withdrawn_events();
+}
+
+void BlockingEventQueue::drop_withdrawn_events() {
+  for (; !events_.empty(); events_.pop_front()) {
+    const TransferCompletedEvent* completion = find_completion(events_.front());
+    if (completion == nullptr) return;
+    const auto queued = completion_events_.find(completion->transfer);
+    if (queued != completion_events_.end() && queued->second == completion) return;
+  }
+  if (uses_notification_) notification_.clear();
 }
 
 void BlockingEventQueue::close() {

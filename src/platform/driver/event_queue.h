@@ -34,6 +34,8 @@ class BlockingEventQueue {
   void push_event(Event event);
   /// Waits up to `timeout` while the queue is empty and not closed.
   [[nodiscard]] std::optional<Event> pop_event(Duration timeout);
+  /// Removes the TransferCompletedEvent of `transfer`, if one is queued.
+  void withdraw_completion(TransferId transfer);
   /// Ends all waits. Queued events remain available.
   void close();
   /// Returns a descriptor that is readable while the queue has an event.
@@ -43,12 +45,16 @@ class BlockingEventQueue {
   /// Returns true if a queued event now stands for `event` too.
   bool coalesce_event(const Event& event);
   Event take_oldest_event();
+  /// Keeps the front of the queue free of withdrawn events.
+  void drop_withdrawn_events();
 
   std::mutex mutex_;
   std::condition_variable has_event_;
   std::deque<Event> events_;
   absl::flat_hash_set<CallId> calls_with_frame_event_;
   absl::flat_hash_map<TransferId, TransferProgressEvent*> progress_events_;
+  /// Any other queued TransferCompletedEvent is withdrawn.
+  absl::flat_hash_map<TransferId, const TransferCompletedEvent*> completion_events_;
   Notification notification_;
   bool uses_notification_ = false;
   bool is_closed_ = false;
