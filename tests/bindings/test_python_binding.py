@@ -201,7 +201,10 @@ def test_receiver_limits_its_senders(caller, bob, tmp_path, options, reason):
 
 def test_edited_file_does_not_get_the_completion_of_the_earlier_run(alice, callee, tmp_path):
     path = tmp_path / "map.bin"
-    for content, expected_type in ((b"a", events.TransferCompleted), (b"bb", events.TransferFailed)):
+    for content, expected_type in (
+        (b"a", events.TransferCompleted),
+        (b"bb", events.TransferFailed),
+    ):
         path.write_bytes(content)
         with roamlink.Endpoint(alice.state_directory) as endpoint:
             endpoint.send_file("bob", path)
