@@ -55,13 +55,31 @@ void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_joi
   connections_.request_advance(open->connection);
 }
 
+void GroupMember::record_deadline(const CallEntry& entry) {
+  if (entry.revision > 0) deadline_change_ = {entry.revision, entry.options.deadline};
+}
+
 void GroupMember::set_deadline(Duration deadline) {
-  deadline_change_ = {deadline_change_.revision + 1, deadline};
   const std::optional<OpenCall> open = find_call();
+  if (open) record_deadline(open->call.entry);
+  // Changes that the member cannot have seen count as one, so that their number decides nothing.
+  if (pending_change_ != deadline_change_) ++deadline_change_.revision;
+  deadline_change_.deadline = deadline;
+  if (status_.state != MemberState::kConnected) pending_change_ = deadline_change_;
   if (!open) return;
   open->connection.get_calls().set_deadline(open->call, deadline);
-  deadline_change_.revision = open->call.entry.revision;
+  open->call.entry.revision = deadline_change_.revision;
   connections_.request_advance(open->connection);
+}
+
+void GroupMember::confirm_deadline(const OpenCall& open) {
+  const bool knows_history = std::exchange(has_connected_, true);
+  const std::optional<DeadlineChange> change = std::exchange(pending_change_, std::nullopt);
+  if (!change) return;
+  // The changes that a new pair starts with precede this device's joining or restart.
+  const std::uint32_t revision = knows_history ? change->revision : open.call.entry.revision;
+  open.connection.get_calls().restore_deadline(open.call, revision + 1, change->deadline);
+  connections_.request_advance(open.connection);
 }
 
 void GroupMember::set_state(MemberState state, std::optional<CloseReason> reason) {
@@ -190,8 +208,6 @@ std::optional<ReceivedFrame> GroupMember::receive_frame(FramePayload& storage, T
 
 bool GroupMember::update_status() {
   const std::optional<OpenCall> open = find_call();
-  if (open && open->call.entry.revision > 0)
-    deadline_change_ = {open->call.entry.revision, open->call.entry.options.deadline};
   // A device that has not joined the group sends no update.
   if (open && open->call.entry.group->acknowledged_number > 0 && !open->call.is_connecting()) {
     const MemberState state = open->call.is_held ? MemberState::kHeld : MemberState::kConnected;
@@ -201,7 +217,9 @@ bool GroupMember::update_status() {
     has_new_status_ |= std::exchange(status_.can_hear, can_hear) != can_hear;
     status_.reason.reset();
     redial_delay_ = {};
+    if (state == MemberState::kConnected) confirm_deadline(*open);
   }
+  if (open) record_deadline(open->call.entry);
   return std::exchange(has_new_status_, false);
 }
 

@@ -46,6 +46,8 @@ class GroupMember {
   void handle_connect_timeout();
   /// Sets the deadline of this and later calls, until the member sets another.
   void set_deadline(Duration deadline);
+  /// Likewise for a change from before the member joined, which yields to all of the member's.
+  void inherit_deadline(Duration deadline) { deadline_change_ = {1, deadline}; }
   /// Closes the call if it is still open, and enters `state`.
   void detach_call(MemberState state, std::optional<CloseReason> reason);
   /// Returns the next delay before the call is opened again. Each is longer than the last.
@@ -86,8 +88,13 @@ class GroupMember {
   struct DeadlineChange {
     std::uint32_t revision = 0;
     Duration deadline{};
+
+    friend bool operator==(const DeadlineChange&, const DeadlineChange&) = default;
   };
 
+  void record_deadline(const CallEntry& entry);
+  /// Issues `pending_change_` again, now that the member's own changes are known.
+  void confirm_deadline(const OpenCall& open);
   void set_state(MemberState state, std::optional<CloseReason> reason);
   /// Adds the changes that fit, and returns whether the member then has all of `names`.
   bool add_changes(const NameSet& names, GroupUpdate& update);
@@ -101,6 +108,9 @@ class GroupMember {
   Duration redial_delay_{};
   /// The latest change by either end, which outlives the call. Revision 0 stands for none.
   DeadlineChange deadline_change_;
+  /// This device's last change, if the member has not been connected since.
+  std::optional<DeadlineChange> pending_change_;
+  bool has_connected_ = false;
   bool has_frames_ = false;
   std::uint64_t sequence_base_ = 0;
   std::uint64_t sequence_limit_;

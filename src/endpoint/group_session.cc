@@ -24,6 +24,7 @@ GroupSession::GroupSession(GroupContext& context, Definition definition)
     : context_(context),
       definition_(std::move(definition)),
       rank_seed_(generate_random<std::uint64_t>(context.connections.paths.random)),
+      has_member_list_(is_owner()),
       has_connected_(!is_owner()) {
   replace_key();
   if (definition_.owner) insert_member(*definition_.owner);
@@ -80,7 +81,13 @@ void GroupSession::insert_member(std::string_view name) {
       key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0)});
   Slot& slot = entry->second;
   detach_call(slot, MemberState::kConnecting, {});
-  if (is_new && own_deadline_) slot.member.set_deadline(*own_deadline_);
+  if (is_new && own_deadline_) {
+    if (has_member_list_) {
+      slot.member.inherit_deadline(*own_deadline_);
+    } else {
+      slot.member.set_deadline(*own_deadline_);
+    }
+  }
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
   if (cipher_->packet_count > 0) replace_key();
@@ -117,7 +124,7 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && slot.member.get_status().state != MemberState::kConnected)
+  if (is_owner() && !slot.member.is_present())
     slot.invitation_number = ++invitation_number_;
   timeout_ = kDistantPast;
   return {};
@@ -236,6 +243,9 @@ bool GroupSession::accept_call(const OpenCall& open, const std::string& peer) {
   }
   if (entry->second.member.get_call_id())
     detach_call(entry->second, MemberState::kDisconnected, CloseReason::kPeerClose);
+  // The two invitations differ if the owner has changed its deadline in between.
+  if (!is_invitation)
+    open.connection.get_calls().restore_deadline(open.call, 0, definition_.options.deadline);
   attach_call(entry->second, open.call.id, /*awaits_join=*/false);
   if (is_invitation) {
     listed_names_.clear();
@@ -372,6 +382,7 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     }
   }
   if (!update.completes_list) return;
+  has_member_list_ = true;
   for (const MemberStatus& member : list_members()) {
     if (!listed_names_.contains(member.name) && member.name != definition_.owner)
       erase_member(member.name);

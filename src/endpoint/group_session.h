@@ -131,6 +131,7 @@ class GroupSession {
   bool has_ended_ = false;
   std::optional<CallId> query_call_;
   TimePoint query_time_ = kNever;
+  bool has_member_list_;  ///< A member that is added from now on joins after this device.
   bool has_connected_ = false;
   bool is_held_ = false;
   bool is_refused_ = false;

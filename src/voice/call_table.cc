@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/random.h"
 
@@ -18,10 +17,12 @@ constexpr Duration kMaxOfferWait = 1s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
-/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends.
+/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. In a
+/// group the shorter does, because its applications cannot see the deadline of each pair.
 bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
-  if (std::tie(revision, deadline) <= std::tie(entry.revision, entry.options.deadline))
-    return false;
+  const bool wins_tie =
+      entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
+  if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
   entry.revision = revision;
   entry.options.deadline = deadline;
   return true;

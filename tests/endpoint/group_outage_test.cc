@@ -34,6 +34,11 @@ class GroupOutageTest : public testing::Test {
     return listener.deliveries.size();
   }
 
+  /// Returns the deadline with which `listener` receives a frame of `speaker`.
+  Duration get_pair_deadline(Phone& speaker, Phone& listener) {
+    return count_heard_frames(speaker, listener) > 0 ? listener.deliveries.back().deadline : 0ms;
+  }
+
   void disconnect_for(Phone& phone, Duration duration) {
     phone.set_connectivity(false);
     network.run_for(duration);
@@ -93,6 +98,55 @@ TEST_F(GroupOutageTest, LatestDeadlineOfAPairOutlivesItsCall) {
   network.segments[0].delay = 70ms;
   network.run_for(10s);
   EXPECT_EQ(count_heard_frames(carol, bob), 0);
+}
+
+TEST_F(GroupOutageTest, PairStartsWithTheShorterDeadlineOfItsInvitations) {
+  ASSERT_TRUE(alice.core->set_call_deadline(call, 500ms, network.now));
+  for (const std::string name : {"anna", "zoe"}) {
+    Phone& joiner = network.add_phone(name);
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+    network.run_for(3s);
+    EXPECT_EQ(get_pair_deadline(joiner, bob), kDefaultFrameDeadline);
+    EXPECT_EQ(get_pair_deadline(bob, joiner), kDefaultFrameDeadline);
+  }
+}
+
+TEST_F(GroupOutageTest, ChangeOfAJoinerFollowsEarlierChanges) {
+  for (const auto& [name, deadline] : {std::pair("anna", 100ms), std::pair("zoe", 900ms)}) {
+    for (int count = 0; count < 3; ++count)
+      ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 500ms, network.now));
+    Phone& joiner = network.add_phone(name);
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+    for (const Duration own_deadline : {deadline, deadline + 10ms}) {
+      joiner.events.clear();
+      while (joiner.get_events<IncomingCallEvent>().empty()) network.run_for(1ms);
+      ASSERT_TRUE(joiner.core->set_call_deadline(get_group_call(joiner), own_deadline, network.now));
+      network.run_for(20s);
+      EXPECT_EQ(get_pair_deadline(joiner, bob), own_deadline);
+      EXPECT_EQ(get_pair_deadline(bob, joiner), own_deadline);
+      network.restart_phone(joiner);
+    }
+  }
+}
+
+TEST_F(GroupOutageTest, ShorterOfTheChangesDuringAHoldWins) {
+  disconnect_for(carol, 8s);
+  for (const Duration deadline : {300ms, 400ms, 500ms})
+    ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), deadline, network.now));
+  ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 100ms, network.now));
+  carol.set_connectivity(true);
+  network.run_for(5s);
+  EXPECT_EQ(get_pair_deadline(bob, carol), 100ms);
+  EXPECT_EQ(get_pair_deadline(carol, bob), 100ms);
+}
+
+TEST_F(GroupOutageTest, AdditionOfAHeldMemberDoesNotUndoItsHangUp) {
+  disconnect_for(carol, 8s);
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  carol.core->close_call(get_group_call(carol), network.now);
+  carol.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
 TEST_F(GroupOutageTest, CallEndsWhenTheOwnerClosedItBeyondTheHold) {

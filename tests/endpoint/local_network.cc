@@ -85,7 +85,7 @@ void LocalNetwork::advance_phone(Phone& phone) {
     }
     while (const auto frame = phone.core->receive_frame(ready->call, now)) {
       phone.deliveries.push_back(
-          {ready->call, frame->sequence, now, frame->is_fallback, std::string(frame->speaker)});
+          {ready->call, frame->sequence, now, frame->is_fallback, std::string(frame->speaker), frame->deadline});
     }
   }
   for (const RecordedDatagram& datagram : phone.sink.take_datagrams()) {

@@ -31,6 +31,7 @@ struct Delivery {
   TimePoint time;
   bool is_fallback = false;
   std::string speaker;
+  Duration deadline{};
 };
 
 struct Phone {
