@@ -124,8 +124,7 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && !slot.member.is_present())
-    slot.invitation_number = ++invitation_number_;
+  if (is_owner() && !slot.member.is_present()) slot.invitation_number = ++invitation_number_;
   timeout_ = kDistantPast;
   return {};
 }

@@ -120,7 +120,8 @@ TEST_F(GroupOutageTest, ChangeOfAJoinerFollowsEarlierChanges) {
     for (const Duration own_deadline : {deadline, deadline + 10ms}) {
       joiner.events.clear();
       while (joiner.get_events<IncomingCallEvent>().empty()) network.run_for(1ms);
-      ASSERT_TRUE(joiner.core->set_call_deadline(get_group_call(joiner), own_deadline, network.now));
+      ASSERT_TRUE(
+          joiner.core->set_call_deadline(get_group_call(joiner), own_deadline, network.now));
       network.run_for(20s);
       EXPECT_EQ(get_pair_deadline(joiner, bob), own_deadline);
       EXPECT_EQ(get_pair_deadline(bob, joiner), own_deadline);

@@ -84,8 +84,8 @@ void LocalNetwork::advance_phone(Phone& phone) {
       continue;
     }
     while (const auto frame = phone.core->receive_frame(ready->call, now)) {
-      phone.deliveries.push_back(
-          {ready->call, frame->sequence, now, frame->is_fallback, std::string(frame->speaker), frame->deadline});
+      phone.deliveries.push_back({ready->call, frame->sequence, now, frame->is_fallback,
+                                  std::string(frame->speaker), frame->deadline});
     }
   }
   for (const RecordedDatagram& datagram : phone.sink.take_datagrams()) {
