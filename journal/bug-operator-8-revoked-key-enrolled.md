@@ -1,11 +1,8 @@
 # After a restore, a revoked key was enrolled again
 
-- **Found by:** the operator tools tester (a model).
-- **How it showed:** A roster with public keys, imported on a restored and synchronized directory, certified a revoked
-  key under a new serial.
-- **Cause:** The map revokes serials. The restored directory lacked the revoked certificate, and queries of the pool
-  discarded revoked ones.
-- **Fix:** Queries return revoked certificates, and `pool sync` imports all of them (see bug-operator-3).
-- **Test:** `test_sync_imports_every_registered_certificate` in `tests/fleet/test_outdated_directory.py`.
-- **Cost and remainder:** The pool has only the last certificate of a name. A key that was both enrolled and superseded
-  by a registered replacement after the backup is still unknown. Closing that needs revoked keys in the pool map.
+- **Found by:** the operator-tools tester (a model)
+- **How it showed:** A roster with public keys, imported on a restored and synchronized directory, certified a revoked key under a new serial.
+- **Cause:** The map revokes serials. The pool had only the last certificate that had registered under each name.
+- **Fix:** Publishing a revocation stores its certificates in the pool as tombstones, which are replicated like records. `pool sync` imports them.
+- **Test:** `test_key_that_was_revoked_after_the_backup_is_not_enrolled_again`, `test_sync_imports_every_registered_certificate`.
+- **Cost:** One record per revoked certificate on three servers. A key that an earlier release revoked has no tombstone, so a backup from before its enrollment does not know it.

@@ -2,7 +2,7 @@
 
 - **Found by:** the operator-tools tester (a model)
 - **How it showed:** With one server down and one 100 ms away, lookups were stale for 3 s.
-- **Cause:** Votes count only within one epoch, and the map took one round trip per 1,100 bytes.
-- **Fix:** Servers fetch a delta from each other, in one round trip. A change of more than about 250 revocations still takes the whole map.
-- **Test:** `LargeMapTest.RevocationKeepsQuorumOfTwoDistantServers`.
-- **Cost:** Nothing measurable.
+- **Cause:** Votes counted only within one epoch, although a revocation moves no record.
+- **Fix:** A server keeps voting and merging with a peer whose epoch it has left without a change of the placement, and addresses it under that epoch. It ignores that peer's forwards of revoked records.
+- **Test:** `LargeMapTest.QuorumHoldsWhileOneOfTwoServersDownloadsMap`, `ServerWithNewMapDoesNotVoteForRevokedDevice`.
+- **Cost:** Until it has the map, the lagging server answers lookups of a revoked phone as current, where it answered them as stale.

@@ -27,21 +27,16 @@ bool has_current_quorum(const PoolSnapshot& pool, const std::string& name) {
   return current_count > homes.size() / 2;
 }
 
-/// Returns the names of `revocations` that have a valid certificate other than their replacement.
-std::set<std::string> list_missed_names(const UnverifiedRevocations& revocations,
-                                        const PoolMap& pool_map, IssuedCertificates issued,
-                                        std::vector<Certificate> certificates) {
+/// Returns those of `issued` and `certificates` that have a name of `revocations`.
+std::vector<Certificate> select_certificates(const UnverifiedRevocations& revocations,
+                                             IssuedCertificates issued,
+                                             std::vector<Certificate> certificates) {
   std::ranges::move(std::views::values(issued.newest), std::back_inserter(certificates));
   std::ranges::move(issued.earlier, std::back_inserter(certificates));
-  std::set<std::string> names;
-  for (const Certificate& certificate : certificates) {
-    const auto revocation = revocations.find(certificate.name);
-    if (revocation != revocations.end() && certificate.serial != revocation->second &&
-        !pool_map.is_revoked(certificate)) {
-      names.insert(certificate.name);
-    }
-  }
-  return names;
+  std::erase_if(certificates, [&](const Certificate& certificate) {
+    return !revocations.contains(certificate.name);
+  });
+  return certificates;
 }
 
 Result<void> record_verification(const std::string& fleet_directory,
@@ -88,11 +83,25 @@ Result<void> verify_revocations(const std::string& fleet_directory) {
       get_operator_identity(*authority), pool->statuses, names, kReplyTimeout);
   if (!found) return tl::unexpected(found.error());
 
-  const std::set<std::string> missed_names =
-      list_missed_names(*revocations, *pool->map, *std::move(issued), found->certificates);
+  std::set<std::string> missed_names;  // With a valid certificate other than their replacement.
+  std::vector<Certificate> revoked_certificates;
+  for (Certificate& certificate :
+       select_certificates(*revocations, *std::move(issued), found->certificates)) {
+    if (pool->map->is_revoked(certificate)) {
+      revoked_certificates.push_back(std::move(certificate));
+    } else if (certificate.serial != revocations->at(certificate.name)) {
+      missed_names.insert(certificate.name);
+    }
+  }
+  const Result<std::vector<std::string>> unstored_names = store_tombstones(
+      get_operator_identity(*authority), pool->statuses, revoked_certificates, kReplyTimeout);
+  if (!unstored_names) return tl::unexpected(unstored_names.error());
   std::set<std::string> verified_names = missed_names;
   for (const std::string& name : names) {
     if (has_current_quorum(*pool, name)) verified_names.insert(name);
+  }
+  for (const std::string& name : *unstored_names) {
+    if (!missed_names.contains(name)) verified_names.erase(name);
   }
   for (const std::string& name : found->unanswered_names) verified_names.erase(name);
   if (auto result = record_verification(fleet_directory, found->certificates, verified_names);

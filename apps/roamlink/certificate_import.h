@@ -5,7 +5,7 @@
 #include "roamlink/error.h"
 
 // A restored fleet directory lacks the certificates that were issued after its backup. The pool has
-// those of the devices that have registered.
+// those of the devices that have registered, and the revoked ones.
 
 namespace roamlink {
 
@@ -13,8 +13,9 @@ namespace roamlink {
 /// answer.
 [[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
 
-/// Compares the unverified revocations with the certificates in the pool. Fails if one has missed a
-/// phone, or if no home server of its name answers. It stays unverified until a majority does.
+/// Compares the unverified revocations with the certificates in the pool, and gives the pool the
+/// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It stays
+/// unverified until a majority has answered and stored them.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
 
 }  // namespace roamlink

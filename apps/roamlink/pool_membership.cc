@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -14,6 +15,7 @@
 #include "platform/io/clock.h"
 #include "pool_command.h"
 #include "registry/membership.h"
+#include "wire/replication_messages.h"
 
 namespace roamlink {
 namespace {
@@ -243,7 +245,14 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
   return finish_change(options, membership, {.removed_names = membership.servers});
 }
 
+/// Completes or discards the change of a command that was killed. A read-only copy stays as it is.
+Result<void> recover_fleet_directory(const PoolOptions& options) {
+  if (access(options.fleet_directory.c_str(), W_OK) != 0) return {};
+  return FleetDirectory::open(options.fleet_directory).map([](const FleetDirectory&) {});
+}
+
 Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions& membership) {
+  if (Result<void> result = recover_fleet_directory(options); !result) return result;
   const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
   if (!authority) return tl::unexpected(authority.error());
   ExpectedChange change;
@@ -257,6 +266,7 @@ Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions
 }
 
 Result<void> run_pool_publish(const PoolOptions& options) {
+  if (Result<void> result = recover_fleet_directory(options); !result) return result;
   const Result<MapDelivery> delivery = deliver_map(options.fleet_directory);
   if (!delivery) return tl::unexpected(delivery.error());
   if (!delivery->confirmed_names.empty()) {
@@ -275,16 +285,48 @@ Result<void> run_pool_publish(const PoolOptions& options) {
   return {};
 }
 
+/// Asks the servers of the directory's map. If `server_addresses` has any, or none of those answers,
+/// it asks whichever servers have these addresses, and then the servers of their map.
+Result<std::vector<Bytes>> download_current_maps(const FleetAuthority& authority,
+                                                 const std::vector<std::string>& server_addresses) {
+  const ServerIdentity identity = get_operator_identity(authority);
+  std::vector<ServerInfo> contacts;
+  if (server_addresses.empty()) {
+    contacts = identity.pool_map->get_servers();
+    auto maps = download_pool_maps(identity, contacts, kDownloadTimeout);
+    if (!maps || !maps->empty()) return maps;
+  }
+  for (const std::string& text : server_addresses) {
+    const Result<std::vector<SocketAddress>> addresses = resolve_server_address(text);
+    if (!addresses) return tl::unexpected(addresses.error());
+    for (const SocketAddress& address : *addresses) {
+      contacts.push_back({.base_port = address.get_port(), .addresses = {address}});
+    }
+  }
+  for (ServerInfo& contact : contacts) contact.id = kAnyServerId;
+  auto maps = download_pool_maps(identity, contacts, kDownloadTimeout);
+  if (!maps || maps->empty()) return maps;
+  return PoolMap::decode(maps->front(), identity.authority_key)
+      .and_then([&](const auto& map) {
+        return download_pool_maps(identity, map->get_servers(), kDownloadTimeout);
+      })
+      .map([&](std::vector<Bytes> other_maps) {
+        other_maps.insert(other_maps.end(), maps->begin(), maps->end());
+        return other_maps;
+      });
+}
+
 /// Signs a map with the servers of the pool's newest map and with every known revocation.
-Result<void> sign_merged_map(const PoolOptions& options) {
+Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions& membership) {
   Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
   const FleetAuthority& authority = fleet->get_authority();
-  const auto encoded_maps = download_pool_maps(get_operator_identity(authority), kDownloadTimeout);
+  const auto encoded_maps = download_current_maps(authority, membership.servers);
   if (!encoded_maps) return tl::unexpected(encoded_maps.error());
   if (encoded_maps->empty()) {
     return make_error(ErrorCode::kUnavailable,
-                      "no server answered; run this command where UDP reaches the servers");
+                      "no server answered; run this command where UDP reaches the servers, and if "
+ "all were replaced since the backup, name a current one with --server HOST:PORT");
   }
   const PoolMap& own_map = *authority.get_pool_map();
   std::optional<PoolMapContents> newest;
@@ -303,7 +345,7 @@ Result<void> sign_merged_map(const PoolOptions& options) {
     serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
     if (!newest || contents.epoch > newest->epoch) newest = contents;
   }
-  if (!newest) return {};
+  if (!newest) return fleet->restore_server_directories();
   // The other maps then differ only in revocations, and the servers that have the own map would
   // refuse their server lists.
   if (is_own_map_in_use && continues_all_servers) {
@@ -312,11 +354,11 @@ Result<void> sign_merged_map(const PoolOptions& options) {
     newest->epoch = epoch;
   }
   newest->revoked_serials.assign(serials.begin(), serials.end());
-  return fleet->publish_pool_map(*std::move(newest));
+  return fleet->publish_pool_map(*std::move(newest)).and_then([&] { return fleet->restore_server_directories(); });
 }
 
-Result<void> run_pool_sync(const PoolOptions& options) {
-  return sign_merged_map(options).and_then([&] {
+Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {
+  return sign_merged_map(options, membership).and_then([&] {
     // The merged map is published even if a server did not list its certificates.
     const Result<void> imported = import_pool_certificates(options.fleet_directory);
     return run_pool_publish(options).and_then([&] { return imported; });
@@ -367,7 +409,9 @@ void add_membership_subcommands(CLI::App& pool) {
       {"sync",
        "Update a restored fleet directory with the pool's servers, devices and revocations.",
        "roamlink pool sync --fleet-dir fleet"},
-      run_pool_sync);
+      [=](const PoolOptions& options) { return run_pool_sync(options, *membership); })
+      .add_option("--server", membership->servers, "A current server, if none of those in the fleet directory still runs")
+      ->type_name("HOST:PORT");
 }
 
 }  // namespace roamlink

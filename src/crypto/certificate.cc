@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint8_t kVersionWithoutAttributes = 1;
 constexpr std::uint8_t kVersionWithAttributes = 2;
 constexpr std::uint64_t kEmergencyAttribute = 1;
+constexpr std::uint64_t kReplacedSerialsAttribute = 2;
 constexpr std::string_view kSignatureContext = "roamlink certificate";
 
 bool is_alphanumeric(char character) {
@@ -32,6 +33,11 @@ void encode_attributes(const Certificate& certificate, ByteWriter& writer) {
   std::array<std::uint8_t, kMaxCertificateAttributesSize> buffer{};
   ByteWriter attributes(buffer);
   if (certificate.allows_emergency) write_extension_field(attributes, kEmergencyAttribute, {});
+  if (!certificate.replaced_serials.empty()) {
+    attributes.write_varint(kReplacedSerialsAttribute);
+    attributes.write_varint(certificate.replaced_serials.size() * sizeof(std::uint32_t));
+    for (const std::uint32_t serial : certificate.replaced_serials) attributes.write(serial);
+  }
   attributes.write_bytes(certificate.unknown_attributes);
   writer.write_sized_bytes(attributes.get_written());
 }
@@ -43,9 +49,17 @@ bool decode_attributes(ByteView encoded, Certificate& certificate) {
   ByteView unknown_attributes = encoded;
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     if (type <= std::exchange(previous_type, type)) reader.invalidate();
-    if (type != kEmergencyAttribute) return;
-    if (!value.empty()) reader.invalidate();
-    certificate.allows_emergency = true;
+    if (type == kEmergencyAttribute) {
+      if (!value.empty()) reader.invalidate();
+      certificate.allows_emergency = true;
+    } else if (type == kReplacedSerialsAttribute) {
+      if (value.empty() || value.size() % sizeof(std::uint32_t) != 0) reader.invalidate();
+      for (ByteReader serials(value); serials.get_remaining_size() >= sizeof(std::uint32_t);) {
+        certificate.replaced_serials.push_back(serials.read<std::uint32_t>());
+      }
+    } else {
+      return;
+    }
     unknown_attributes = encoded.last(reader.get_remaining_size());
   });
   certificate.unknown_attributes.assign(unknown_attributes.begin(), unknown_attributes.end());
@@ -78,7 +92,7 @@ DeviceId compute_device_id(std::string_view name) {
 
 void encode_certificate(const Certificate& certificate, ByteWriter& writer) {
   const bool has_attributes =
-      certificate.allows_emergency || !certificate.unknown_attributes.empty();
+      certificate.allows_emergency || !certificate.replaced_serials.empty() || !certificate.unknown_attributes.empty();
   writer.write(has_attributes ? kVersionWithAttributes : kVersionWithoutAttributes);
   writer.write(certificate.role);
   writer.write(certificate.serial);

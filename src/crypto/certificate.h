@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "crypto/primitives.h"
@@ -18,6 +19,7 @@ inline constexpr std::size_t kMaxNameSize = 63;
 /// The size of an encoded certificate without attributes, minus the size of its name.
 inline constexpr std::size_t kCertificateOverhead = 7 + sizeof(PublicKey) + sizeof(Signature);
 inline constexpr std::size_t kMaxCertificateAttributesSize = 31;
+inline constexpr std::size_t kMaxReplacedSerialCount = 6;
 inline constexpr std::size_t kMaxCertificateSize =
     kCertificateOverhead + kMaxNameSize + 1 + kMaxCertificateAttributesSize;
 
@@ -40,6 +42,8 @@ struct Certificate {
   Signature signature{};
   /// The device may give its calls emergency priority.
   bool allows_emergency = false;
+  /// The serials of the last certificates of this name, which were revoked when this one was issued.
+  std::vector<std::uint32_t> replaced_serials;
   /// The encoded attributes that this release does not know. The signature covers them.
   Bytes unknown_attributes;
 

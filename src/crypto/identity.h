@@ -28,13 +28,14 @@ struct ServerIdentity : MemberIdentity {
   SymmetricKey pool_secret{};  ///< Shared by all servers of the fleet.
 };
 
-/// Returns whether `certificate` has `role`, is not revoked, and is signed by `authority_key`.
+/// Returns whether `certificate` has `role`, cannot be revoked according to `pool_map`, and is
+/// signed by `authority_key`.
 [[nodiscard]] inline bool is_trusted_certificate(const Certificate& certificate,
                                                  CertificateRole role,
                                                  const AuthorityKey& authority_key,
                                                  const PoolMap& pool_map) {
-  return certificate.role == role && !pool_map.is_revoked(certificate) &&
-         verify_certificate(certificate, authority_key);
+  return certificate.role == role && !pool_map.has_lost_revocations() &&
+         !pool_map.is_revoked(certificate) && verify_certificate(certificate, authority_key);
 }
 
 }  // namespace roamlink

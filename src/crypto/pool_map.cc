@@ -122,6 +122,12 @@ std::shared_ptr<const PoolMap> PoolMap::add_revocations(
   return map;
 }
 
+std::shared_ptr<const PoolMap> PoolMap::with_lost_revocations(bool is_lost) const {
+  auto map = std::make_shared<PoolMap>(*this);
+  map->has_lost_revocations_ = is_lost;
+  return map;
+}
+
 bool PoolMap::is_revoked(std::uint32_t serial) const {
   return std::ranges::binary_search(get_revoked_serials(), serial);
 }

@@ -111,6 +111,10 @@ class PoolMap {
   [[nodiscard]] const std::vector<std::uint32_t>& get_revoked_serials() const {
     return merged_serials_.empty() ? contents_.revoked_serials : merged_serials_;
   }
+  /// Returns a copy with `has_lost_revocations` set to `is_lost`.
+  [[nodiscard]] std::shared_ptr<const PoolMap> with_lost_revocations(bool is_lost) const;
+  /// Returns whether the holder had revocations that it cannot read. It then trusts no certificate.
+  [[nodiscard]] bool has_lost_revocations() const { return has_lost_revocations_; }
   [[nodiscard]] bool is_revoked(std::uint32_t serial) const;
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const {
     return is_revoked(certificate.serial);
@@ -138,6 +142,7 @@ class PoolMap {
   PoolMapContents contents_;
   Bytes encoded_;
   std::vector<std::uint32_t> merged_serials_;  ///< Empty unless `add_revocations` made this map.
+  bool has_lost_revocations_ = false;
   std::vector<Placement> placements_;
   absl::flat_hash_map<SocketAddress, ServerId> relays_;
 };

@@ -18,8 +18,15 @@ inline constexpr std::string_view kRevocationsCacheKey = "revocations";
 inline constexpr std::string_view kLegacyPoolMapCacheKey = "legacy-pool-map";
 
 /// Returns the map with the highest epoch in `identity` and `cache`, with all known revocations.
+/// It `has_lost_revocations` if one of the two stored values is damaged and neither is intact.
 [[nodiscard]] std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identity,
                                                                   StateCache& cache);
+
+/// Stores `current`, which has the revocations of a server's map, and returns it without
+/// `has_lost_revocations`. A neighbor's map is not sufficient: the neighbor may be revoked.
+[[nodiscard]] std::shared_ptr<const PoolMap> restore_device_pool_map(const PoolMap& current,
+                                                                     const DeviceIdentity& identity,
+                                                                     StateCache& cache);
 
 /// Returns the device's map after it has received `offered`, and stores it. The result is `current`
 /// if nothing changed. A server's map replaces any that does not succeed it.

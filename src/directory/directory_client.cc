@@ -57,7 +57,9 @@ class DirectoryClient::Implementation {
     if (!message) return;
     std::visit(
         Overloaded{[&](const Beacon& beacon) {
-                     if (beacons_.handle_beacon(route, beacon, now)) {
+                     // A device that trusts no peer may need a neighbor's map to find the pool.
+                     if (beacons_.handle_beacon(route, beacon, now) ||
+                         context_.get_pool_map().has_lost_revocations()) {
                        map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
                      }
                    },

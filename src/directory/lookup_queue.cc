@@ -56,7 +56,8 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
   const std::span answered_waiters(
       lookup.waiters.begin(),
       std::ranges::upper_bound(lookup.waiters, attempt.request_id, {}, &Waiter::first_request_id));
-  if (answered_waiters.empty()) return;
+  // With lost revocations, the peer's certificate cannot be checked until the map has arrived.
+  if (answered_waiters.empty() || channel_.pool_map->has_lost_revocations()) return;
   const bool has_record = (reply.status == kRecord || reply.status == kStaleRecord) &&
                           accept_certificate(lookup.peer, reply);
   DirectoryRecord record{.version = reply.version,

@@ -19,6 +19,10 @@ class RecordPublisher {
   explicit RecordPublisher(RegistryChannel& channel) : channel_(channel) {}
 
   void publish_record(ByteView content, bool has_path);
+  /// Publishes the last content under a new version, unless none was written or one is pending.
+  void repeat_update() {
+    if (phase_ == Phase::kIdle && version_ != 0) start_update();
+  }
   void keep_existing_record() { keeps_existing_record_ = true; }
   /// Returns null if no request is pending.
   [[nodiscard]] RetryState* find_retry_state() {

@@ -16,6 +16,10 @@ namespace {
 
 constexpr std::string_view kRevokedMessage =
     "this device's certificate was revoked; enroll it again";
+constexpr std::string_view kLostRevocationsMessage =
+    "'newest-pool-map' and 'revocations' in the state directory are unusable, so this device trusts "
+    "no peer until it reaches a server; or copy the fleet's 'pool-map' over 'newest-pool-map' and "
+    "restart";
 /// After this many unanswered datagrams of an update, its home servers may all have been replaced,
 /// so the device asks the other servers for a newer map.
 constexpr unsigned kMapProbeDatagramCount = 9;
@@ -62,6 +66,7 @@ class RegistryClient::Implementation {
         lookups_(channel_) {
     is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
+    if (channel_.pool_map->has_lost_revocations()) start_map_request(kNever);
   }
 
   void add_link(LinkId link, const LinkConfig& config, TimePoint now) {
@@ -80,7 +85,8 @@ class RegistryClient::Implementation {
   void handle_pool_epoch(std::uint64_t epoch, TimePoint now) {
     if (epoch <= announced_epoch_) return;
     // The pool's new map may differ from the device's although its epoch is not higher.
-    const bool is_change = std::exchange(announced_epoch_, epoch) != 0;
+    const bool is_change = announced_epoch_ != 0;
+    record_announced_epoch(epoch, now);
     if (is_change || epoch > channel_.pool_map->get_epoch()) start_map_request(now);
   }
 
@@ -104,15 +110,12 @@ class RegistryClient::Implementation {
     record_known_map(fingerprint);
     auto merged =
         merge_device_pool_map(channel_.pool_map, *map, is_from_server, *identity_, cache_);
+    if (merged->has_lost_revocations() && reply != nullptr &&
+        merged->get_epoch() >= announced_epoch_) {
+      merged = restore_device_pool_map(*merged, *identity_, cache_);
+    }
     if (merged == channel_.pool_map) return false;
-    map_error_.clear();
-    // Attempts point into the old map.
-    visit_requests([](RetryState& retry) { retry.attempts.clear(); });
-    channel_.pool_map = std::move(merged);
-    if (channel_.pool_map->get_epoch() >= announced_epoch_) map_request_.reset();
-    channel_.events.emplace_back(directory_event::PoolMapChanged{});
-    if (channel_.pool_map->is_revoked(identity_->certificate)) record_revocation(now);
-    restart_requests(now);
+    set_pool_map(std::move(merged), now);
     return true;
   }
 
@@ -151,6 +154,7 @@ class RegistryClient::Implementation {
 
   [[nodiscard]] std::string_view get_pool_error() const {
     if (is_revoked_) return kRevokedMessage;
+    if (channel_.pool_map->has_lost_revocations()) return kLostRevocationsMessage;
     return map_error_.empty() ? channel_.version_mismatch : map_error_;
   }
 
@@ -193,6 +197,28 @@ class RegistryClient::Implementation {
     if (map_request_) visit(map_request_->retry);
     if (RetryState* retry = publisher_.find_retry_state()) visit(*retry);
     for (LookupQueue::Lookup& lookup : lookups_.get_active_lookups()) visit(lookup.retry);
+  }
+
+  void set_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
+    map_error_.clear();
+    // Attempts point into the old map.
+    visit_requests([](RetryState& retry) { retry.attempts.clear(); });
+    if (map->get_epoch() >= announced_epoch_ && !map->has_lost_revocations()) map_request_.reset();
+    channel_.pool_map = std::move(map);
+    channel_.events.emplace_back(directory_event::PoolMapChanged{});
+    if (channel_.pool_map->is_revoked(identity_->certificate)) record_revocation(now);
+    restart_requests(now);
+  }
+
+  void record_announced_epoch(std::uint64_t epoch, TimePoint now) {
+    // Until the pool had the map of this device's enrollment, a device that this one replaces was
+    // not revoked, and may have overwritten the record.
+    const std::uint64_t enrollment_epoch = identity_->pool_map->get_epoch();
+    if (announced_epoch_ != 0 && announced_epoch_ < enrollment_epoch && epoch >= enrollment_epoch) {
+      publisher_.repeat_update();
+      next_timeout_ = std::min(next_timeout_, now);
+    }
+    announced_epoch_ = std::max(announced_epoch_, epoch);
   }
 
   void start_map_request(TimePoint now) {
@@ -329,7 +355,7 @@ class RegistryClient::Implementation {
       if (reply->epoch > channel_.pool_map->get_epoch()) {
         handle_pool_epoch(reply->epoch, now);
       } else {
-        announced_epoch_ = std::max(announced_epoch_, reply->epoch);
+        record_announced_epoch(reply->epoch, now);
         if (has_unknown_map(*reply)) start_map_request(now);
       }
     }
@@ -379,7 +405,11 @@ class RegistryClient::Implementation {
                         TimePoint now) {
     const std::uint64_t epoch = channel_.pool_map->get_epoch();
     if (reply.epoch <= epoch && !has_unknown_map(reply)) {
-      if (announced_epoch_ <= epoch) map_request_.reset();
+      if (announced_epoch_ > epoch) return;
+      map_request_.reset();
+      if (channel_.pool_map->has_lost_revocations()) {
+        set_pool_map(restore_device_pool_map(*channel_.pool_map, *identity_, cache_), now);
+      }
       return;
     }
     const bool has_switched = map_request_->select_download(reply.epoch);

@@ -68,7 +68,7 @@ void MapExchange::advance(TimePoint now) {
   poll_time_ = now + kPollInterval;
   for (const ServerInfo& server : pool_.get_map()->get_servers()) {
     if (server.state != ServerState::kLost && server.id != pool_.get_own_id()) {
-      transport_.queue_message(server.id, make_epoch_notice());
+      transport_.send_message(server.id, make_epoch_notice());
     }
   }
 }

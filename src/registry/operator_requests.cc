@@ -1,5 +1,7 @@
 #include "registry/operator_requests.h"
 
+#include "registry/tombstone.h"
+
 namespace roamlink {
 namespace {
 
@@ -31,18 +33,42 @@ void send_certificate_pages(ReplicaContext& context, const Route& route,
   context.transport.send_reply(route, kOperatorId, page);
 }
 
+/// Returns as many of the overwritten certificates of `device` that are not revoked as fit the
+/// content of a record.
+Bytes list_overwritten_certificates(const ReplicaContext& context, DeviceId device) {
+  Bytes certificates;
+  for (const DeviceId id : context.table.get_tombstone_ids(device)) {
+    const ByteView encoded = context.table.find_entry(id)->record->get_view().certificate;
+    const std::optional<Certificate> certificate = decode_certificate(encoded);
+    if (certificate && !context.pool.get_map()->is_revoked(*certificate) &&
+        certificates.size() + encoded.size() <= kMaxRecordContentSize) {
+      certificates.insert(certificates.end(), encoded.begin(), encoded.end());
+    }
+  }
+  return certificates;
+}
+
 }  // namespace
 
 void answer_operator_request(ReplicaContext& context, const Synchronizer& synchronizer,
                              const Route& route, const ReplicationMessage& message, TimePoint now) {
   if (const auto* read = std::get_if<replication::Read>(&message)) {
     replication::ReadReply reply{.request_id = read->request_id};
+    const Bytes certificates = list_overwritten_certificates(context, read->device);
     if (const RecordEntry* entry = context.table.find_entry(read->device)) {
       reply.newer_record = entry->get_view(now);
+      reply.newer_record->content = certificates;
     } else if (!synchronizer.is_caught_up(context.pool.compute_placement(read->device))) {
       return;
     }
     context.transport.send_reply(route, kOperatorId, reply);
+  } else if (const auto* forward = std::get_if<replication::Forward>(&message);
+             forward != nullptr && forward->record.serial == kTombstoneSerial) {
+    const RecordEntry* entry = context.table.apply_record(forward->record, now);
+    // The operator repeats the request, so a later one finds the record on the disk.
+    if (entry != nullptr && context.log.is_durable(entry->sequence)) {
+      context.transport.send_reply(route, kOperatorId, replication::Confirmation{forward->request_id, entry->record->get_version()});
+    }
   } else if (const auto* request = std::get_if<replication::CertificatePageRequest>(&message);
              request != nullptr && context.log.is_loaded()) {
     send_certificate_pages(context, route, *request);

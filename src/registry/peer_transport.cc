@@ -1,5 +1,6 @@
 #include "registry/peer_transport.h"
 
+#include <algorithm>
 #include <array>
 
 namespace roamlink {
@@ -26,7 +27,10 @@ void PeerTransport::queue_message(ServerId recipient, const ReplicationMessage& 
              kMaxReplicationDatagramSize) {
     seal_full_datagram(peer);
   }
-  if (!peer.datagram) begin_datagram(peer.datagram.emplace(), recipient);
+  if (!peer.datagram) {
+    begin_datagram(peer.datagram.emplace(), recipient,
+                   pool_.is_equivalent_epoch(peer.epoch) ? peer.epoch : pool_.get_epoch());
+  }
   peer.datagram->get_writer().write_bytes(encoded.get_written());
 }
 
@@ -48,7 +52,7 @@ void PeerTransport::flush_messages() {
 void PeerTransport::send_reply(const Route& route, ServerId recipient,
                                const ReplicationMessage& message) {
   SealedDatagramWriter datagram;
-  begin_datagram(datagram, recipient);
+  begin_datagram(datagram, recipient, pool_.get_epoch());
   encode_replication_message(message, datagram.get_writer());
   sink_.send_datagram(route, TrafficClass::kRegistration, datagram.seal_datagram(key_));
 }
@@ -64,16 +68,23 @@ std::optional<ReplicationHeader> PeerTransport::open_datagram(
   if (!header || !nonce) return drop_datagram(drop_counters_.malformed_count);
   const std::optional<ByteView> plaintext =
       open_sealed_datagram(key_, datagram, kReplicationHeaderSize);
-  if (!plaintext || header->recipient != sender_) {
+  const bool is_addressed = header->recipient == sender_;
+  if (!plaintext || (!is_addressed && (header->recipient != kAnyServerId || header->sender != kOperatorId))) {
     return drop_datagram(drop_counters_.unauthenticated_count);
   }
-  if (!get_peer(header->sender).received_nonces.accept_nonce(*nonce)) {
-    return drop_datagram(drop_counters_.replayed_count);
-  }
+  Peer& peer = get_peer(header->sender);
+  if (!peer.received_nonces.accept_nonce(*nonce)) return drop_datagram(drop_counters_.replayed_count);
+  peer.epoch = std::max(peer.epoch, header->epoch);
   if (header->wire_version != kWireVersion) {
     messages.clear();
   } else if (!decode_replication_messages(*plaintext, messages)) {
     return drop_datagram(drop_counters_.malformed_count);
+  }
+  const auto is_map_request = [](const ReplicationMessage& message) {
+    return std::holds_alternative<replication::MapRequest>(message);
+  };
+  if (!is_addressed && !std::ranges::all_of(messages, is_map_request)) {
+    return drop_datagram(drop_counters_.unauthenticated_count);
   }
   return header;
 }
@@ -84,8 +95,8 @@ PeerTransport::Peer& PeerTransport::get_peer(ServerId id) {
   return *peer;
 }
 
-void PeerTransport::begin_datagram(SealedDatagramWriter& datagram, ServerId recipient) {
-  encode_replication_header({sender_, recipient, pool_.get_epoch()}, datagram.get_writer());
+void PeerTransport::begin_datagram(SealedDatagramWriter& datagram, ServerId recipient, std::uint64_t epoch) {
+  encode_replication_header({sender_, recipient, epoch}, datagram.get_writer());
   datagram.begin_plaintext(get_peer(recipient).nonces.generate_nonce());
 }
 

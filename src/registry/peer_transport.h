@@ -21,11 +21,16 @@ class PeerTransport {
   PeerTransport(const PoolView& pool, ServerId sender, DatagramSink& sink, RandomSource& random,
                 DropCounters& drop_counters);
 
-  /// Queues `message` until `flush_messages` is called. The datagram
-  /// carries the epoch at the time of this call. Precondition: the map has `recipient`.
+  /// Queues `message` until `flush_messages` is called. The datagram carries the epoch at the time
+  /// of this call, or that of a recipient whose earlier epoch is equivalent.
+  /// Precondition: the map has `recipient`.
   void queue_message(ServerId recipient, const ReplicationMessage& message);
   void flush_messages();
-  /// Sends `message` at once to a sender that may be missing from the map.
+  /// Sends `message` at once under the own epoch. Precondition: the map has `recipient`.
+  void send_message(ServerId recipient, const ReplicationMessage& message) {
+    send_reply(find_route(recipient), recipient, message);
+  }
+  /// As above, to a sender that may be missing from the map.
   void send_reply(const Route& route, ServerId recipient, const ReplicationMessage& message);
 
   /// Decrypts `datagram` in place and fills `messages`, which point into it. Returns nothing, and
@@ -40,13 +45,14 @@ class PeerTransport {
 
     NonceSequence nonces;
     NonceWindow received_nonces;
+    std::uint64_t epoch = 0;  ///< The highest that it has sent.
     Route route;
     Bytes full_datagrams;
     std::optional<SealedDatagramWriter> datagram;
   };
 
   Peer& get_peer(ServerId id);
-  void begin_datagram(SealedDatagramWriter& datagram, ServerId recipient);
+  void begin_datagram(SealedDatagramWriter& datagram, ServerId recipient, std::uint64_t epoch);
   [[nodiscard]] Route find_route(ServerId recipient) const;
   /// Pads the datagram to the maximum size, so that the kernel can segment all of a peer's from one
   /// buffer (UDP GSO).

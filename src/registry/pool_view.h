@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -47,6 +48,13 @@ class PoolView {
     return source_.get_chunk(range);
   }
   [[nodiscard]] std::uint64_t get_epoch() const { return map_->get_epoch(); }
+  /// Records that `epoch`, which this server has left, had the placement of the current map.
+  void add_equivalent_epoch(std::uint64_t epoch) { equivalent_epochs_.push_back(epoch); }
+  void clear_equivalent_epochs() { equivalent_epochs_.clear(); }
+  /// Returns whether the votes and merges of a peer in `epoch` count.
+  [[nodiscard]] bool is_equivalent_epoch(std::uint64_t epoch) const {
+    return epoch == get_epoch() || std::ranges::binary_search(equivalent_epochs_, epoch);
+  }
   [[nodiscard]] bool is_membership_changing() const { return is_membership_changing_; }
   /// Returns false if this server was removed or declared lost.
   [[nodiscard]] bool is_member() const { return is_member_; }
@@ -73,6 +81,7 @@ class PoolView {
   std::shared_ptr<const PoolMap> other_map_;
   PoolMapSource source_;
   std::vector<ServerId> peers_;
+  std::vector<std::uint64_t> equivalent_epochs_;  ///< In ascending order.
   bool is_membership_changing_ = false;
   bool is_member_ = false;
   bool is_only_replica_ = false;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "registry/tombstone.h"
+
 namespace roamlink {
 namespace {
 
@@ -40,25 +42,34 @@ RecordView RecordEntry::get_view(TimePoint now) const {
 }
 
 const RecordEntry* RecordTable::apply_record(RecordView record, TimePoint now) {
-  const auto index = indices_.find(record.device);
+  auto index = indices_.find(record.device);
   const bool is_new_device = index == indices_.end();
   RecordEntry entry;
   if (is_new_device) {
-    entry.placement = pool_.compute_placement(record.device);
+    entry.placement = pool_.compute_placement(get_record_owner(record));
     if (!entry.placement.has_replica(pool_.get_own_id())) return nullptr;
   } else if (const RecordEntry& stored = entries_[index->second];
              stored.record->get_version() >= record.version) {
     return &stored;
   } else if (record.certificate.empty() && stored.record->get_serial() == record.serial) {
     record.certificate = stored.record->get_view().certificate;
+  } else if (!record.certificate.empty() && stored.record->get_serial() != record.serial) {
+    const RecordView previous = stored.record->get_view();
+    // It precedes the record, so that it is durable no later.
+    apply_record(Tombstone(previous.device, previous.serial, previous.certificate, TombstoneVersion::kFromRecord).get_view(), now);
+    index = indices_.find(record.device);
   }
   if (record.certificate.empty()) return nullptr;
   entry.record.emplace(record);
   entry.sequence = ++last_sequence_;
   if (record.age) entry.arrival_time = now - *record.age;
   live_size_ += estimate_size(record);
+  if (record.serial == kTombstoneSerial) ++tombstone_count_;
   if (is_new_device) {
     indices_.emplace(record.device, entries_.size());
+    if (record.serial == kTombstoneSerial) {
+      tombstone_ids_[get_record_owner(record)].push_back(record.device);
+    }
   } else {
     RecordEntry& replaced = entries_[std::exchange(index->second, entries_.size())];
     entry.placement = std::move(replaced.placement);
@@ -85,8 +96,10 @@ bool RecordTable::merge_listed_version(const replication::ListEntry& listed, Tim
 void RecordTable::update_placements() {
   for (RecordEntry& entry : entries_) {
     if (!entry.record) continue;
-    entry.placement = pool_.compute_placement(entry.record->get_device());
+    const DeviceId owner = get_record_owner(entry.record->get_view());
+    entry.placement = pool_.compute_placement(owner);
     if (entry.placement.has_replica(pool_.get_own_id())) continue;
+    tombstone_ids_.erase(owner);
     indices_.erase(entry.record->get_device());
     release_record(entry);
   }
@@ -96,6 +109,11 @@ void RecordTable::update_placements() {
 const RecordEntry* RecordTable::find_entry(DeviceId device) const {
   const auto index = indices_.find(device);
   return index == indices_.end() ? nullptr : &entries_[index->second];
+}
+
+std::span<const DeviceId> RecordTable::get_tombstone_ids(DeviceId owner) const {
+  const auto ids = tombstone_ids_.find(owner);
+  return ids == tombstone_ids_.end() ? std::span<const DeviceId>() : ids->second;
 }
 
 std::uint64_t RecordTable::get_version(DeviceId device) const {
@@ -109,6 +127,7 @@ std::span<const RecordEntry> RecordTable::get_changes(std::uint64_t cursor) cons
 
 void RecordTable::release_record(RecordEntry& entry) {
   live_size_ -= estimate_size(entry.record->get_view());
+  if (entry.record->get_serial() == kTombstoneSerial) --tombstone_count_;
   entry.record.reset();
 }
 

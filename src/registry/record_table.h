@@ -70,7 +70,7 @@ class RecordTable {
 
   /// Stores `record` if it is newer and this server is one of its replicas. An empty certificate
   /// stands for the stored one with the same serial. Returns the device's entry if it now has this
-  /// version or a newer one, and null otherwise.
+  /// version or a newer one, and null otherwise. An overwritten certificate gets a tombstone.
   const RecordEntry* apply_record(RecordView record, TimePoint now);
   /// Sets the age if the table has `listed.version` with an unknown age. Returns whether the table
   /// has that version or a newer one.
@@ -81,12 +81,14 @@ class RecordTable {
   /// Starts to load the index of `device` into the CPU cache.
   void prefetch_index(DeviceId device) const { indices_.prefetch(device); }
   [[nodiscard]] const RecordEntry* find_entry(DeviceId device) const;
+  [[nodiscard]] std::span<const DeviceId> get_tombstone_ids(DeviceId owner) const;
   /// Returns 0 if the table has no record of `device`.
   [[nodiscard]] std::uint64_t get_version(DeviceId device) const;
   /// Returns the entries with a sequence above `cursor`, replaced ones included.
   [[nodiscard]] std::span<const RecordEntry> get_changes(std::uint64_t cursor) const;
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
-  [[nodiscard]] std::size_t get_record_count() const { return indices_.size(); }
+  /// Does not count tombstones.
+  [[nodiscard]] std::size_t get_record_count() const { return indices_.size() - tombstone_count_; }
   /// Returns about the size of all records when encoded.
   [[nodiscard]] std::size_t get_live_size() const { return live_size_; }
 
@@ -97,8 +99,10 @@ class RecordTable {
   const PoolView& pool_;
   std::vector<RecordEntry> entries_;
   absl::flat_hash_map<DeviceId, std::size_t> indices_;
+  absl::flat_hash_map<DeviceId, std::vector<DeviceId>> tombstone_ids_;  ///< By owner.
   std::uint64_t last_sequence_ = 0;
   std::size_t live_size_ = 0;
+  std::size_t tombstone_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -79,9 +79,9 @@ class RegistryServer::Implementation {
         table_.prefetch_index(forward->record.device);
       }
     }
-    // Votes and merges count only within one epoch.
+    // Votes and merges count only within one placement.
     const bool is_from_peer =
-        header->epoch == pool_.get_epoch() && pool_.is_peer(header->sender) && log_.is_loaded();
+        pool_.is_equivalent_epoch(header->epoch) && pool_.is_peer(header->sender) && log_.is_loaded();
     has_heard_peer_ |= is_from_peer;
     for (const ReplicationMessage& message : messages_) {
       if (const auto* request = std::get_if<replication::StatusRequest>(&message)) {
@@ -90,7 +90,7 @@ class RegistryServer::Implementation {
             replication::StatusReply{request->request_id, encode_registry_status(get_status())});
       } else if (header->sender == kOperatorId) {
         answer_operator_request(context_, synchronizer_, route, message, now);
-      } else if (is_from_peer) {
+      } else if (is_from_peer && !is_revoked_forward(*header, message)) {
         dispatch_message(header->sender, message, now);
       }
     }
@@ -145,8 +145,11 @@ class RegistryServer::Implementation {
     if (!has_same_placement(previous, current) ||
         (pool_.is_membership_changing() && current.epoch > previous.epoch + 1)) {
       has_heard_peer_ = false;
+      pool_.clear_equivalent_epochs();
       table_.update_placements();
       synchronizer_.restart_merges(was_only_replica || may_skip_handoff(previous, current), now);
+    } else {
+      pool_.add_equivalent_epoch(previous.epoch);
     }
     versions_.remove_revoked_devices(*pool_.get_map());
     start_epoch_notices(now);
@@ -189,6 +192,14 @@ class RegistryServer::Implementation {
     if (std::ranges::includes(pool_.get_map()->get_revoked_serials(), serials)) return false;
     pool_.set_map(pool_.get_map()->add_revocations(serials));
     return true;
+  }
+
+  /// Returns whether a peer forwards a record that it does not know to be revoked yet.
+  [[nodiscard]] bool is_revoked_forward(const ReplicationHeader& header,
+                                        const ReplicationMessage& message) const {
+    const auto* forward = std::get_if<replication::Forward>(&message);
+    return forward != nullptr && header.epoch < pool_.get_epoch() &&
+           pool_.get_map()->is_revoked(forward->record.serial);
   }
 
   void count_replicated_update(const ReplicationMessage& message) {

@@ -66,7 +66,11 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
   const Requester requester = replies_.make_requester(contact);
   const std::optional<ByteView> plaintext =
       open_sealed_datagram(requester.key, datagram, kRegistryRequestHeaderSize);
-  if (!plaintext || header.server != context_.pool.get_own_id()) {
+  // This server may have the address of a removed one, which is in the device's map.
+  const PoolMap& map = *context_.pool.get_map();
+  if (!plaintext ||
+      (header.server != context_.pool.get_own_id() &&
+       (header.server >= map.get_contents().next_server_id || map.find_server(header.server) != nullptr))) {
     ++drops.unauthenticated_count;
     return;
   }
@@ -104,7 +108,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
                                     .chunk = context_.pool.get_device_map_chunk(request.range)});
-  } else if (!may_coordinate(device)) {
+  } else if (header.server != context_.pool.get_own_id() || !may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
   } else if (request.kind != RegistryRequestKind::kLookup && is_replaced(header)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kUnavailable});
@@ -150,9 +154,13 @@ std::string RequestHandler::find_device_name(DeviceId device) const {
 
 bool RequestHandler::is_replaced(const RegistryRequestHeader& header) const {
   const RecordEntry* entry = context_.table.find_entry(header.device);
-  return entry != nullptr && header.serial <= entry->replaced_serial &&
-         header.serial < entry->record->get_serial() &&
-         !context_.pool.get_map()->is_revoked(entry->record->get_serial());
+  if (entry == nullptr || header.serial >= entry->record->get_serial() ||
+      context_.pool.get_map()->is_revoked(entry->record->get_serial())) {
+    return false;
+  }
+  const std::optional<Certificate> stored = decode_certificate(entry->record->get_view().certificate);
+  return header.serial <= entry->replaced_serial ||
+         (stored && std::ranges::count(stored->replaced_serials, header.serial) > 0);
 }
 
 bool RequestHandler::may_coordinate(DeviceId device) const {

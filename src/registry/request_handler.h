@@ -30,8 +30,9 @@ class RequestHandler {
                      const RegistryRequest& request, TimePoint now);
   /// Returns the id in hexadecimal if this server has no record of `device`.
   [[nodiscard]] std::string find_device_name(DeviceId device) const;
-  /// Returns whether a replacement of the sender has overwritten its record, although the sender's
-  /// revocation has not arrived yet. A replacement has a higher serial.
+  /// Returns whether a replacement of the sender has written the record, although the sender's
+  /// revocation has not arrived yet. A replacement has a higher serial, and its certificate names
+  /// the sender or this server has seen it overwrite the sender's record.
   [[nodiscard]] bool is_replaced(const RegistryRequestHeader& header) const;
   [[nodiscard]] bool may_coordinate(DeviceId device) const;
   [[nodiscard]] bool should_shed(Duration queueing_delay, bool is_urgent, TimePoint now);

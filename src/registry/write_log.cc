@@ -120,7 +120,8 @@ StorageCommit WriteLog::build_commit(Progress& progress) const {
   const bool writes_map = starts_rewrite || !is_map_durable();
   const ByteView encoded_map = writes_map ? pool_.get_map()->get_encoded() : ByteView();
   commit.batch = encode_batch_header(encoded_map);
-  commit.pool_map.assign(encoded_map.begin(), encoded_map.end());
+  // Every identity has the first map or a later one.
+  if (pool_.get_epoch() > 1) commit.pool_map.assign(encoded_map.begin(), encoded_map.end());
   progress.epoch = pool_.get_epoch();
 
   const std::uint64_t last_sequence = table_.get_last_sequence();

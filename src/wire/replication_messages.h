@@ -15,6 +15,8 @@ namespace roamlink {
 
 /// The sender id of an operator's tool. No server has it.
 inline constexpr ServerId kOperatorId{0xffff};
+/// The recipient of an operator's map request to a server whose id is unknown.
+inline constexpr ServerId kAnyServerId{0xffff};
 
 /// The cleartext prefix of a sealed replication datagram.
 struct ReplicationHeader {

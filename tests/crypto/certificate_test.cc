@@ -72,6 +72,18 @@ TEST_F(CertificateTest, SkipsUnknownAttributesAndRejectsMalformedOnes) {
   }
 }
 
+TEST_F(CertificateTest, HoldsReplacedSerialsBesideEmergencyPermission) {
+  alice.allows_emergency = true;
+  alice.replaced_serials.assign(kMaxReplacedSerialCount, 0x0102'0304);
+  EXPECT_EQ(decode_certificate(encode_certificate(alice)), alice);
+
+  alice.replaced_serials.clear();
+  for (const Bytes& attributes : {Bytes{2, 0}, Bytes{2, 3, 0, 0, 1}}) {
+    alice.unknown_attributes = attributes;
+    EXPECT_FALSE(decode_certificate(encode_certificate(alice)));
+  }
+}
+
 TEST(DeviceNameTest, AcceptsOnlyNamesThatAreSafeInPaths) {
   for (const std::string& name : {std::string("a"), {"7"}, {"Crew-4_b.2"}, std::string(63, 'a')}) {
     EXPECT_THAT(validate_device_name(name), IsOk());

@@ -86,6 +86,17 @@ TEST_F(FleetDirectoryTest, ReplacementRevokesOldCertificate) {
               IsError(ErrorCode::kNotFound, "'bob'"));
 }
 
+TEST_F(FleetDirectoryTest, ReplacementNamesItsPredecessors) {
+  std::vector<std::uint32_t> serials;
+  for (std::size_t count = 0; count <= kMaxReplacedSerialCount; ++count) {
+    EXPECT_EQ(load_device("alice").certificate.replaced_serials, serials);
+    serials.push_back(load_device("alice").certificate.serial);
+    ASSERT_THAT(enroll({{"alice"}}, ExistingNamePolicy::kReplace), IsOk());
+  }
+  serials.erase(serials.begin());
+  EXPECT_EQ(load_device("alice").certificate.replaced_serials, serials);
+}
+
 TEST_F(FleetDirectoryTest, RejectsKeyOfAnotherDevice) {
   EXPECT_THAT(enroll({{"bob", load_device("alice").certificate.public_key}}),
               IsError(ErrorCode::kAlreadyExists, "'alice'"));

@@ -97,6 +97,24 @@ def test_sync_imports_every_registered_certificate(loopback_pool, backup, run_op
     assert "already belongs" in result.stderr
 
 
+@pytest.mark.parametrize("has_registered", [False, True])
+@pytest.mark.parametrize("command", [["revoke"], ["enroll", "--replace"]], ids=" ".join)
+def test_key_that_was_revoked_after_the_backup_is_not_enrolled_again(
+    loopback_pool, backup, run_operator, command, has_registered
+):
+    carol = loopback_pool.add_device("carol")
+    if has_registered:
+        carol.start_up().terminate()
+    key = list_devices(run_operator, loopback_pool.fleet_directory)["carol"]["public_key"]
+    run_operator(loopback_pool.fleet_directory, "fleet", *command, "carol")
+    if "--replace" in command:
+        carol.start_up().terminate()
+
+    run_operator(backup, "pool", "sync")
+    result = run_operator(backup, "fleet", "enroll", "eve", "--public-key", key, expected_status=1)
+    assert "already belongs" in result.stderr
+
+
 def test_registered_name_is_not_certified_twice(loopback_pool, backup, run_operator):
     loopback_pool.add_device("carol").start_up().terminate()
     result = run_operator(backup, "fleet", "enroll", "carol", expected_status=1)
@@ -159,22 +177,56 @@ def test_revocation_is_published_from_a_read_only_directory(
     expect_revoked(bob)
 
 
-def test_map_of_a_server_restores_a_directory_that_reaches_no_server(
-    loopback_pool, alice, backup, run_operator
+def add_server(pool, run_operator, name, port):
+    run_operator(pool.fleet_directory, "pool", "add", "--no-wait", f"{name}=127.0.0.1:{port}")
+    state_directory = pool.fleet_directory / "servers" / name
+    server = pool.start_process(find_program("roamlink-server"), "--state-dir", state_directory)
+    run_operator(pool.fleet_directory, "pool", "finish")
+    return server
+
+
+@pytest.mark.parametrize("source", ["copied map", "option", "reused address"])
+def test_sync_restores_a_directory_none_of_whose_servers_runs(
+    loopback_pool, alice, backup, run_operator, source
 ):
-    port = find_free_ports(SERVER_PORT_COUNT)
     directory = loopback_pool.fleet_directory
-    run_operator(directory, "pool", "add", "--no-wait", f"new=127.0.0.1:{port}")
-    state_directory = directory / "servers" / "new"
-    loopback_pool.start_process(find_program("roamlink-server"), "--state-dir", state_directory)
-    run_operator(directory, "pool", "finish")
+    old_server = json.loads(run_operator(directory, "pool", "status", "--json").stdout)["servers"][0]
+    port = find_free_ports(SERVER_PORT_COUNT)
+    add_server(loopback_pool, run_operator, "new", port)
     run_operator(directory, "pool", "remove", "server0", "server1", "server2")
     for server in loopback_pool.servers:
         server.terminate()
 
-    shutil.copy(state_directory / "newest-pool-map", backup / "pool-map")
-    run_operator(backup, "pool", "sync")
+    arguments = []
+    if source == "copied map":
+        shutil.copy(directory / "servers/new/newest-pool-map", backup / "pool-map")
+    elif source == "option":
+        assert "--server" in run_operator(backup, "pool", "sync", expected_status=1).stderr
+        arguments = [f"--server=127.0.0.1:{port}"]
+    else:
+        add_server(loopback_pool, run_operator, "reused", old_server["address"].split(":")[1])
+    run_operator(backup, "pool", "sync", *arguments)
     assert "Every server" in run_operator(backup, "fleet", "revoke", alice.name).stdout
+    assert (backup / "servers/new/identity").exists()
+
+
+@pytest.mark.parametrize("syncs_first", [False, True])
+def test_revocation_covers_a_phone_whose_record_was_overwritten(
+    loopback_pool, backup, run_operator, syncs_first
+):
+    carol = loopback_pool.add_device("carol")
+    carol.start_up().terminate()
+    run_operator(backup, "fleet", "enroll", "--no-publish", "carol")
+    command = [find_program("roamlink"), "up", "--json", "--state-dir", backup / "devices/carol"]
+    other_phone = loopback_pool.start_process(*command)
+    other_phone.wait_for_event("registered")
+    other_phone.terminate()
+
+    if syncs_first:
+        run_operator(backup, "pool", "sync")
+    run_operator(backup, "fleet", "revoke", *(["--no-publish"] if syncs_first else []), "carol")
+    run_operator(backup, "pool", "publish")
+    expect_revoked(carol)
 
 
 def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(

@@ -166,3 +166,14 @@ def test_waiting_command_fails_when_its_change_is_cancelled(loopback_pool, run_o
     assert "Cancelled the removal" in run_operator("pool", "remove", "--lost", "server2").stdout
     assert waiting.wait_for_exit(60) == 1
     assert "cancelled the removal of server0" in waiting.read_stderr()
+
+
+def test_finish_installs_a_server_directory_that_a_killed_command_left_staged(
+    loopback_pool, run_operator
+):
+    run_operator("pool", "add", "--no-wait", f"new=127.0.0.1:{find_free_ports(SERVER_PORT_COUNT)}")
+    state_directory = loopback_pool.fleet_directory / "servers/new"
+    (loopback_pool.fleet_directory / "staging").mkdir()
+    state_directory.rename(loopback_pool.fleet_directory / "staging/new")
+    run_operator("pool", "finish", "--no-wait")
+    assert (state_directory / "identity").exists()

@@ -73,6 +73,13 @@ TEST_F(FileStateCacheTest, PoolMapSurvivesDeletionOfCacheDirectory) {
   EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{2});
 }
 
+TEST_F(FileStateCacheTest, UnreadableRevocationsAreNotAbsent) {
+  std::filesystem::create_directory(directory_.get_path() / kRevocationsCacheKey);
+  FileStateCache cache = open_cache();
+  EXPECT_EQ(cache.load_value(kRevocationsCacheKey), Bytes());
+  EXPECT_EQ(cache.load_value(kPoolMapCacheKey), std::nullopt);
+}
+
 TEST_F(FileStateCacheTest, RepeatsFailedWriteOfPoolMap) {
   const std::filesystem::path map_path = directory_.get_path() / "newest-pool-map";
   std::filesystem::create_directory(map_path);
@@ -87,7 +94,7 @@ TEST_F(FileStateCacheTest, RepeatsFailedWriteOfPoolMap) {
     }
   }
   EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{1});
-  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr("not in effect"),
+  EXPECT_THAT(log_lines_, testing::ElementsAre(testing::HasSubstr("counts as damaged"),
                                                testing::HasSubstr("a restart forgets")));
 }
 

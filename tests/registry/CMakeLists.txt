@@ -1,4 +1,5 @@
-roamlink_add_test(registry roamlink_registry_service roamlink_directory roamlink_pool_history)
+find_package(SQLite3 REQUIRED)
+roamlink_add_test(registry roamlink_registry_service roamlink_directory roamlink_pool_history SQLite::SQLite3)
 
 # Preloaded into roamlink-server by tests/lab/test_pool_faults.py.
 add_library(faulty_disk MODULE tools/faulty_disk.cc)

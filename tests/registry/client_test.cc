@@ -436,6 +436,48 @@ TEST_F(ClientTest, ReplacedDeviceDoesNotOverwriteItsReplacementBeforeItsRevocati
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
 }
 
+class ReplacementTest : public ClientTest {
+ protected:
+  void TearDown() override {}  // The history's checker assumes one writer.
+
+  /// Revokes the writer without telling the pool, and registers its replacement.
+  std::uint64_t register_replacement(bool names_predecessor) {
+    const Certificate& replaced = writer.identity->certificate;
+    const std::array serials{replaced.serial};
+    EXPECT_THAT(pool.fleet.revoke_serials(serials), IsOk());
+    replacement.client.reset();
+    replacement.identity = std::make_shared<const DeviceIdentity>(
+        names_predecessor ? pool.fleet.issue_device(replaced.name, pool.random, {}, serials)
+                          : pool.fleet.issue_device(replaced.name, pool.random));
+    pool.start_device(replacement);
+    return pool.run_update(replacement);
+  }
+
+  void publish_revocation() {
+    pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+    pool.run_for(1s);
+  }
+
+  // NOLINTNEXTLINE(readability-identifier-naming,*-non-private-member-variables-in-classes)
+  TestDevice& replacement = pool.add_device(/*needs_handshake=*/true);
+};
+
+TEST_F(ReplacementTest, DeviceThatNeverRegisteredDoesNotOverwriteItsReplacement) {
+  const std::uint64_t version = register_replacement(/*names_predecessor=*/true);
+  replacement.client.reset();
+  pool.restart_with_empty_disk(first);
+  EXPECT_EQ(pool.run_update(writer, 5s), 0);
+  publish_revocation();
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(ReplacementTest, OverwrittenReplacementRegistersAgainWhenPoolHasItsMap) {
+  ASSERT_NE(register_replacement(/*names_predecessor=*/false), 0);
+  ASSERT_NE(pool.run_update(writer), 0);
+  publish_revocation();
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(3'000'001U));
+}
+
 TEST_F(ClientTest, NewIdentityWithLowerSerialRegisters) {
   ASSERT_NE(pool.run_update(writer), 0);
   TestDevice& device = pool.add_device(/*needs_handshake=*/true);

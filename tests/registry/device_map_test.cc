@@ -77,6 +77,87 @@ TEST_F(DeviceMapTest, RevocationsSurviveDamageOfStoredMap) {
   expect_revocations({100});
 }
 
+class DamagedRevocationsTest : public DeviceMapTest {
+ protected:
+  void restart_with_damage(std::initializer_list<std::string_view> keys) {
+    for (const std::string_view key : keys) reader.cache.store_value(key, Bytes(100));
+    pool.start_device(reader);
+  }
+
+  [[nodiscard]] bool is_writer_trusted() const {
+    return is_trusted_certificate(writer.identity->certificate, CertificateRole::kDevice,
+                                  reader.identity->authority_key, reader.client->get_pool_map());
+  }
+};
+
+TEST_F(DamagedRevocationsTest, DeviceTrustsNoPeerUntilServerHasSentItsMap) {
+  const std::uint64_t version = pool.run_update(writer);
+  revoke_serials(pool.fleet, {100});
+  const FleetAuthority neighbor = pool.fleet;
+  revoke_serials(pool.fleet, {101});
+  offer_map(pool.fleet);
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  isolate_server(reader.node);
+  restart_with_damage({kPoolMapCacheKey, kRevocationsCacheKey});
+  EXPECT_FALSE(is_writer_trusted());
+  EXPECT_THAT(reader.client->get_pool_error(), testing::HasSubstr("newest-pool-map"));
+  offer_map(neighbor);
+  EXPECT_FALSE(is_writer_trusted());
+  pool.start_device(reader);
+  EXPECT_FALSE(is_writer_trusted());
+
+  pool.should_hold = nullptr;
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+  EXPECT_EQ(reader.client->get_pool_error(), "");
+  pool.start_device(reader);
+  EXPECT_TRUE(is_writer_trusted());
+  expect_revocations({100, 101});
+}
+
+TEST_F(DamagedRevocationsTest, ServerWithTheDevicesOwnMapRestoresTrust) {
+  for (const std::string_view key : {kPoolMapCacheKey, kRevocationsCacheKey}) {
+    reader.cache = {};
+    restart_with_damage({key});
+    EXPECT_FALSE(is_writer_trusted());
+    pool.run_for(200ms);
+    EXPECT_TRUE(is_writer_trusted());
+    EXPECT_EQ(reader.client->get_next_timeout(), kNever);
+    pool.start_device(reader);
+    EXPECT_TRUE(is_writer_trusted());
+  }
+}
+
+TEST_F(DamagedRevocationsTest, OneIntactCopyKeepsTrust) {
+  ASSERT_THAT(pool.fleet.publish_pool_map(pool.fleet.get_pool_map()->get_contents()), IsOk());
+  offer_map(pool.fleet);
+  for (const std::string_view key : {kRevocationsCacheKey, kPoolMapCacheKey}) {
+    restart_with_damage({key});
+    EXPECT_TRUE(is_writer_trusted());
+  }
+}
+
+TEST_F(DamagedRevocationsTest, FilesOfAnotherFleetAreNoDamage) {
+  FleetAuthority other_fleet = create_test_fleet(pool.random);
+  const DeviceIdentity identity = other_fleet.issue_device("other", pool.random);
+  revoke_serials(other_fleet, {writer.identity->certificate.serial});
+  std::ignore = merge_device_pool_map(identity.pool_map, other_fleet.get_pool_map(),
+                                      /*is_from_server=*/true, identity, reader.cache);
+  for (int start = 0; start < 2; ++start) {
+    pool.start_device(reader);
+    EXPECT_TRUE(is_writer_trusted());
+  }
+}
+
+TEST_F(DamagedRevocationsTest, ReadsFormatVersion1) {
+  Bytes encoded{1, 0, 0, 0, 100};
+  const Digest checksum = compute_hash({reader.identity->authority_key, encoded});
+  encoded.insert(encoded.end(), checksum.begin(), checksum.end());
+  reader.cache.store_value(kRevocationsCacheKey, encoded);
+  restart_with_damage({kPoolMapCacheKey});
+  EXPECT_TRUE(is_writer_trusted());
+  expect_revocations({100});
+}
+
 TEST_F(DeviceMapTest, DownloadsMapOverLinkWithMtuOf576) {
   std::vector<std::uint32_t> serials(1000);
   std::iota(serials.begin(), serials.end(), 100);
@@ -272,6 +353,34 @@ TEST_F(LargeMapTest, RevocationKeepsQuorumOfTwoDistantServers) {
   pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 50ms : 10ms; };
   publish_revocations(200'000, 1);
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(LargeMapTest, QuorumHoldsWhileOneOfTwoServersDownloadsMap) {
+  pool.stop_server(third);
+  pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 50ms : 10ms; };
+  publish_revocations(100'000, 50'000);
+  for (const Node silent_server : {first, second}) {
+    pool.should_hold = [&](const Packet& packet) {
+      return !packet.is_replication() && packet.has_endpoint(silent_server);
+    };
+    const std::uint64_t version = pool.run_update(writer, 2s);
+    EXPECT_NE(version, 0);
+    EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+  }
+  ASSERT_EQ(pool.get_status(second).epoch, 1);
+  EXPECT_TRUE(pool.run_until([&] { return pool.get_status(second).epoch == 2; }, 30s));
+  EXPECT_NE(pool.run_update(writer), 0);
+}
+
+TEST_F(LargeMapTest, ServerWithNewMapDoesNotVoteForRevokedDevice) {
+  ASSERT_NE(pool.run_update(writer), 0);
+  pool.stop_server(third);
+  pool.should_hold = [&](const Packet& packet) {
+    return packet.is_replication() ? pool.has_message<replication::MapReply>(packet)
+                                   : packet.has_endpoint(first);
+  };
+  publish_revocations(writer.identity->certificate.serial, 1);
+  EXPECT_EQ(pool.run_update(writer, 3s), 0);
 }
 
 TEST_F(LargeMapTest, ChangesOfServersReachDeviceInOneChunk) {

@@ -1,10 +1,15 @@
 #include "platform/registry_service/disk_storage.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sqlite3.h>
+#include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/time_util.h"
+#include "platform/fleet/file_io.h"
 #include "platform/registry_service/wait_for_input.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
@@ -16,6 +21,19 @@ namespace {
 using testing::ElementsAre;
 
 constexpr std::size_t kBatchSize = 100'000;
+
+/// Replaces one system call of SQLite while it exists.
+class SystemCallOverride {
+ public:
+  SystemCallOverride(const char* name, auto* function) : name_(name) {
+    vfs_->xSetSystemCall(vfs_, name_, reinterpret_cast<sqlite3_syscall_ptr>(function));
+  }
+  ~SystemCallOverride() { vfs_->xSetSystemCall(vfs_, name_, nullptr); }
+
+ private:
+  sqlite3_vfs* vfs_ = sqlite3_vfs_find(nullptr);
+  const char* name_;
+};
 
 class DiskStorageTest : public testing::Test {
  protected:
@@ -36,6 +54,7 @@ class DiskStorageTest : public testing::Test {
     return wait_for_commit();
   }
 
+  void close_storage() { storage_.reset(); }
   DiskStorage& get_storage() { return *storage_; }
 
   Result<void> wait_for_commit() {
@@ -125,6 +144,87 @@ TEST_F(DiskStorageTest, StartsAndCommitsAfterDamageOfRowSize) {
     EXPECT_TRUE(DiskStorage::open(get_database_path().parent_path()).value()->is_readable());
     std::filesystem::remove(get_database_path());
   }
+}
+
+class TransientErrorTest : public DiskStorageTest {
+ protected:
+  void SetUp() override {
+    reopen_storage();
+    for (const std::uint64_t index : {1, 2, 3}) commit_batch(index);
+    close_storage();
+  }
+
+  void TearDown() override {
+    EXPECT_THAT(reopen_storage(), testing::IsSupersetOf({1, 2, 3}));
+    EXPECT_FALSE(exists(get_database_path() += ".corrupt"));
+  }
+};
+
+TEST_F(TransientErrorTest, LackOfMemoryIsNoDamage) {
+  for (int limit = 10'000; limit < 1'000'000 && !HasFailure(); limit += 10'000) {
+    sqlite3_hard_heap_limit64(sqlite3_memory_used() + limit);
+    reopen_storage();
+    std::ignore = try_commit(4);
+    EXPECT_EQ(get_storage().get_damage(), "");
+    close_storage();
+    sqlite3_hard_heap_limit64(0);
+    sqlite3_soft_heap_limit64(0);
+  }
+}
+
+TEST_F(TransientErrorTest, ReadErrorIsNoDamage) {
+  // As after a crash, the last batch is only in the write-ahead log.
+  const TemporaryDirectory snapshot;
+  const std::filesystem::path directory = get_database_path().parent_path();
+  reopen_storage();
+  commit_batch(4);
+  copy(directory, snapshot.get_path());
+  close_storage();
+  static int remaining_count = 0;
+  const SystemCallOverride read_call(
+      "pread64", +[](int descriptor, void* data, std::size_t size, off64_t offset) -> ssize_t {
+        if (--remaining_count != 0) return pread64(descriptor, data, size, offset);
+        errno = EIO;
+        return -1;
+      });
+  int failure_count = 0;
+  for (int read_count = 1; read_count < 60; ++read_count) {
+    copy(snapshot.get_path(), directory,
+         std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+    remaining_count = read_count;
+    reopen_storage();
+    failure_count += get_storage().is_readable() ? 0 : 1;
+    close_storage();
+  }
+  remaining_count = 0;
+  EXPECT_GT(failure_count, 10);
+}
+
+TEST_F(TransientErrorTest, FileThatWasReadOnlyAtTheStartIsNoDamage) {
+  {
+    const SystemCallOverride open_call("open", +[](const char* path, int flags, int mode) {
+      if ((flags & O_RDWR) == 0 || !std::string_view(path).ends_with(".db")) return open(path, flags, mode);
+      errno = EACCES;
+      return -1;
+    });
+    reopen_storage();
+  }
+  EXPECT_FALSE(get_storage().is_readable());
+  std::ignore = try_commit(4);
+}
+
+TEST_F(DiskStorageTest, RepeatsFailedCopyOfPoolMap) {
+  const std::filesystem::path directory = get_database_path().parent_path();
+  const std::filesystem::path map_path = directory / "missing" / "newest-pool-map";
+  const auto storage = DiskStorage::open(directory, map_path).value();
+  storage->start_commit({.index = 1, .batch = Bytes{1}, .pool_map = Bytes{2}}, {});
+  wait_for_input(std::array{storage->get_descriptor()}, read_clock() + 60s);
+  ASSERT_THAT(storage->poll_commit({}).value(), IsOk());
+
+  create_directory(map_path.parent_path());
+  const TimePoint deadline = read_clock() + 20s;
+  while (!exists(map_path) && read_clock() < deadline) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(read_file(map_path, 1).value_or(Bytes()), Bytes{2});
 }
 
 TEST_F(DiskStorageTest, RefusesDatabaseOfLaterRelease) {

@@ -50,6 +50,20 @@ TEST_F(MembershipTest, RecordsAndDevicesMoveToEntirelyNewServers) {
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version + 1));
 }
 
+TEST_F(MembershipTest, NewServerAtAddressOfRemovedOneGivesDeviceTheMap) {
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  pool.run_for(2s);
+  for (const Node server : {0, 1, 2}) pool.stop_server(server);
+  pool.should_hold = [&](const Packet& packet) {
+    if (packet.destination != 0) return false;
+    pool.send_packet({packet.source, 3, packet.device_link, packet.payload});
+    return true;
+  };
+  EXPECT_NE(pool.run_update(writer, 5s), 0);
+}
+
 TEST_F(MembershipTest, UpdateDuringHandoffNeedsOldAndNewQuorum) {
   pool.run_update(writer);
   begin_replacement();

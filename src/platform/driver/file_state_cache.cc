@@ -43,19 +43,17 @@ FileStateCache::FileStateCache(const std::filesystem::path& state_directory, Eve
   }
   for (const std::string_view durable_key : kDurableKeys) {
     const std::string key(durable_key);
-    if (Result<Bytes> value = read_file(get_durable_path(key), kMaxValueSize)) {
-      // Release 0.1.0 keeps its map in the cache directory, and may have run after a rollback.
-      if (auto legacy = values_.extract(key); legacy && key == kPoolMapCacheKey) {
-        values_[std::string(kLegacyPoolMapCacheKey)] = std::move(legacy.mapped());
-      }
-      values_[key] = *std::move(value);
-    } else if (value.error().code != ErrorCode::kNotFound) {
-      log_(LogLevel::kWarning,
-           value.error().message +
-               "; the revocations in it are not in effect unless another file has them");
-    } else if (values_.contains(key)) {
-      write_value(key);
+    Result<Bytes> value = read_file(get_durable_path(key), kMaxValueSize);
+    if (!value && value.error().code == ErrorCode::kNotFound) {
+      if (values_.contains(key)) write_value(key);
+      continue;
     }
+    if (!value) log_(LogLevel::kWarning, value.error().message + "; it counts as damaged");
+    // Release 0.1.0 keeps its map in the cache directory, and may have run after a rollback.
+    if (auto legacy = values_.extract(key); legacy && key == kPoolMapCacheKey) {
+      values_[std::string(kLegacyPoolMapCacheKey)] = std::move(legacy.mapped());
+    }
+    values_[key] = std::move(value).value_or(Bytes());
   }
 }
 

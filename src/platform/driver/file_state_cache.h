@@ -20,7 +20,8 @@ class FileStateCache final : public StateCache {
   /// Further keys are not cached. It exceeds one certificate per device of a fleet.
   static constexpr std::size_t kMaxValueCount = 100'000;
 
-  /// Reads the files in `state_directory`, which blocks, and skips those that are unreadable.
+  /// Reads the files in `state_directory`, which blocks, and skips those that are unreadable; an
+  /// unreadable pool map or list of revocations is empty, like a damaged one.
   /// Writes run on `disk_loop`, which must stop before this object is destroyed.
   FileStateCache(const std::filesystem::path& state_directory, EventLoop& disk_loop,
                  LogFunction log);

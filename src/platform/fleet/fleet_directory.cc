@@ -262,6 +262,17 @@ Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
   });
 }
 
+Result<void> FleetDirectory::restore_server_directories() {
+  for (const ServerInfo& server : authority_.get_pool_map()->get_servers()) {
+    const fs::path path = get_server_directory(directory_, server.name);
+    // An earlier server may have had the name.
+    const Result<Certificate> certificate = load_certificate(path);
+    if (certificate ? is_committed(*certificate) : path_exists(path)) continue;
+    if (auto result = stage_server(server); !result) return result;
+  }
+  return commit_pool_map(authority_.get_pool_map().get());
+}
+
 Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> enrollments,
                                                   ExistingNamePolicy policy) const {
   const bool is_replacement = policy == ExistingNamePolicy::kReplace;
@@ -335,19 +346,26 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
   absl::flat_hash_set<std::uint32_t> used_serials(revoked.begin(), revoked.end());
   for (const auto& [name, certificate] : certificates_.newest)
     used_serials.insert(certificate.serial);
-  for (const Certificate& certificate : certificates_.earlier)
+  absl::flat_hash_map<std::string, std::vector<std::uint32_t>> earlier_serials;
+  for (const Certificate& certificate : certificates_.earlier) {
     used_serials.insert(certificate.serial);
+    earlier_serials[certificate.name].push_back(certificate.serial);
+  }
   std::uint32_t serial = select_first_serial(enrollments, certificates_, random);
   for (const auto& [name, public_key, permissions] : enrollments) {
+    std::vector<std::uint32_t> replaced_serials;
     if (const auto replaced = certificates_.newest.find(name);
         replaced != certificates_.newest.end()) {
       certificates_.earlier.push_back(replaced->second);
+      replaced_serials = std::move(earlier_serials[name]);
+      replaced_serials.push_back(replaced->second.serial);
+      std::ranges::sort(replaced_serials);
     }
     while (!used_serials.insert(serial).second) ++serial;
     authority_.set_next_serial(serial);
     const DeviceIdentity identity = public_key
-                                        ? authority_.issue_device(name, *public_key, permissions)
-                                        : authority_.issue_device(name, random, permissions);
+                                        ? authority_.issue_device(name, *public_key, permissions, replaced_serials)
+                                        : authority_.issue_device(name, random, permissions, replaced_serials);
     if (auto result = create_state_directory(staging_directory / name, identity); !result) {
       return result;
     }
@@ -356,16 +374,19 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
   return sync_file_system(directory_);
 }
 
+Result<void> FleetDirectory::stage_server(const ServerInfo& server) const {
+  const fs::path staging_directory = directory_ / kStagingDirectoryName;
+  return create_private_directories(staging_directory).and_then([&] {
+    return create_state_directory(staging_directory / server.name,
+                                  authority_.get_server_identity(server.id));
+  });
+}
+
 Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
   const PoolMap& pool_map = *authority_.get_pool_map();
-  const fs::path staging_directory = directory_ / kStagingDirectoryName;
   for (const ServerInfo& server : pool_map.get_servers()) {
     if (previous_map != nullptr && previous_map->find_server(server.id) != nullptr) continue;
-    auto result = create_private_directories(staging_directory).and_then([&] {
-      return create_state_directory(staging_directory / server.name,
-                                    authority_.get_server_identity(server.id));
-    });
-    if (!result) return result;
+    if (auto result = stage_server(server); !result) return result;
   }
   Result<void> result =
       sync_file_system(directory_).and_then([&] { return store_pool_map(directory_, pool_map); });

@@ -64,6 +64,8 @@ class FleetDirectory {
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
   /// writes the map to the fleet directory and to each server's state directory within it.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);
+  /// Creates the state directory of each server of the map that has none.
+  [[nodiscard]] Result<void> restore_server_directories();
 
  private:
   FleetDirectory(std::filesystem::path directory, FileDescriptor lock, FleetAuthority authority,
@@ -79,6 +81,7 @@ class FleetDirectory {
   [[nodiscard]] Result<void> sign_revocations(std::span<const std::string> names);
   /// Stages the files that must change together with the certificates of the replaced `names`.
   [[nodiscard]] Result<void> stage_revocations(std::span<const std::string> names);
+  [[nodiscard]] Result<void> stage_server(const ServerInfo& server) const;
   /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
   [[nodiscard]] Result<void> commit_pool_map(const PoolMap* previous_map);
   /// Moves each staged state directory whose certificate is committed, and deletes the others.

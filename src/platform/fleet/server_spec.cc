@@ -13,6 +13,7 @@ namespace {
 
 // Above the sum of the limits of the fields. It also bounds the recursion of std::regex.
 constexpr std::size_t kMaxSpecSize = 512;
+constexpr std::string_view kAddressPattern = R"((\[[^\]]+\]|[\w.-]+):(\d+))";
 
 tl::unexpected<Error> make_spec_error(std::string_view text, std::string_view cause) {
   return make_error(ErrorCode::kInvalidArgument,
@@ -46,7 +47,7 @@ bool is_unicast(const SocketAddress& address) {
 
 Result<ServerSpec> resolve_server_spec(std::string_view text) {
   const std::regex pattern(
-      R"(([^=]*)=(\[[^\]]+\]|[\w.-]+):(\d+)(?:,zone=([^,]+)|,tls_port=(\d+)){0,2})");
+      fmt::format(R"(([^=]*)={}(?:,zone=([^,]+)|,tls_port=(\d+)){{0,2}})", kAddressPattern));
   std::match_results<std::string_view::const_iterator> fields;
   if (text.size() > kMaxSpecSize || !std::regex_match(text.begin(), text.end(), fields, pattern)) {
     return make_spec_error(
@@ -72,6 +73,17 @@ Result<ServerSpec> resolve_server_spec(std::string_view text) {
   spec.addresses = *std::move(addresses);
   if (spec.host.starts_with('[')) spec.host = spec.host.substr(1, spec.host.size() - 2);
   return spec;
+}
+
+Result<std::vector<SocketAddress>> resolve_server_address(std::string_view text) {
+  const std::regex pattern(fmt::format("(?:[^=]*=)?{}(?:,.*)?", kAddressPattern));
+  std::match_results<std::string_view::const_iterator> fields;
+  std::uint16_t port = 0;
+  if (text.size() > kMaxSpecSize || !std::regex_match(text.begin(), text.end(), fields, pattern) ||
+      !parse_port(fields[2], port)) {
+    return make_spec_error(text, "expected HOST:PORT, such as 192.0.2.1:7400");
+  }
+  return resolve_host(fields[1], port);
 }
 
 }  // namespace roamlink

@@ -6,6 +6,8 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <cerrno>
+#include <string_view>
 #include <utility>
 
 namespace roamlink {
@@ -29,6 +31,9 @@ bool is_plausible_version(int version) {
          !std::has_single_bit(static_cast<unsigned>(version) ^ 1U);
 }
 
+/// SQLite reports a read that fails with one of these as SQLITE_CORRUPT.
+bool has_read_error() { return errno == EIO || errno == ENXIO || errno == ERANGE; }
+
 std::int64_t compute_checksum(std::uint64_t index, ByteView batch) {
   return static_cast<std::int64_t>(XXH3_64bits_withSeed(batch.data(), batch.size(), index));
 }
@@ -43,9 +48,14 @@ void BatchDatabase::Closer::operator()(sqlite3_stmt* statement) const {
 Result<BatchDatabase> BatchDatabase::open(const std::filesystem::path& path) {
   BatchDatabase database(path);
   sqlite3* connection = nullptr;
+  errno = 0;
   const int code = sqlite3_open(path.c_str(), &connection);
   database.connection_.reset(connection);
   if (code != SQLITE_OK) return database.make_database_error();
+  // SQLite falls back to reading, and would refuse writes even after the cause has ended.
+  if (sqlite3_db_readonly(connection, "main") == 1) {
+    return make_error(ErrorCode::kIo, fmt::format("database '{}' is not writable", path.string()));
+  }
   return database.execute_sql(kConfigurationSql)
       .and_then([&] { return database.initialize_schema(); })
       .and_then([&] {
@@ -77,6 +87,7 @@ Result<void> BatchDatabase::initialize_schema() {
 }
 
 Result<void> BatchDatabase::load_batches(RegistryStorage::BatchVisitor visit_batch) {
+  errno = 0;
   const Result<Statement> query = prepare_statement("SELECT * FROM batches ORDER BY id");
   if (!query) return tl::unexpected(query.error());
   sqlite3_stmt* row = query->get();
@@ -85,6 +96,7 @@ Result<void> BatchDatabase::load_batches(RegistryStorage::BatchVisitor visit_bat
   while ((code = sqlite3_step(row)) == SQLITE_ROW) {
     const std::uint64_t index = sqlite3_column_int64(row, 0);
     const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(row, 2));
+    if (sqlite3_errcode(connection_.get()) == SQLITE_NOMEM) return make_database_error();
     const ByteView batch(data, sqlite3_column_bytes(row, 2));
     if (sqlite3_column_int64(row, 1) == compute_checksum(index, batch)) {
       visit_batch(index, batch);
@@ -99,6 +111,7 @@ Result<void> BatchDatabase::load_batches(RegistryStorage::BatchVisitor visit_bat
 }
 
 Result<void> BatchDatabase::write_commit(const StorageCommit& commit) {
+  errno = 0;
   if (commit.first_retained_index == 0) return insert_batch(commit);
   const std::string deletion =
       fmt::format("BEGIN; DELETE FROM batches WHERE id < {}", commit.first_retained_index);
@@ -134,18 +147,36 @@ Result<BatchDatabase::Statement> BatchDatabase::prepare_statement(const char* sq
   return Statement(statement);
 }
 
+bool BatchDatabase::has_damaged_structure() const {
+  // The check also reports each page that it fails to load, so it needs memory and a working disk.
+  constexpr int kRequiredMemorySize = 16 << 20;
+  if (!std::unique_ptr<void, void (*)(void*)>(sqlite3_malloc(kRequiredMemorySize), sqlite3_free)) {
+    return false;
+  }
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection_.get(), "PRAGMA quick_check(1)", -1, &statement, nullptr);
+  const Statement query(statement);
+  if (!query || sqlite3_step(statement) != SQLITE_ROW) return false;
+  const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, 0));
+  return text != nullptr && std::string_view(text) != "ok" && !has_read_error();
+}
+
 tl::unexpected<Error> BatchDatabase::make_database_error() const {
+  const bool is_read_error = has_read_error();
   const int code = sqlite3_errcode(connection_.get());
-  // The statements are constant, so a generic error means that the stored schema is damaged.
-  // So does a refusal to write to a file that is writable. A batch has a few megabytes, so SQLite
-  // runs out of memory only for a row whose size field is damaged.
-  const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
-                          code == SQLITE_NOMEM || code == SQLITE_TOOBIG ||
-                          (code == SQLITE_READONLY && access(path_.c_str(), W_OK) == 0);
+  const std::string message =
+      fmt::format("cannot use database '{}': {}", path_.string(),
+                  is_read_error ? sqlite3_errstr(SQLITE_IOERR) : sqlite3_errmsg(connection_.get()));
+  // The statements are constant, so a generic error means that the stored schema is damaged. So
+  // does a refusal to write to a file that is writable. A row whose size field is damaged
+  // gives the same error as a lack of memory.
+  const bool is_corrupt =
+      !is_read_error &&
+      (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+       code == SQLITE_TOOBIG || (code == SQLITE_READONLY && access(path_.c_str(), W_OK) == 0) ||
+       (code == SQLITE_NOMEM && has_damaged_structure()));
   const ErrorCode other_code = code == SQLITE_FULL ? ErrorCode::kLimitExceeded : ErrorCode::kIo;
-  return make_error(is_corrupt ? ErrorCode::kCorruptData : other_code,
-                    fmt::format("cannot use database '{}': {}", path_.string(),
-                                sqlite3_errmsg(connection_.get())));
+  return make_error(is_corrupt ? ErrorCode::kCorruptData : other_code, message);
 }
 
 }  // namespace roamlink

@@ -35,6 +35,8 @@ class BatchDatabase {
   [[nodiscard]] Result<void> execute_sql(const char* sql);
   [[nodiscard]] Result<Statement> prepare_statement(const char* sql);
   [[nodiscard]] Result<void> insert_batch(const StorageCommit& commit);
+  [[nodiscard]] bool has_damaged_structure() const;
+  /// Reads `errno`, which each public method clears first.
   [[nodiscard]] tl::unexpected<Error> make_database_error() const;
 
   std::filesystem::path path_;

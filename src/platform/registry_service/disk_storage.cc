@@ -8,6 +8,11 @@
 #include "platform/fleet/file_io.h"
 
 namespace roamlink {
+namespace {
+
+constexpr std::chrono::milliseconds kMapCopyRetryInterval{500};
+
+}  // namespace
 
 Result<std::unique_ptr<DiskStorage>> DiskStorage::open(const std::filesystem::path& data_directory,
                                                        const std::filesystem::path& pool_map_path) {
@@ -94,24 +99,36 @@ Result<void> DiskStorage::write_commit(const StorageCommit& commit) {
   return open_database().and_then([&] { return database_->write_commit(commit); });
 }
 
-void DiskStorage::copy_pool_map(const Bytes& encoded) const {
-  if (encoded.empty() || pool_map_path_.empty()) return;
-  if (const Result<Bytes> stored = read_file(pool_map_path_, kMaxPoolMapSize);
-      stored && *stored == encoded) {
-    return;
-  }
+void DiskStorage::copy_pool_map() {
+  if (uncopied_map_.empty() || std::chrono::steady_clock::now() < map_copy_time_) return;
   // The database has the map, so a state directory that is read-only does not fail the commit.
-  std::ignore = write_file_atomically(pool_map_path_, encoded);
+  if (read_file(pool_map_path_, kMaxPoolMapSize) == uncopied_map_ ||
+      write_file_atomically(pool_map_path_, uncopied_map_)) {
+    uncopied_map_.clear();
+  } else {
+    map_copy_time_ = std::chrono::steady_clock::now() + kMapCopyRetryInterval;
+  }
 }
 
 void DiskStorage::run_commits(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "registry-disk");
   std::unique_lock lock(mutex_);
-  while (has_commit_.wait(lock, stop_token, [&] { return commit_.has_value(); })) {
+  while (commit_ || !stop_token.stop_requested()) {
+    if (!has_commit_.wait_for(lock, stop_token, kMapCopyRetryInterval,
+                              [&] { return commit_.has_value(); })) {
+      lock.unlock();
+      copy_pool_map();
+      lock.lock();
+      continue;
+    }
     const StorageCommit commit = *std::exchange(commit_, std::nullopt);
     lock.unlock();
     Result<void> result = read_error_ ? tl::unexpected(*read_error_) : write_commit(commit);
-    if (result) copy_pool_map(commit.pool_map);
+    if (result && !commit.pool_map.empty() && !pool_map_path_.empty()) {
+      uncopied_map_ = commit.pool_map;
+      map_copy_time_ = {};
+    }
+    copy_pool_map();
     // If the replacement fails, so does the next commit.
     if (!result && result.error().code == ErrorCode::kCorruptData) {
       std::ignore = replace_damaged_database();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <filesystem>
 #include <map>
@@ -20,7 +21,8 @@ class DiskStorage final : public RegistryStorage {
   /// intact batches are copied to a new one. If the disk is full, this succeeds and commits fail
   /// until there is space. After any other I/O error, the result is not readable and all its
   /// commits fail; open it again later. Fails only for a database of an unknown version.
-  /// Each committed map is also written to `pool_map_path`, unless that is empty.
+  /// Each committed map is also written to `pool_map_path`, unless that is empty; a failed write
+  /// is repeated.
   [[nodiscard]] static Result<std::unique_ptr<DiskStorage>> open(
       const std::filesystem::path& data_directory, const std::filesystem::path& pool_map_path = {});
   explicit DiskStorage(std::filesystem::path path) : path_(std::move(path)) {}
@@ -41,13 +43,15 @@ class DiskStorage final : public RegistryStorage {
   [[nodiscard]] Result<void> replace_damaged_database();
   [[nodiscard]] Result<void> open_database();
   [[nodiscard]] Result<void> write_commit(const StorageCommit& commit);
-  void copy_pool_map(const Bytes& encoded) const;
+  void copy_pool_map();
   void run_commits(const std::stop_token& stop_token);
 
   std::filesystem::path path_;
   std::filesystem::path pool_map_path_;
   std::optional<BatchDatabase> database_;  ///< Absent while it cannot be created.
   std::map<std::uint64_t, Bytes> loaded_batches_;
+  Bytes uncopied_map_;  ///< Committed, and not written to `pool_map_path_` yet.
+  std::chrono::steady_clock::time_point map_copy_time_;  ///< The earliest for the next attempt.
   std::string damage_;
   std::optional<Error> read_error_;
   std::mutex mutex_;

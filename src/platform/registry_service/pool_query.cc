@@ -10,6 +10,7 @@
 #include "platform/registry_service/port_sockets.h"
 #include "platform/registry_service/wait_for_input.h"
 #include "registry/map_exchange.h"
+#include "registry/tombstone.h"
 
 namespace roamlink {
 namespace {
@@ -18,7 +19,7 @@ constexpr Duration kRetryInterval = 50ms;
 /// After the first reply, the timeout is at least this many round trips.
 constexpr int kTimeoutRttCount = 3;
 /// The replies of one round fit in a default socket buffer.
-constexpr std::size_t kMaxReadCountPerServer = 64;
+constexpr std::size_t kMaxRequestCountPerServer = 64;
 
 /// An operator's exchange of replication messages with the servers of one map.
 class PoolQuery {
@@ -26,8 +27,10 @@ class PoolQuery {
   using MessageHandler = absl::FunctionRef<void(const ServerInfo&, const ReplicationHeader&,
                                                 const ReplicationMessage&)>;
 
-  PoolQuery(const ServerIdentity& identity, PortSockets sockets, Duration timeout)
-      : sockets_(std::move(sockets)),
+  /// `servers` must outlive the query. Those with the id `kAnyServerId` answer only map requests.
+  PoolQuery(const ServerIdentity& identity, std::span<const ServerInfo> servers, PortSockets sockets, Duration timeout)
+      : servers_(servers),
+        sockets_(std::move(sockets)),
         pool_(std::make_shared<const ServerIdentity>(identity)),
         transport_(pool_, kOperatorId, sockets_, random_, drop_counters_),
         map_exchange_(pool_, transport_),
@@ -50,11 +53,10 @@ class PoolQuery {
   /// Repeats `send_requests` for each server until `is_complete` holds for all, or the timeout.
   void run(absl::FunctionRef<void(const ServerInfo&)> send_requests, MessageHandler handle_message,
            absl::FunctionRef<bool(const ServerInfo&)> is_complete) {
-    const std::vector<ServerInfo>& servers = pool_.get_map()->get_servers();
     TimePoint retry_time = read_clock();
-    while (read_clock() < deadline_ && !std::ranges::all_of(servers, is_complete)) {
+    while (read_clock() < deadline_ && !std::ranges::all_of(servers_, is_complete)) {
       if (read_clock() >= retry_time) {
-        for (const ServerInfo& server : servers) {
+        for (const ServerInfo& server : servers_) {
           if (!is_complete(server)) send_requests(server);
         }
         retry_time = read_clock() + kRetryInterval;
@@ -68,12 +70,52 @@ class PoolQuery {
     }
   }
 
+  /// Sends each server the request `make_request(request id, index)` for each of its `indexes`, a
+  /// limited number at a time, until it has answered with a `Reply` or the timeout has passed.
+  template <typename Reply>
+  void run_requests(std::map<ServerId, std::vector<std::size_t>> indexes, const auto& make_request,
+                    const auto& handle_reply) {
+    std::map<ServerId, std::map<std::uint64_t, std::size_t>> in_flight;  // By request id.
+    const auto fill_window = [&](const ServerInfo& server) {
+      std::vector<std::size_t>& unsent = indexes[server.id];
+      for (; !unsent.empty() && in_flight[server.id].size() < kMaxRequestCountPerServer;
+           unsent.pop_back()) {
+        const std::uint64_t request_id = generate_request_id();
+        in_flight[server.id][request_id] = unsent.back();
+        send_request(server, make_request(request_id, unsent.back()));
+      }
+    };
+    run(
+        [&](const ServerInfo& server) {
+          for (const auto& [request_id, index] : in_flight[server.id]) {
+            send_request(server, make_request(request_id, index));
+          }
+          fill_window(server);
+        },
+        [&](const ServerInfo& server, const auto&, const ReplicationMessage& message) {
+          const auto* reply = std::get_if<Reply>(&message);
+          if (reply == nullptr) return;
+          const auto request = in_flight[server.id].extract(reply->request_id);
+          if (!request) return;
+          record_progress();
+          handle_reply(request.mapped(), *reply);
+          fill_window(server);
+        },
+        [&](const ServerInfo& server) {
+          return indexes[server.id].empty() && in_flight[server.id].empty();
+        });
+  }
+
  private:
   void handle_datagram(const Route& route, MutableByteView payload, MessageHandler handle_message) {
     std::vector<ReplicationMessage> messages;
     const std::optional<ReplicationHeader> header = transport_.open_datagram(payload, messages);
-    const ServerInfo* server = header ? pool_.get_map()->find_server(header->sender) : nullptr;
-    if (server == nullptr || messages.empty()) return;
+    if (!header || messages.empty()) return;
+    const auto server = std::ranges::find_if(servers_, [&](const ServerInfo& each) {
+      return each.id == kAnyServerId ? each.get_address(ServerPort::kReplication) == route.remote
+                                     : each.id == header->sender;
+    });
+    if (server == servers_.end()) return;
     if (!std::exchange(has_reply_, true)) {
       const Duration rtt = read_clock() - start_time_;
       timeout_ = std::max(timeout_, kTimeoutRttCount * rtt);
@@ -89,6 +131,7 @@ class PoolQuery {
     }
   }
 
+  std::span<const ServerInfo> servers_;
   SystemRandom random_;
   DropCounters drop_counters_;
   PortSockets sockets_;
@@ -117,12 +160,21 @@ std::vector<Certificate> decode_device_certificates(
   return certificates;
 }
 
+bool has_status(const PoolMap& map, const ServerStatuses& statuses, ServerId server) {
+  return statuses[map.find_server(server) - map.get_servers().data()].has_value();
+}
+
 template <typename Function>
-auto run_query(const ServerIdentity& identity, Duration timeout, const Function& function) {
-  return open_client_sockets(*identity.pool_map).map([&](PortSockets sockets) {
-    PoolQuery query(identity, std::move(sockets), timeout);
+auto run_query(const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout, const Function& function) {
+  return open_client_sockets(servers).map([&](PortSockets sockets) {
+    PoolQuery query(identity, servers, std::move(sockets), timeout);
     return function(query);
   });
+}
+
+template <typename Function>
+auto run_query(const ServerIdentity& identity, Duration timeout, const Function& function) {
+  return run_query(identity, identity.pool_map->get_servers(), timeout, function);
 }
 
 }  // namespace
@@ -154,30 +206,30 @@ Result<ServerStatuses> query_pool_status(const ServerIdentity& identity, Duratio
   });
 }
 
-Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, Duration timeout) {
-  return run_query(identity, timeout, [&](PoolQuery& query) {
-    std::map<ServerId, PoolMapDownload> downloads;
-    std::set<ServerId> finished_servers;
+Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout) {
+  return run_query(identity, servers, timeout, [&](PoolQuery& query) {
+    std::map<const ServerInfo*, PoolMapDownload> downloads;
+    std::set<const ServerInfo*> finished_servers;
     std::vector<Bytes> maps;
     const auto request_chunk = [&](const ServerInfo& server) {
       query.send_request(server,
-                         replication::MapRequest{downloads[server.id].start_request(read_clock())});
+                         replication::MapRequest{downloads[&server].start_request(read_clock())});
     };
     query.run(
         request_chunk,
         [&](const ServerInfo& server, const auto& header, const ReplicationMessage& message) {
           const auto* reply = std::get_if<replication::MapReply>(&message);
-          if (reply == nullptr || finished_servers.contains(server.id) ||
-              !downloads[server.id].add_chunk(header.epoch, reply->chunk)) {
+          if (reply == nullptr || finished_servers.contains(&server) ||
+              !downloads[&server].add_chunk(header.epoch, reply->chunk)) {
             return;
           }
           query.record_progress();
-          std::optional<Bytes> encoded = downloads[server.id].take_encoded_map();
+          std::optional<Bytes> encoded = downloads[&server].take_encoded_map();
           if (!encoded) return request_chunk(server);
-          finished_servers.insert(server.id);
+          finished_servers.insert(&server);
           maps.push_back(*std::move(encoded));
         },
-        [&](const ServerInfo& server) { return finished_servers.contains(server.id); });
+        [&](const ServerInfo& server) { return finished_servers.contains(&server); });
     return maps;
   });
 }
@@ -188,56 +240,66 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
                                                             Duration timeout) {
   const PoolMap& map = *identity.pool_map;
   return run_query(identity, timeout, [&](PoolQuery& query) {
-    struct ServerReads {  // Of indexes into `names`.
-      std::vector<std::size_t> unsent;
-      std::map<std::uint64_t, std::size_t> in_flight;  // By request id.
-    };
-    std::map<ServerId, ServerReads> reads_by_server;
+    std::map<ServerId, std::vector<std::size_t>> indexes;
     for (std::size_t index = 0; index < names.size(); ++index) {
       for (const ServerId home : map.get_home_servers(compute_device_id(names[index]))) {
-        if (statuses[map.find_server(home) - map.get_servers().data()]) {
-          reads_by_server[home].unsent.push_back(index);
-        }
+        if (has_status(map, statuses, home)) indexes[home].push_back(index);
       }
     }
-    const auto send_read = [&](const ServerInfo& server, const auto& read) {
-      query.send_request(server,
-                         replication::Read{read.first, compute_device_id(names[read.second])});
-    };
-    const auto fill_window = [&](const ServerInfo& server) {
-      auto& [unsent, in_flight] = reads_by_server[server.id];
-      for (; !unsent.empty() && in_flight.size() < kMaxReadCountPerServer; unsent.pop_back()) {
-        send_read(server, *in_flight.emplace(query.generate_request_id(), unsent.back()).first);
-      }
-    };
     std::set<std::string> certificates;
     std::vector<bool> is_answered(names.size());
-    query.run(
-        [&](const ServerInfo& server) {
-          for (const auto& read : reads_by_server[server.id].in_flight) send_read(server, read);
-          fill_window(server);
+    query.run_requests<replication::ReadReply>(
+        std::move(indexes),
+        [&](std::uint64_t request_id, std::size_t index) {
+          return replication::Read{request_id, compute_device_id(names[index])};
         },
-        [&](const ServerInfo& server, const auto&, const ReplicationMessage& message) {
-          const auto* reply = std::get_if<replication::ReadReply>(&message);
-          if (reply == nullptr) return;
-          const auto read = reads_by_server[server.id].in_flight.extract(reply->request_id);
-          if (!read) return;
-          query.record_progress();
-          is_answered[read.mapped()] = true;
-          if (const std::optional<RecordView>& record = reply->newer_record) {
+        [&](std::size_t index, const replication::ReadReply& reply) {
+          is_answered[index] = true;
+          if (const std::optional<RecordView>& record = reply.newer_record) {
             certificates.emplace(as_string_view(record->certificate));
+            ByteReader overwritten(record->content);
+            while (const std::optional<Certificate> certificate = decode_certificate(overwritten)) {
+              certificates.emplace(as_string_view(encode_certificate(*certificate)));
+            }
           }
-          fill_window(server);
-        },
-        [&](const ServerInfo& server) {
-          const ServerReads& reads = reads_by_server[server.id];
-          return reads.unsent.empty() && reads.in_flight.empty();
         });
     RegisteredCertificates result{decode_device_certificates(certificates, identity.authority_key)};
     for (std::size_t index = 0; index < names.size(); ++index) {
       if (!is_answered[index]) result.unanswered_names.push_back(names[index]);
     }
     return result;
+  });
+}
+
+Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity,
+                                                  const ServerStatuses& statuses,
+                                                  std::span<const Certificate> certificates,
+                                                  Duration timeout) {
+  const PoolMap& map = *identity.pool_map;
+  return run_query(identity, timeout, [&](PoolQuery& query) {
+    std::vector<Tombstone> tombstones;
+    std::map<ServerId, std::vector<std::size_t>> indexes;
+    for (const Certificate& certificate : certificates) {
+      const DeviceId id = compute_device_id(certificate.name);
+      const Placement placement{map.get_home_servers(id), map.get_next_home_servers(id)};
+      for (const ServerId replica : placement.get_replicas()) {
+        if (has_status(map, statuses, replica)) indexes[replica].push_back(tombstones.size());
+      }
+      tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate), TombstoneVersion::kFromOperator);
+    }
+    std::vector<std::size_t> copy_counts(certificates.size());
+    query.run_requests<replication::Confirmation>(
+        std::move(indexes),
+        [&](std::uint64_t request_id, std::size_t index) {
+          return replication::Forward{request_id, tombstones[index].get_view()};
+        },
+        [&](std::size_t index, const replication::Confirmation&) { ++copy_counts[index]; });
+    const std::size_t home_count = map.get_home_servers(DeviceId{}).size();
+    std::vector<std::string> names;
+    for (std::size_t index = 0; index < certificates.size(); ++index) {
+      if (2 * copy_counts[index] <= home_count) names.push_back(certificates[index].name);
+    }
+    return names;
   });
 }
 

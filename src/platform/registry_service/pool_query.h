@@ -20,8 +20,9 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
 /// or when no download of the map has advanced for `timeout`.
 [[nodiscard]] Result<ServerStatuses> query_pool_status(const ServerIdentity& identity,
                                                        Duration timeout);
-/// Returns the encoded map, unverified, of each server that answers within `timeout`.
-[[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
+/// Returns the encoded map, unverified, of each of `servers` that answers within `timeout`. One
+/// with the id `kAnyServerId` stands for whichever server has its address.
+[[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, std::span<const ServerInfo> servers,
                                                             Duration timeout);
 
 /// The device certificates in the records of the pool, revoked ones included.
@@ -36,6 +37,11 @@ struct RegisteredCertificates {
 [[nodiscard]] Result<RegisteredCertificates> find_registered_certificates(
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const std::string> names, Duration timeout);
+/// Gives revoked `certificates` to the servers that have an entry in `statuses`, so that
+/// `list_registered_certificates` returns them. Returns the names of those that no majority stored.
+[[nodiscard]] Result<std::vector<std::string>> store_tombstones(
+    const ServerIdentity& identity, const ServerStatuses& statuses,
+    std::span<const Certificate> certificates, Duration timeout);
 /// Reads all records of every server that is not lost, until none has answered for `timeout`.
 [[nodiscard]] Result<RegisteredCertificates> list_registered_certificates(
     const ServerIdentity& identity, Duration timeout);

@@ -42,7 +42,7 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
                                                      std::span<const ServerInfo* const> servers,
                                                      Duration timeout) {
   if (servers.empty()) return {};
-  Result<PortSockets> sockets = open_client_sockets(pool_map);
+  Result<PortSockets> sockets = open_client_sockets(pool_map.get_servers());
   if (!sockets) return tl::unexpected(sockets.error());
   std::vector<SocketAddress> addresses;
   for (const ServerInfo* server : servers) {

@@ -52,9 +52,9 @@ Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses, 
   return sockets;
 }
 
-Result<PortSockets> open_client_sockets(const PoolMap& pool_map) {
+Result<PortSockets> open_client_sockets(std::span<const ServerInfo> servers) {
   std::vector<SocketAddress> addresses;
-  for (const ServerInfo& server : pool_map.get_servers()) {
+  for (const ServerInfo& server : servers) {
     const SocketAddress wildcard = make_wildcard_address(server.addresses.front().get_family(), 0);
     if (std::ranges::count(addresses, wildcard) == 0) addresses.push_back(wildcard);
   }

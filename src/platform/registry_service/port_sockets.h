@@ -54,6 +54,6 @@ class PortSockets final : public DatagramSink {
 };
 
 /// Opens a socket on any free port for each address family that the pool uses.
-[[nodiscard]] Result<PortSockets> open_client_sockets(const PoolMap& pool_map);
+[[nodiscard]] Result<PortSockets> open_client_sockets(std::span<const ServerInfo> servers);
 
 }  // namespace roamlink
