@@ -14,8 +14,8 @@ namespace roamlink {
 [[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
 
 /// Compares the unverified revocations with the certificates in the pool, and gives the pool the
-/// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It stays
-/// unverified until a majority has answered and stored them.
+/// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It
+/// stays unverified until a majority has answered and stored them.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
 
 }  // namespace roamlink

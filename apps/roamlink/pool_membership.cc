@@ -285,8 +285,8 @@ Result<void> run_pool_publish(const PoolOptions& options) {
   return {};
 }
 
-/// Asks the servers of the directory's map. If `server_addresses` has any, or none of those answers,
-/// it asks whichever servers have these addresses, and then the servers of their map.
+/// Asks the servers of the directory's map. If `server_addresses` has any, or none of those
+/// answers, it asks whichever servers have these addresses, and then the servers of their map.
 Result<std::vector<Bytes>> download_current_maps(const FleetAuthority& authority,
                                                  const std::vector<std::string>& server_addresses) {
   const ServerIdentity identity = get_operator_identity(authority);
@@ -324,9 +324,10 @@ Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions
   const auto encoded_maps = download_current_maps(authority, membership.servers);
   if (!encoded_maps) return tl::unexpected(encoded_maps.error());
   if (encoded_maps->empty()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "no server answered; run this command where UDP reaches the servers, and if "
- "all were replaced since the backup, name a current one with --server HOST:PORT");
+    return make_error(
+        ErrorCode::kUnavailable,
+        "no server answered; run this command where UDP reaches the servers, and if "
+        "all were replaced since the backup, name a current one with --server HOST:PORT");
   }
   const PoolMap& own_map = *authority.get_pool_map();
   std::optional<PoolMapContents> newest;
@@ -354,7 +355,9 @@ Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions
     newest->epoch = epoch;
   }
   newest->revoked_serials.assign(serials.begin(), serials.end());
-  return fleet->publish_pool_map(*std::move(newest)).and_then([&] { return fleet->restore_server_directories(); });
+  return fleet->publish_pool_map(*std::move(newest)).and_then([&] {
+    return fleet->restore_server_directories();
+  });
 }
 
 Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {
@@ -410,7 +413,8 @@ void add_membership_subcommands(CLI::App& pool) {
        "Update a restored fleet directory with the pool's servers, devices and revocations.",
        "roamlink pool sync --fleet-dir fleet"},
       [=](const PoolOptions& options) { return run_pool_sync(options, *membership); })
-      .add_option("--server", membership->servers, "A current server, if none of those in the fleet directory still runs")
+      .add_option("--server", membership->servers,
+                  "A current server, if none of those in the fleet directory still runs")
       ->type_name("HOST:PORT");
 }
 

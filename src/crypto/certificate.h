@@ -42,7 +42,8 @@ struct Certificate {
   Signature signature{};
   /// The device may give its calls emergency priority.
   bool allows_emergency = false;
-  /// The serials of the last certificates of this name, which were revoked when this one was issued.
+  /// The serials of the last certificates of this name, which were revoked when this one was
+  /// issued.
   std::vector<std::uint32_t> replaced_serials;
   /// The encoded attributes that this release does not know. The signature covers them.
   Bytes unknown_attributes;

@@ -46,7 +46,7 @@ Result<FleetAuthority> FleetAuthority::restore(const SymmetricKey& root_secret,
 
 DeviceIdentity FleetAuthority::issue_device(std::string_view name, RandomSource& random,
                                             DevicePermissions permissions,
- std::span<const std::uint32_t> replaced_serials) {
+                                            std::span<const std::uint32_t> replaced_serials) {
   const KeyPair keys = generate_key_pair(random);
   DeviceIdentity identity = issue_device(name, keys.public_key, permissions, replaced_serials);
   identity.private_key = keys.private_key;
@@ -55,11 +55,12 @@ DeviceIdentity FleetAuthority::issue_device(std::string_view name, RandomSource&
 
 DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicKey& public_key,
                                             DevicePermissions permissions,
- std::span<const std::uint32_t> replaced_serials) {
+                                            std::span<const std::uint32_t> replaced_serials) {
   assert(validate_device_name(name));
   Certificate certificate{CertificateRole::kDevice, std::string(name), next_serial_++, public_key};
   certificate.allows_emergency = permissions.allows_emergency;
-  const auto serials = replaced_serials.last(std::min(replaced_serials.size(), kMaxReplacedSerialCount));
+  const auto serials =
+      replaced_serials.last(std::min(replaced_serials.size(), kMaxReplacedSerialCount));
   certificate.replaced_serials.assign(serials.begin(), serials.end());
   certificate.signature = sign_certificate(certificate, signing_key_);
   return {{std::move(certificate), PrivateKey{}, get_authority_key(), pool_map_},

@@ -41,14 +41,15 @@ class FleetAuthority {
   [[nodiscard]] const std::shared_ptr<const PoolMap>& get_pool_map() const { return pool_map_; }
 
   /// Generates a key pair and certifies it. The certificate names the last
-  /// `kMaxReplacedSerialCount` of `replaced_serials`. Precondition: `validate_device_name(name)` succeeds.
+  /// `kMaxReplacedSerialCount` of `replaced_serials`. Precondition: `validate_device_name(name)`
+  /// succeeds.
   [[nodiscard]] DeviceIdentity issue_device(std::string_view name, RandomSource& random,
                                             DevicePermissions permissions = {},
- std::span<const std::uint32_t> replaced_serials = {});
+                                            std::span<const std::uint32_t> replaced_serials = {});
   /// As above for a key made elsewhere. The `private_key` of the result is zero.
   [[nodiscard]] DeviceIdentity issue_device(std::string_view name, const PublicKey& public_key,
                                             DevicePermissions permissions = {},
- std::span<const std::uint32_t> replaced_serials = {});
+                                            std::span<const std::uint32_t> replaced_serials = {});
   /// Returns the identity of a server with the current map. Precondition: the map has `id`.
   [[nodiscard]] ServerIdentity get_server_identity(ServerId id) const;
 

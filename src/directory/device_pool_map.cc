@@ -18,7 +18,8 @@ std::optional<std::vector<std::uint32_t>> decode_revocations(ByteView encoded,
   const auto version = reader.read<std::uint8_t>();
   const AuthorityKey stored_key = version == 1 ? key : reader.read_array<sizeof(AuthorityKey)>();
   std::vector<std::uint32_t> serials;
-  while (reader.is_valid() && !reader.is_complete()) serials.push_back(reader.read<std::uint32_t>());
+  while (reader.is_valid() && !reader.is_complete())
+    serials.push_back(reader.read<std::uint32_t>());
   if (!reader.is_valid() || version > kRevocationsFormatVersion ||
       !std::ranges::is_sorted(serials) ||
       !std::ranges::equal(compute_hash({stored_key, body}), encoded.last(sizeof(Digest)))) {

@@ -17,7 +17,8 @@ namespace {
 constexpr std::string_view kRevokedMessage =
     "this device's certificate was revoked; enroll it again";
 constexpr std::string_view kLostRevocationsMessage =
-    "'newest-pool-map' and 'revocations' in the state directory are unusable, so this device trusts "
+    "'newest-pool-map' and 'revocations' in the state directory are unusable, so this device "
+    "trusts "
     "no peer until it reaches a server; or copy the fleet's 'pool-map' over 'newest-pool-map' and "
     "restart";
 /// After this many unanswered datagrams of an update, its home servers may all have been replaced,

@@ -67,7 +67,9 @@ void answer_operator_request(ReplicaContext& context, const Synchronizer& synchr
     const RecordEntry* entry = context.table.apply_record(forward->record, now);
     // The operator repeats the request, so a later one finds the record on the disk.
     if (entry != nullptr && context.log.is_durable(entry->sequence)) {
-      context.transport.send_reply(route, kOperatorId, replication::Confirmation{forward->request_id, entry->record->get_version()});
+      context.transport.send_reply(
+          route, kOperatorId,
+          replication::Confirmation{forward->request_id, entry->record->get_version()});
     }
   } else if (const auto* request = std::get_if<replication::CertificatePageRequest>(&message);
              request != nullptr && context.log.is_loaded()) {

@@ -69,11 +69,13 @@ std::optional<ReplicationHeader> PeerTransport::open_datagram(
   const std::optional<ByteView> plaintext =
       open_sealed_datagram(key_, datagram, kReplicationHeaderSize);
   const bool is_addressed = header->recipient == sender_;
-  if (!plaintext || (!is_addressed && (header->recipient != kAnyServerId || header->sender != kOperatorId))) {
+  if (!plaintext ||
+      (!is_addressed && (header->recipient != kAnyServerId || header->sender != kOperatorId))) {
     return drop_datagram(drop_counters_.unauthenticated_count);
   }
   Peer& peer = get_peer(header->sender);
-  if (!peer.received_nonces.accept_nonce(*nonce)) return drop_datagram(drop_counters_.replayed_count);
+  if (!peer.received_nonces.accept_nonce(*nonce))
+    return drop_datagram(drop_counters_.replayed_count);
   peer.epoch = std::max(peer.epoch, header->epoch);
   if (header->wire_version != kWireVersion) {
     messages.clear();
@@ -95,7 +97,8 @@ PeerTransport::Peer& PeerTransport::get_peer(ServerId id) {
   return *peer;
 }
 
-void PeerTransport::begin_datagram(SealedDatagramWriter& datagram, ServerId recipient, std::uint64_t epoch) {
+void PeerTransport::begin_datagram(SealedDatagramWriter& datagram, ServerId recipient,
+                                   std::uint64_t epoch) {
   encode_replication_header({sender_, recipient, epoch}, datagram.get_writer());
   datagram.begin_plaintext(get_peer(recipient).nonces.generate_nonce());
 }

@@ -56,7 +56,10 @@ const RecordEntry* RecordTable::apply_record(RecordView record, TimePoint now) {
   } else if (!record.certificate.empty() && stored.record->get_serial() != record.serial) {
     const RecordView previous = stored.record->get_view();
     // It precedes the record, so that it is durable no later.
-    apply_record(Tombstone(previous.device, previous.serial, previous.certificate, TombstoneVersion::kFromRecord).get_view(), now);
+    apply_record(Tombstone(previous.device, previous.serial, previous.certificate,
+                           TombstoneVersion::kFromRecord)
+                     .get_view(),
+                 now);
     index = indices_.find(record.device);
   }
   if (record.certificate.empty()) return nullptr;

@@ -80,8 +80,8 @@ class RegistryServer::Implementation {
       }
     }
     // Votes and merges count only within one placement.
-    const bool is_from_peer =
-        pool_.is_equivalent_epoch(header->epoch) && pool_.is_peer(header->sender) && log_.is_loaded();
+    const bool is_from_peer = pool_.is_equivalent_epoch(header->epoch) &&
+                              pool_.is_peer(header->sender) && log_.is_loaded();
     has_heard_peer_ |= is_from_peer;
     for (const ReplicationMessage& message : messages_) {
       if (const auto* request = std::get_if<replication::StatusRequest>(&message)) {

@@ -68,9 +68,9 @@ void RequestHandler::handle_sealed_request(const Route& route, const RegistryReq
       open_sealed_datagram(requester.key, datagram, kRegistryRequestHeaderSize);
   // This server may have the address of a removed one, which is in the device's map.
   const PoolMap& map = *context_.pool.get_map();
-  if (!plaintext ||
-      (header.server != context_.pool.get_own_id() &&
-       (header.server >= map.get_contents().next_server_id || map.find_server(header.server) != nullptr))) {
+  if (!plaintext || (header.server != context_.pool.get_own_id() &&
+                     (header.server >= map.get_contents().next_server_id ||
+                      map.find_server(header.server) != nullptr))) {
     ++drops.unauthenticated_count;
     return;
   }
@@ -158,7 +158,8 @@ bool RequestHandler::is_replaced(const RegistryRequestHeader& header) const {
       context_.pool.get_map()->is_revoked(entry->record->get_serial())) {
     return false;
   }
-  const std::optional<Certificate> stored = decode_certificate(entry->record->get_view().certificate);
+  const std::optional<Certificate> stored =
+      decode_certificate(entry->record->get_view().certificate);
   return header.serial <= entry->replaced_serial ||
          (stored && std::ranges::count(stored->replaced_serials, header.serial) > 0);
 }

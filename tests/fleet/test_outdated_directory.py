@@ -190,7 +190,9 @@ def test_sync_restores_a_directory_none_of_whose_servers_runs(
     loopback_pool, alice, backup, run_operator, source
 ):
     directory = loopback_pool.fleet_directory
-    old_server = json.loads(run_operator(directory, "pool", "status", "--json").stdout)["servers"][0]
+    old_server = json.loads(run_operator(directory, "pool", "status", "--json").stdout)["servers"][
+        0
+    ]
     port = find_free_ports(SERVER_PORT_COUNT)
     add_server(loopback_pool, run_operator, "new", port)
     run_operator(directory, "pool", "remove", "server0", "server1", "server2")

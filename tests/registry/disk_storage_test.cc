@@ -190,7 +190,8 @@ TEST_F(TransientErrorTest, ReadErrorIsNoDamage) {
   int failure_count = 0;
   for (int read_count = 1; read_count < 60; ++read_count) {
     copy(snapshot.get_path(), directory,
-         std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+         std::filesystem::copy_options::overwrite_existing |
+             std::filesystem::copy_options::recursive);
     remaining_count = read_count;
     reopen_storage();
     failure_count += get_storage().is_readable() ? 0 : 1;
@@ -202,11 +203,13 @@ TEST_F(TransientErrorTest, ReadErrorIsNoDamage) {
 
 TEST_F(TransientErrorTest, FileThatWasReadOnlyAtTheStartIsNoDamage) {
   {
-    const SystemCallOverride open_call("open", +[](const char* path, int flags, int mode) {
-      if ((flags & O_RDWR) == 0 || !std::string_view(path).ends_with(".db")) return open(path, flags, mode);
-      errno = EACCES;
-      return -1;
-    });
+    const SystemCallOverride open_call(
+        "open", +[](const char* path, int flags, int mode) {
+          if ((flags & O_RDWR) == 0 || !std::string_view(path).ends_with(".db"))
+            return open(path, flags, mode);
+          errno = EACCES;
+          return -1;
+        });
     reopen_storage();
   }
   EXPECT_FALSE(get_storage().is_readable());

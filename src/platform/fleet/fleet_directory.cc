@@ -363,9 +363,9 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
     }
     while (!used_serials.insert(serial).second) ++serial;
     authority_.set_next_serial(serial);
-    const DeviceIdentity identity = public_key
-                                        ? authority_.issue_device(name, *public_key, permissions, replaced_serials)
-                                        : authority_.issue_device(name, random, permissions, replaced_serials);
+    const DeviceIdentity identity =
+        public_key ? authority_.issue_device(name, *public_key, permissions, replaced_serials)
+                   : authority_.issue_device(name, random, permissions, replaced_serials);
     if (auto result = create_state_directory(staging_directory / name, identity); !result) {
       return result;
     }

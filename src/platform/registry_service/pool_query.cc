@@ -28,7 +28,8 @@ class PoolQuery {
                                                 const ReplicationMessage&)>;
 
   /// `servers` must outlive the query. Those with the id `kAnyServerId` answer only map requests.
-  PoolQuery(const ServerIdentity& identity, std::span<const ServerInfo> servers, PortSockets sockets, Duration timeout)
+  PoolQuery(const ServerIdentity& identity, std::span<const ServerInfo> servers,
+            PortSockets sockets, Duration timeout)
       : servers_(servers),
         sockets_(std::move(sockets)),
         pool_(std::make_shared<const ServerIdentity>(identity)),
@@ -165,7 +166,8 @@ bool has_status(const PoolMap& map, const ServerStatuses& statuses, ServerId ser
 }
 
 template <typename Function>
-auto run_query(const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout, const Function& function) {
+auto run_query(const ServerIdentity& identity, std::span<const ServerInfo> servers,
+               Duration timeout, const Function& function) {
   return open_client_sockets(servers).map([&](PortSockets sockets) {
     PoolQuery query(identity, servers, std::move(sockets), timeout);
     return function(query);
@@ -206,7 +208,9 @@ Result<ServerStatuses> query_pool_status(const ServerIdentity& identity, Duratio
   });
 }
 
-Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout) {
+Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
+                                              std::span<const ServerInfo> servers,
+                                              Duration timeout) {
   return run_query(identity, servers, timeout, [&](PoolQuery& query) {
     std::map<const ServerInfo*, PoolMapDownload> downloads;
     std::set<const ServerInfo*> finished_servers;
@@ -285,7 +289,8 @@ Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity
       for (const ServerId replica : placement.get_replicas()) {
         if (has_status(map, statuses, replica)) indexes[replica].push_back(tombstones.size());
       }
-      tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate), TombstoneVersion::kFromOperator);
+      tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate),
+                              TombstoneVersion::kFromOperator);
     }
     std::vector<std::size_t> copy_counts(certificates.size());
     query.run_requests<replication::Confirmation>(

@@ -22,7 +22,8 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
                                                        Duration timeout);
 /// Returns the encoded map, unverified, of each of `servers` that answers within `timeout`. One
 /// with the id `kAnyServerId` stands for whichever server has its address.
-[[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity, std::span<const ServerInfo> servers,
+[[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
+                                                            std::span<const ServerInfo> servers,
                                                             Duration timeout);
 
 /// The device certificates in the records of the pool, revoked ones included.
