@@ -24,6 +24,7 @@ GroupSession::GroupSession(GroupContext& context, Definition definition)
     : context_(context),
       definition_(std::move(definition)),
       rank_seed_(generate_random<std::uint64_t>(context.connections.paths.random)),
+      has_member_list_(is_owner()),
       has_connected_(!is_owner()) {
   replace_key();
   if (definition_.owner) insert_member(*definition_.owner);
@@ -80,7 +81,13 @@ void GroupSession::insert_member(std::string_view name) {
       key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0)});
   Slot& slot = entry->second;
   detach_call(slot, MemberState::kConnecting, {});
-  if (is_new && own_deadline_) slot.member.set_deadline(*own_deadline_);
+  if (is_new && own_deadline_) {
+    if (has_member_list_) {
+      slot.member.inherit_deadline(*own_deadline_);
+    } else {
+      slot.member.set_deadline(*own_deadline_);
+    }
+  }
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
   if (cipher_->packet_count > 0) replace_key();
@@ -117,8 +124,7 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && slot.member.get_status().state != MemberState::kConnected)
-    slot.invitation_number = ++invitation_number_;
+  if (is_owner() && !slot.member.is_present()) slot.invitation_number = ++invitation_number_;
   timeout_ = kDistantPast;
   return {};
 }
@@ -179,17 +185,20 @@ std::optional<ReceivedFrame> GroupSession::receive_frame(FramePayload& storage, 
   return std::nullopt;
 }
 
-void GroupSession::close(CloseReason reason, TimePoint now) {
+void GroupSession::close(CloseReason reason, TimePoint now, bool is_temporary) {
   if (std::exchange(is_closed_, true)) return;
-  if (!is_owner() && (reason == CloseReason::kLocalClose || reason == CloseReason::kDeclined))
-    departure_ = {invitation_number_, reason == CloseReason::kDeclined};
+  const bool is_declined = reason == CloseReason::kDeclined;
+  if (!is_owner() && (is_declined || (reason == CloseReason::kLocalClose && !is_temporary)))
+    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary};
   cancel_query();
   for (auto& [name, slot] : slots_) {
     const std::optional<OpenCall> open = slot.member.find_call();
     if (!open) continue;
     open->connection.flush_call(open->call, now);
-    if (reason == CloseReason::kDeclined && !open->call.is_outgoing)
-      open->connection.get_calls().decline_call(open->call);
+    if ((is_declined || is_temporary) && !open->call.is_outgoing) {
+      open->connection.get_calls().close_call(open->call.id, reason,
+                                              is_temporary && name == definition_.owner);
+    }
     slot.member.detach_call(MemberState::kLeft, reason);
     context_.connections.table.request_advance(open->connection);
   }
@@ -233,6 +242,9 @@ bool GroupSession::accept_call(const OpenCall& open, const std::string& peer) {
   }
   if (entry->second.member.get_call_id())
     detach_call(entry->second, MemberState::kDisconnected, CloseReason::kPeerClose);
+  // The two invitations differ if the owner has changed its deadline in between.
+  if (!is_invitation)
+    open.connection.get_calls().restore_deadline(open.call, 0, definition_.options.deadline);
   attach_call(entry->second, open.call.id, /*awaits_join=*/false);
   if (is_invitation) {
     listed_names_.clear();
@@ -268,10 +280,12 @@ void GroupSession::open_call(Slot& slot, TimePoint now) {
   slot.connect_timeout = now + kConnectTimeout;
 }
 
-void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now) {
+void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now,
+                                  bool is_temporary) {
   const std::string& name = slot.member.get_status().name;
   const bool is_revoked = reason == CloseReason::kRevoked;
-  const bool is_deliberate = reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined;
+  const bool is_deliberate =
+      !is_temporary && (reason == CloseReason::kPeerClose || reason == CloseReason::kDeclined);
   const bool was_added_again = slot.dialed_number != slot.invitation_number;
   // Among the other members, only the owner's list says that one has left. Even a revoked member
   // may have a replacement that the owner has added.
@@ -342,6 +356,11 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                           handle_closure(slot, closed.reason, now);
                           report_status(slot.member);
                         },
+                        [&](const GroupMemberEvent& change) {
+                          timeout_ = kDistantPast;
+                          if (change.member.state != MemberState::kDisconnected) return;
+                          handle_closure(slot, CloseReason::kDeclined, now, /*is_temporary=*/true);
+                        },
                         [&](const auto& /*change of the call*/) { timeout_ = kDistantPast; }},
              event);
 }
@@ -353,12 +372,16 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     if (is_removal) {
       listed_names_.erase(name);
       erase_member(name);
+    } else if (context_.is_allowed_member && !context_.is_allowed_member(name)) {
+      context_.events.emplace_back(
+          GroupMemberEvent{definition_.call, {name, MemberState::kLeft, CloseReason::kDeclined}});
     } else if (listed_names_.size() + 2 < kMaxGroupSize) {
       listed_names_.insert(name);
       if (!blocked_names_.contains(name)) insert_member(name);
     }
   }
   if (!update.completes_list) return;
+  has_member_list_ = true;
   for (const MemberStatus& member : list_members()) {
     if (!listed_names_.contains(member.name) && member.name != definition_.owner)
       erase_member(member.name);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/random.h"
 
@@ -18,10 +17,12 @@ constexpr Duration kMaxOfferWait = 1s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
-/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends.
+/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. In a
+/// group the shorter does, because its applications cannot see the deadline of each pair.
 bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
-  if (std::tie(revision, deadline) <= std::tie(entry.revision, entry.options.deadline))
-    return false;
+  const bool wins_tie =
+      entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
+  if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
   entry.revision = revision;
   entry.options.deadline = deadline;
   return true;
@@ -143,13 +144,14 @@ void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) 
   has_changed_ |= is_list_trimmed_;
 }
 
-void CallTable::close_call(CallId id, CloseReason reason) {
+void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const CallState* call = find_call(id);
   if (call == nullptr) return;
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!call->is_outgoing && !call->is_closing() &&
       (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back({call->entry.token, is_declined, call->entry.number});
+    closures_.push_back(
+        {call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -200,7 +202,7 @@ void CallTable::handle_offer(const CallEntry& entry) {
   const auto closure = std::ranges::find_if(
       closures_, [&](const Closure& each) { return !each.number && each.token == entry.token; });
   if (closure != closures_.end()) {
-    *closure = {entry.token, closure->is_declined, entry.number};
+    *closure = {entry.token, closure->is_declined, closure->is_temporary, entry.number};
     return;
   }
   // The caller counted neither the calls that it has closed nor those that this end just opened.
@@ -233,9 +235,11 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
       merge_deadline(call.entry, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
-      const bool is_declined = std::ranges::count(list.declined_numbers, call.entry.number) > 0;
-      schedule_peer_close(call, is_declined ? CloseReason::kDeclined : CloseReason::kPeerClose,
-                          now);
+      const auto decline_count = std::ranges::count(list.declined_numbers, call.entry.number);
+      if (decline_count > 1 && call.member && call.is_outgoing)
+        events_.emplace_back(GroupMemberEvent{call.id, {.state = MemberState::kDisconnected}});
+      schedule_peer_close(
+          call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose, now);
     }
   }
   for (const CallEntry& entry : list.calls) {
@@ -256,7 +260,10 @@ std::optional<CallList> CallTable::poll_changed_list() {
   has_changed_ = false;
   CallList list{++own_version_, own_number_limit_, peer_number_limit_};
   for (const Closure& closure : closures_) {
-    if (closure.is_declined && closure.number) list.declined_numbers.push_back(*closure.number);
+    if (closure.is_declined && closure.number) {
+      list.declined_numbers.insert(list.declined_numbers.end(), closure.is_temporary ? 2 : 1,
+                                   *closure.number);
+    }
   }
   for (const CallState& call : get_calls()) {
     if (call.is_closing()) continue;

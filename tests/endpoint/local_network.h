@@ -31,6 +31,7 @@ struct Delivery {
   TimePoint time;
   bool is_fallback = false;
   std::string speaker;
+  Duration deadline{};
 };
 
 struct Phone {
@@ -39,6 +40,7 @@ struct Phone {
   RecordingSink sink;
   MemoryStateCache cache;
   VirtualTransferStorage storage;
+  EndpointSettings settings{.transfer = {.receive_directory = "/inbox"}};  ///< Of the next start.
   std::unique_ptr<EndpointCore> core;
   std::vector<Event> events;  ///< Except FrameReadyEvent.
   std::vector<Delivery> deliveries;

@@ -43,19 +43,17 @@ FileStateCache::FileStateCache(const std::filesystem::path& state_directory, Eve
   }
   for (const std::string_view durable_key : kDurableKeys) {
     const std::string key(durable_key);
-    if (Result<Bytes> value = read_file(get_durable_path(key), kMaxValueSize)) {
-      // Release 0.1.0 keeps its map in the cache directory, and may have run after a rollback.
-      if (auto legacy = values_.extract(key); legacy && key == kPoolMapCacheKey) {
-        values_[std::string(kLegacyPoolMapCacheKey)] = std::move(legacy.mapped());
-      }
-      values_[key] = *std::move(value);
-    } else if (value.error().code != ErrorCode::kNotFound) {
-      log_(LogLevel::kWarning,
-           value.error().message +
-               "; the revocations in it are not in effect unless another file has them");
-    } else if (values_.contains(key)) {
-      write_value(key);
+    Result<Bytes> value = read_file(get_durable_path(key), kMaxValueSize);
+    if (!value && value.error().code == ErrorCode::kNotFound) {
+      if (values_.contains(key)) write_value(key);
+      continue;
     }
+    if (!value) log_(LogLevel::kWarning, value.error().message + "; it counts as damaged");
+    // Release 0.1.0 keeps its map in the cache directory, and may have run after a rollback.
+    if (auto legacy = values_.extract(key); legacy && key == kPoolMapCacheKey) {
+      values_[std::string(kLegacyPoolMapCacheKey)] = std::move(legacy.mapped());
+    }
+    values_[key] = std::move(value).value_or(Bytes());
   }
 }
 
@@ -89,8 +87,18 @@ void FileStateCache::store_value(std::string_view key, ByteView value) {
   }
   values_[std::string(key)].assign(value.begin(), value.end());
   if (unwritten_keys_.emplace(key).second) {
-    disk_loop_.post([this, owned_key = std::string(key)] { write_value(owned_key); });
+    disk_loop_.post([this, pending = pending_writes_.emplace(key)] {
+      write_value(*pending);
+      const std::scoped_lock completion_lock(mutex_);
+      pending_writes_.erase(pending);
+      has_written_.notify_all();
+    });
   }
+}
+
+void FileStateCache::wait_for_write(std::string_view key, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  has_written_.wait_for(lock, timeout, [&] { return !pending_writes_.contains(key); });
 }
 
 void FileStateCache::write_value(const std::string& key) {
