@@ -14,7 +14,7 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 TEARDOWN_TIMEOUT_S = 120
 
-pytest_plugins = ["tests.support.loopback_fixtures"]
+pytest_plugins = ["tests.support.loopback_fixtures", "tests.support.network_isolation"]
 
 # A shell starts background jobs with SIGINT ignored, and child processes inherit that. With a
 # handler here, they start with the default action. An xdist worker may run in another thread.
