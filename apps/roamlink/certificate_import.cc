@@ -54,12 +54,15 @@ Result<void> record_verification(const std::string& fleet_directory,
 }  // namespace
 
 Result<void> import_pool_certificates(const std::string& fleet_directory) {
-  Result<FleetDirectory> fleet = FleetDirectory::open(fleet_directory);
-  if (!fleet) return tl::unexpected(fleet.error());
+  // The list can take minutes, during which the lock would block a revocation.
   const Result<RegisteredCertificates> found =
-      list_registered_certificates(get_operator_identity(fleet->get_authority()), kReplyTimeout);
+      load_fleet_authority(fleet_directory).and_then([](const FleetAuthority& authority) {
+        return list_registered_certificates(get_operator_identity(authority), kReplyTimeout);
+      });
   if (!found) return tl::unexpected(found.error());
-  Result<void> result = fleet->import_certificates(found->certificates);
+  Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
+    return fleet.import_certificates(found->certificates);
+  });
   if (!result || found->unanswered_names.empty()) return result;
   return make_error(ErrorCode::kUnavailable,
                     fmt::format("the fleet directory may still lack devices, because {} did not "

@@ -69,15 +69,22 @@ Result<PoolSnapshot> distribute_map(const std::string& fleet_directory, Duration
 
 Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Duration timeout,
                                           std::span<const std::string> names) {
+  // The query for a roster can take minutes, during which the lock would block a revocation.
+  const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  Result<PoolSnapshot> pool = distribute_map(*authority, timeout);
+  if (!pool) return tl::unexpected(pool.error());
+  const Result<RegisteredCertificates> found = find_registered_certificates(
+      get_operator_identity(*authority), pool->statuses, names, timeout);
+  if (!found) return tl::unexpected(found.error());
+
   Result<FleetDirectory> fleet = FleetDirectory::open(fleet_directory);
   if (!fleet) return fleet;
-  const Result<PoolSnapshot> pool = distribute_map(fleet->get_authority(), timeout);
+  if (fleet->get_authority().get_pool_map()->get_fingerprint() != pool->map->get_fingerprint()) {
+    pool = distribute_map(fleet->get_authority(), timeout);
+  }
   return pool.and_then(&PoolSnapshot::check_directory_is_current)
-      .and_then([&] {
-        return find_registered_certificates(get_operator_identity(fleet->get_authority()),
-                                            pool->statuses, names, timeout);
-      })
-      .and_then([&](const auto& found) { return fleet->import_certificates(found.certificates); })
+      .and_then([&] { return fleet->import_certificates(found->certificates); })
       .map([&] { return *std::move(fleet); });
 }
 

@@ -7,6 +7,7 @@
 #include "base/time_util.h"
 #include "common/output.h"
 #include "map_distribution.h"
+#include "platform/io/clock.h"
 #include "platform/registry_service/port_probe.h"
 #include "pool_command.h"
 
@@ -33,14 +34,14 @@ std::string_view get_health_name(const ServerReport& report) {
   return report.blocked_ports.empty() ? "up" : "port_blocked";
 }
 
-Result<std::vector<ServerReport>> collect_reports(const PoolSnapshot& pool) {
+Result<std::vector<ServerReport>> collect_reports(const PoolSnapshot& pool, Duration timeout) {
   std::vector<ServerReport> reports;
   std::vector<const ServerInfo*> answering_servers;
   for (const ServerInfo& server : pool.map->get_servers()) {
     reports.push_back({server, pool.statuses[reports.size()]});
     if (reports.back().status) answering_servers.push_back(&server);
   }
-  const auto silent_addresses = find_silent_ports(*pool.map, answering_servers, kQueryTimeout);
+  const auto silent_addresses = find_silent_ports(*pool.map, answering_servers, timeout);
   if (!silent_addresses) return tl::unexpected(silent_addresses.error());
   for (ServerReport& report : reports) {
     if (!report.status) continue;
@@ -162,8 +163,12 @@ void print_table(const Json& servers) {
 }  // namespace
 
 Result<void> run_pool_status(const PoolOptions& options) {
+  const TimePoint start_time = read_clock();
   const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
-  const Result<std::vector<ServerReport>> reports = pool.and_then(collect_reports);
+  const Result<std::vector<ServerReport>> reports = pool.and_then([&](const PoolSnapshot& snapshot) {
+    // The query has taken at least the RTT of each server that answered.
+    return collect_reports(snapshot, kQueryTimeout + (read_clock() - start_time));
+  });
   if (!reports) return tl::unexpected(reports.error());
   const PoolMap& pool_map = *pool->map;
   const std::vector<ServerInfo>& servers = pool_map.get_servers();

@@ -7,30 +7,25 @@ namespace {
 
 using replication::PageEnd;
 
-/// About 10 KB per round trip.
-constexpr std::size_t kMaxPageCountPerRequest = 16;
-
-void send_certificate_pages(ReplicaContext& context, const Route& route,
-                            const replication::CertificatePageRequest& request) {
+replication::CertificatePage build_certificate_page(
+    const ReplicaContext& context, const replication::CertificatePageRequest& request) {
   replication::CertificatePage page{
       .request_id = request.request_id,
       .start_id = context.start_id,
-      .begin_cursor = request.start_id == context.start_id ? request.cursor : 0};
-  std::size_t page_count = 0;
+      .begin_cursor = request.start_id == context.start_id ? request.cursor : 0,
+      .end_cursor = context.table.get_last_sequence(),
+      .end = PageEnd::kLog};
   for (const RecordEntry& entry : context.table.get_changes(page.begin_cursor)) {
-    if (!entry.record) continue;
+    if (!entry.record || (request.stripe && to_underlying(entry.record->get_device()) % kCertificateStripeCount != *request.stripe)) {
+      continue;
+    }
     page.certificates.push_back(entry.record->get_view().certificate);
     if (page.certificates.size() < kMaxPageCertificateCount) continue;
     page.end_cursor = entry.sequence;
-    page.end = ++page_count == kMaxPageCountPerRequest ? PageEnd::kBurst : PageEnd::kMore;
-    context.transport.send_reply(route, kOperatorId, page);
-    if (page.end == PageEnd::kBurst) return;
-    page.begin_cursor = page.end_cursor;
-    page.certificates.clear();
+    page.end = PageEnd::kBurst;
+    break;
   }
-  page.end_cursor = context.table.get_last_sequence();
-  page.end = PageEnd::kLog;
-  context.transport.send_reply(route, kOperatorId, page);
+  return page;
 }
 
 /// Returns as many of the overwritten certificates of `device` that are not revoked as fit the
@@ -65,15 +60,14 @@ void answer_operator_request(ReplicaContext& context, const Synchronizer& synchr
   } else if (const auto* forward = std::get_if<replication::Forward>(&message);
              forward != nullptr && forward->record.serial == kTombstoneSerial) {
     const RecordEntry* entry = context.table.apply_record(forward->record, now);
-    // The operator repeats the request, so a later one finds the record on the disk.
-    if (entry != nullptr && context.log.is_durable(entry->sequence)) {
-      context.transport.send_reply(
-          route, kOperatorId,
-          replication::Confirmation{forward->request_id, entry->record->get_version()});
-    }
+    if (entry == nullptr || !context.log.get_error().empty()) return;
+    // The operator repeats the request until the version is durable.
+    const std::uint64_t version =
+        context.log.is_durable(entry->sequence) ? entry->record->get_version() : 0;
+    context.transport.send_reply(route, kOperatorId, replication::Confirmation{forward->request_id, version});
   } else if (const auto* request = std::get_if<replication::CertificatePageRequest>(&message);
              request != nullptr && context.log.is_loaded()) {
-    send_certificate_pages(context, route, *request);
+    context.transport.send_reply(route, kOperatorId, build_certificate_page(context, *request));
   }
 }
 

@@ -97,6 +97,7 @@ void visit_fields(ConstOrMutable<CertificatePageRequest> auto& message, auto& co
   codec.code_fixed(message.request_id);
   codec.code_fixed(message.start_id);
   codec.code_value(message.cursor);
+  codec.code_extension(1, message.stripe);
 }
 void visit_fields(ConstOrMutable<ByteView> auto& certificate, auto& codec) {
   codec.code_bytes(certificate, kMaxRecordCertificateSize);
@@ -118,6 +119,9 @@ struct FieldWriter {
   void code_list(const auto& values, std::size_t /*max_count*/) {
     writer.write_varint(values.size());
     for (const auto& value : values) code_value(value);
+  }
+  void code_extension(std::uint64_t type, std::optional<std::uint8_t> value) {
+    if (value) write_extension_field(writer, type, std::array{*value});
   }
   void code_value(const std::uint64_t& value) { writer.write_varint(value); }
   void code_value(const Duration& value) { encode_duration(value, writer); }
@@ -145,6 +149,12 @@ struct FieldReader {
     if (count > max_count) return reader.invalidate();
     values.resize(count);
     for (auto& value : values) code_value(value);
+  }
+  /// Reads all extension fields.
+  void code_extension(std::uint64_t type, std::optional<std::uint8_t>& value) {
+    read_extension_fields(reader, [&](std::uint64_t field_type, ByteView bytes) {
+      if (field_type == type && !bytes.empty()) value = bytes.front();
+    });
   }
   void code_value(std::uint64_t& value) { value = reader.read_varint(); }
   void code_value(Duration& value) { value = decode_duration(reader); }

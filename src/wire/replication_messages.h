@@ -127,6 +127,9 @@ struct CertificatePageRequest {
   std::uint64_t request_id = 0;
   std::uint64_t start_id = 0;
   std::uint64_t cursor = 0;
+  /// Selects the records whose id has this remainder modulo `kCertificateStripeCount`. One page
+  /// answers a request, so stripes let several be in flight.
+  std::optional<std::uint8_t> stripe;
 };
 struct CertificatePage {
   std::uint64_t request_id = 0;
@@ -158,6 +161,8 @@ inline constexpr std::size_t kMaxListEntryCount = 45;
 inline constexpr std::size_t kMaxFetchDeviceCount = 128;
 inline constexpr std::size_t kMaxPageCertificateCount = 4;
 inline constexpr std::size_t kMaxEncodedStatusSize = 1170;
+
+inline constexpr std::uint8_t kCertificateStripeCount = 32;
 
 void encode_replication_header(const ReplicationHeader& header, ByteWriter& writer);
 [[nodiscard]] std::optional<ReplicationHeader> decode_replication_header(ByteView datagram);

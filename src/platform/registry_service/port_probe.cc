@@ -1,6 +1,7 @@
 #include "platform/registry_service/port_probe.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/random.h"
 #include "base/time_util.h"
@@ -45,8 +46,14 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
   Result<PortSockets> sockets = open_client_sockets(pool_map.get_servers());
   if (!sockets) return tl::unexpected(sockets.error());
   std::vector<SocketAddress> addresses;
+  std::map<SocketAddress, SocketAddress> first_addresses;  // By each address of the same port.
   for (const ServerInfo* server : servers) {
-    for (const ServerPort port : kDevicePorts) addresses.push_back(server->get_address(port));
+    for (const ServerPort port : kDevicePorts) {
+      addresses.push_back(server->get_address(port));
+      for (const SocketAddress& address : server->addresses) {
+        first_addresses.emplace(address.with_port(server->get_port(port)), addresses.back());
+      }
+    }
   }
   SystemRandom random;
   const auto id = generate_random<TransactionId>(random);
@@ -55,7 +62,8 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
   const TimePoint deadline = read_clock() + timeout;
   for (TimePoint retry_time = read_clock(); !addresses.empty() && read_clock() < deadline;) {
     if (read_clock() >= retry_time) {
-      for (const SocketAddress& address : addresses) {
+      for (const auto& [address, first_address] : first_addresses) {
+        if (std::ranges::count(addresses, first_address) == 0) continue;
         sockets->send_datagram({.remote = address}, TrafficClass::kCheck, request);
       }
       sockets->flush_datagrams();
@@ -63,7 +71,10 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
     }
     wait_for_input(sockets->get_descriptors(), std::min(retry_time, deadline));
     sockets->receive_datagrams(batch, [&](const Route& route, MutableByteView payload, Duration) {
-      if (is_binding_response(payload, id)) std::erase(addresses, route.remote);
+      const auto entry = first_addresses.find(route.remote);
+      if (entry != first_addresses.end() && is_binding_response(payload, id)) {
+        std::erase(addresses, entry->second);
+      }
     });
   }
   return addresses;

@@ -55,8 +55,16 @@ Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses, 
 Result<PortSockets> open_client_sockets(std::span<const ServerInfo> servers) {
   std::vector<SocketAddress> addresses;
   for (const ServerInfo& server : servers) {
-    const SocketAddress wildcard = make_wildcard_address(server.addresses.front().get_family(), 0);
-    if (std::ranges::count(addresses, wildcard) == 0) addresses.push_back(wildcard);
+    for (const SocketAddress& address : server.addresses) {
+      const SocketAddress wildcard = make_wildcard_address(address.get_family(), 0);
+      if (std::ranges::count(addresses, wildcard) == 0) addresses.push_back(wildcard);
+    }
+  }
+  // The machine may lack one of two families.
+  if (addresses.size() > 1) {
+    const auto unusable = std::ranges::find_if(
+        addresses, [](const SocketAddress& address) { return !UdpSocket::open({address}); });
+    if (unusable != addresses.end()) addresses.erase(unusable);
   }
   return PortSockets::open(addresses, 0);
 }

@@ -1,0 +1,53 @@
+"""The operator's commands on a distant, slow or single-family link."""
+
+import json
+
+import pytest
+
+from lab import LinkProfile
+from lab.fleet import SERVER_PORT
+from lab.sandbox import find_program
+
+
+def run_command(host, fleet_directory, *arguments):
+    command = (find_program("roamlink"), *arguments, "--fleet-dir", fleet_directory, "--json")
+    output = host.run_process(*command, timeout_s=120).stdout_path.read_text()
+    return json.loads(output.splitlines()[-1])
+
+
+def get_states(host, fleet_directory):
+    status = run_command(host, fleet_directory, "pool", "status")
+    return [server["state"] for server in status["servers"]]
+
+
+def test_requests_are_not_repeated_within_a_round_trip(lab, fleet):
+    name_count = 500
+    request_size = 120  # With its headers.
+    operator = lab.add_host("operator", wifi=lab.add_wifi(profile=LinkProfile(delay_ms=100)))
+    run_command(operator, fleet.directory, "fleet", "enroll", *map(str, range(name_count)))
+    counters = json.loads(operator.run_script("ip -json -stats link"))
+    sent_size = sum(link["stats64"]["tx"]["bytes"] for link in counters)
+    assert sent_size < 1.5 * len(fleet.servers) * name_count * request_size
+
+
+def test_distant_server_is_not_port_blocked(lab, fleet):
+    operator = lab.add_host("operator", wifi=lab.add_wifi(profile=LinkProfile(delay_ms=300)))
+    fleet.servers[2].wired.set_profile(LinkProfile(delay_ms=300))
+    assert "port_blocked" not in get_states(operator, fleet.directory)
+
+
+@pytest.mark.parametrize("missing_family", [4, 6])
+def test_operator_with_one_family_reaches_dual_stack_server(lab, missing_family):
+    server, operator = (lab.add_host(name, wired=lab.internet) for name in ("server", "operator"))
+    directory = lab.output_directory / "fleet"
+    hosts_path = lab.output_directory / "hosts"
+    hosts_path.write_text(f"{server.wired.ipv4} a.test\n{server.wired.ipv6} a.test\n")
+    operator.run_process(
+        *("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"'),
+        *(hosts_path, find_program("roamlink"), "fleet", "init", "--fleet-dir", directory),
+        f"--server=a=a.test:{SERVER_PORT}",
+    )
+    arguments = ("--state-dir", directory / "servers/a", "--json")
+    server.start_process(find_program("roamlink-server"), *arguments).wait_for_event("ready")
+    operator.run_script(f"ip -{missing_family} address flush dev eth0")
+    assert get_states(operator, directory) == ["up"]
