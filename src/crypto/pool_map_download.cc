@@ -14,13 +14,16 @@ constexpr unsigned kMaxUnansweredCount = 2;
 constexpr Duration kLargeChunkTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxBaseCount = 8;
 
-}  // namespace
-
-PoolMapChunk get_pool_map_chunk(const PoolMap& pool_map, const PoolMapRange& range) {
-  const ByteView encoded = pool_map.get_encoded();
+PoolMapChunk select_chunk(ByteView encoded, const PoolMapRange& range) {
   const ByteView rest = encoded.subspan(std::min<std::uint64_t>(range.offset, encoded.size()));
   return {encoded.size(), range.offset,
           rest.first(std::min<std::uint64_t>({rest.size(), range.max_size, kMaxPoolMapChunkSize}))};
+}
+
+}  // namespace
+
+PoolMapChunk get_pool_map_chunk(const PoolMap& pool_map, const PoolMapRange& range) {
+  return select_chunk(pool_map.get_encoded(), range);
 }
 
 void PoolMapSource::set_map(std::shared_ptr<const PoolMap> map) {
@@ -31,17 +34,19 @@ void PoolMapSource::set_map(std::shared_ptr<const PoolMap> map) {
   for (const std::shared_ptr<const PoolMap>& base : maps_) {
     Bytes delta = encode_pool_map_delta(base->get_contents(), map->get_contents());
     delta.insert(delta.end(), signature.begin(), signature.end());
-    if (delta.size() <= kMaxPoolMapChunkSize) deltas_[base->get_fingerprint()] = std::move(delta);
+    if (delta.size() <= std::max(kMaxPoolMapChunkSize, map->get_encoded().size() - 1)) {
+      deltas_[base->get_fingerprint()] = std::move(delta);
+    }
   }
   maps_.push_back(std::move(map));
 }
 
-PoolMapChunk PoolMapSource::get_chunk(const PoolMapRange& range) const {
+PoolMapChunk PoolMapSource::get_chunk(const PoolMapRange& range, bool splits_delta) const {
   const auto delta = deltas_.find(range.base_fingerprint);
-  if (delta == deltas_.end() || delta->second.size() > range.max_size) {
-    return get_pool_map_chunk(*maps_.back(), range);
-  }
-  return {delta->second.size(), 0, delta->second};
+  if (delta == deltas_.end()) return get_pool_map_chunk(*maps_.back(), range);
+  if (splits_delta) return select_chunk(delta->second, range);
+  const PoolMapChunk chunk = select_chunk(delta->second, {.max_size = range.max_size});
+  return chunk.bytes.size() == chunk.total_size ? chunk : get_pool_map_chunk(*maps_.back(), range);
 }
 
 PoolMapRange PoolMapDownload::start_request(TimePoint now, const PoolMap* base) {

@@ -36,6 +36,10 @@ constexpr Duration kMaxDownloadPause = 5s;
 constexpr int kFirstDownloadPauseRttCount = 16;
 /// A queue changes during a pause. An RTT that changes by at most this is the route's own.
 constexpr Duration kStableRttTolerance = 3ms;
+/// A notice starts the downloads of all devices at once, before any can measure a queue. They begin
+/// at about 16 kbit/s each, and speed up by this factor with each chunk that met no queue.
+constexpr Duration kInitialPausePerByte = 1ms;
+constexpr double kDownloadSpeedupFactor = 1.25;
 /// Before any queue is measured. Holds the delta of 40 revocations.
 constexpr std::uint64_t kFirstChunkSize = 256;
 
@@ -170,24 +174,27 @@ class RegistryClient::Implementation {
   }
 
  private:
+  using DownloadKey = std::pair<std::uint64_t, std::uint64_t>;  ///< The epoch and the total size.
+
   struct MapRequest {
     RetryState retry;
     PoolMapDownload download;
-    bool is_probe = true;     ///< No server has reported a new map.
-    std::uint64_t epoch = 0;  ///< Of `download`; 0 before its first chunk.
-    /// By epoch. A retry may reach a server with another map, which must not cost the progress.
-    std::map<std::uint64_t, PoolMapDownload> suspended_downloads;
+    bool is_probe = true;  ///< No server has reported a new map.
+    DownloadKey key;       ///< Of `download`; zero before its first chunk.
+    /// A retry may reach a server with another map or delta, which must not cost the progress.
+    std::map<DownloadKey, PoolMapDownload> suspended_downloads;
     std::optional<Duration> rtt_before_pause;  ///< Of the last chunk, if a pause followed it.
+    Duration pause_per_byte{};                 ///< The limit of the random pause before a chunk.
 
-    /// Makes `download` that of `next_epoch`. Returns whether it was another one.
-    bool select_download(std::uint64_t next_epoch) {
-      const std::uint64_t previous_epoch = std::exchange(epoch, next_epoch);
-      if (previous_epoch == 0 || previous_epoch == next_epoch) return false;
+    /// Makes `download` that of `next_key`. Returns whether it was another one.
+    bool select_download(DownloadKey next_key) {
+      const DownloadKey previous_key = std::exchange(key, next_key);
+      if (previous_key == DownloadKey() || previous_key == next_key) return false;
       if (suspended_downloads.size() == kMaxSuspendedDownloadCount) {
         suspended_downloads.erase(suspended_downloads.begin());
       }
-      suspended_downloads[previous_epoch] = download;
-      if (auto node = suspended_downloads.extract(next_epoch)) download = std::move(node.mapped());
+      suspended_downloads[previous_key] = download;
+      if (auto node = suspended_downloads.extract(next_key)) download = std::move(node.mapped());
       return true;
     }
   };
@@ -359,6 +366,10 @@ class RegistryClient::Implementation {
         record_announced_epoch(reply->epoch, now);
         if (has_unknown_map(*reply)) start_map_request(now);
       }
+      if (reply->allows_paced_download && map_request_ &&
+          map_request_->download.get_offset() == 0) {
+        map_request_->pause_per_byte = kInitialPausePerByte;
+      }
     }
   }
 
@@ -413,7 +424,7 @@ class RegistryClient::Implementation {
       }
       return;
     }
-    const bool has_switched = map_request_->select_download(reply.epoch);
+    const bool has_switched = map_request_->select_download({reply.epoch, reply.chunk.total_size});
     if (!map_request_->download.add_chunk(reply.epoch, reply.chunk) && !has_switched) return;
     RetryState& retry = map_request_->retry;
     if (const std::optional<Bytes> encoded =
@@ -425,18 +436,31 @@ class RegistryClient::Implementation {
       }
     } else {
       retry = {.server_offset = retry.server_offset + retry.datagram_count - 1};
-      const auto previous_rtt = std::exchange(map_request_->rtt_before_pause, std::nullopt);
-      if (previous_rtt && std::chrono::abs(rtt - *previous_rtt) <= kStableRttTolerance)
-        min_rtt = rtt;
-      const Duration queueing_delay = rtt - min_rtt;
-      if (queueing_delay <= kMaxDownloadQueueingDelay) return;
-      map_request_->rtt_before_pause = rtt;
-      const Duration pause = kDownloadPauseFactor * (queueing_delay - kMaxDownloadQueueingDelay);
-      // The first pause is short: it shows whether the RTT is stable.
-      const Duration limit = previous_rtt ? pause : kFirstDownloadPauseRttCount * rtt;
-      retry.timeout = now + generate_jitter(random_, std::min({pause, limit, kMaxDownloadPause}));
+      const Duration pause = compute_download_pause(reply.chunk.total_size, rtt, min_rtt);
+      if (pause == Duration::zero()) return;
+      retry.timeout = now + generate_jitter(random_, std::min(pause, kMaxDownloadPause));
       retry.backoff_count = 1;  // A fast retry would duplicate a chunk that is only queued.
     }
+  }
+
+  /// Returns the limit of the random pause after a chunk that arrived after `rtt`.
+  Duration compute_download_pause(std::uint64_t total_size, Duration rtt, Duration& min_rtt) {
+    MapRequest& request = *map_request_;
+    const auto previous_rtt = std::exchange(request.rtt_before_pause, std::nullopt);
+    if (previous_rtt && std::chrono::abs(rtt - *previous_rtt) <= kStableRttTolerance) min_rtt = rtt;
+    const auto chunk_size = static_cast<int>(
+        std::min<std::uint64_t>(total_size - request.download.get_offset(), kMaxPoolMapChunkSize));
+    const Duration base_pause = chunk_size * request.pause_per_byte;
+    const Duration excess_delay = rtt - min_rtt - kMaxDownloadQueueingDelay;
+    if (excess_delay <= Duration::zero()) {
+      request.pause_per_byte =
+          std::chrono::duration_cast<Duration>(request.pause_per_byte / kDownloadSpeedupFactor);
+      return base_pause;
+    }
+    request.rtt_before_pause = rtt;
+    const Duration pause = kDownloadPauseFactor * excess_delay;
+    // The first pause is short: it shows whether the RTT is stable.
+    return base_pause + (previous_rtt ? pause : std::min(pause, kFirstDownloadPauseRttCount * rtt));
   }
 
   std::shared_ptr<const DeviceIdentity> identity_;

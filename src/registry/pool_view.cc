@@ -68,7 +68,7 @@ std::uint64_t PoolView::get_offered_fingerprint() const {
 PoolMapChunk PoolView::get_device_map_chunk(const PoolMapRange& range) const {
   return other_map_ && range.base_fingerprint == map_->get_fingerprint()
              ? get_pool_map_chunk(*other_map_, range)
-             : get_map_chunk(range);
+             : source_.get_chunk(range, /*splits_delta=*/true);
 }
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }

@@ -71,7 +71,7 @@ class RegistryServer::Implementation {
       // A command may have confirmed a revocation in the map that a peer has adopted.
       if (pool_.is_peer(header->sender) && merge_revocations(*map)) {
         pool_.set_other_map(map);
-        start_epoch_notices(now);
+        start_epoch_notices(/*has_new_placement=*/false, now);
       }
     }
     for (const ReplicationMessage& message : messages_) {
@@ -152,7 +152,7 @@ class RegistryServer::Implementation {
       pool_.add_equivalent_epoch(previous.epoch);
     }
     versions_.remove_revoked_devices(*pool_.get_map());
-    start_epoch_notices(now);
+    start_epoch_notices(!has_same_placement(previous, current), now);
     map_exchange_.announce_map(now);
     voter_.discard_votes();
     coordinator_.restart_operations(now);
@@ -240,7 +240,8 @@ class RegistryServer::Implementation {
     }
   }
 
-  void start_epoch_notices(TimePoint now) {
+  void start_epoch_notices(bool has_new_placement, TimePoint now) {
+    announces_placement_ = has_new_placement || (announces_placement_ && epoch_notices_.is_active());
     epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
     epoch_notices_.start_rounds(devices_.list_serials(), now);
   }
@@ -251,7 +252,7 @@ class RegistryServer::Implementation {
     while (const std::optional<std::uint32_t> serial = epoch_notices_.poll_recipient(now)) {
       if (const DeviceContact* contact = devices_.find_contact(*serial)) {
         replies_.send_reply(replies_.make_requester(*contact),
-                            {.status = RegistryReplyStatus::kEpochNotice});
+                            {.status = RegistryReplyStatus::kEpochNotice, .allows_paced_download = !announces_placement_});
       }
     }
   }
@@ -273,6 +274,7 @@ class RegistryServer::Implementation {
   RecentDevices devices_{pool_, versions_};
   RequestHandler requests_;
   PacedRounds<std::uint32_t> epoch_notices_;  ///< By the serials of the devices.
+  bool announces_placement_ = false;          ///< The notices are for a change of the placement.
   std::vector<ReplicationMessage> messages_;
   bool has_heard_peer_ = false;    ///< A peer had the same epoch under the current placement.
   TimePoint input_time_ = kNever;  ///< Of the first input since the last `advance`.

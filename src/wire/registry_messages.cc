@@ -16,6 +16,7 @@ constexpr std::uint8_t kVersionRangeMarker = 0xff;
 constexpr std::uint64_t kMaxSizeFieldType = 1;
 constexpr std::uint64_t kUnreplicatedFieldType = 1;
 constexpr std::uint64_t kFingerprintFieldType = 2;
+constexpr std::uint64_t kPacedDownloadFieldType = 3;
 
 template <typename Value>
 void write_integer_field(ByteWriter& writer, std::uint64_t type, Value value) {
@@ -200,6 +201,7 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
   if (reply.map_fingerprint != 0) {
     write_integer_field(writer, kFingerprintFieldType, reply.map_fingerprint);
   }
+  if (reply.allows_paced_download) write_extension_field(writer, kPacedDownloadFieldType, {});
 }
 
 std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
@@ -222,6 +224,7 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
     if (type == kFingerprintFieldType)
       reply.map_fingerprint = ByteReader(value).read<std::uint64_t>();
     reply.is_unreplicated |= type == kUnreplicatedFieldType;
+    reply.allows_paced_download |= type == kPacedDownloadFieldType;
   });
   return reader.is_complete() ? std::optional(reply) : std::nullopt;
 }

@@ -115,6 +115,8 @@ struct RegistryReply {
   /// Of the map of `epoch`; 0 in epoch 1, which has only one map.
   std::uint64_t map_fingerprint = 0;
   bool is_unreplicated = false;  ///< In the map of `epoch`, no other server holds records.
+  /// kEpochNotice: the placement is unchanged, so no server stops before the download ends.
+  bool allows_paced_download = false;
 };
 
 /// Durations are whole milliseconds on the wire, rounded up so that an age is never understated.

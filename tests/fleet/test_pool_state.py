@@ -177,3 +177,16 @@ def test_finish_installs_a_server_directory_that_a_killed_command_left_staged(
     state_directory.rename(loopback_pool.fleet_directory / "staging/new")
     run_operator("pool", "finish", "--no-wait")
     assert (state_directory / "identity").exists()
+
+
+def test_publish_includes_the_revocation_that_a_killed_replacement_left_staged(
+    loopback_pool, bob, run_operator
+):
+    directory = loopback_pool.fleet_directory
+    first_map = (directory / "pool-map").read_bytes()
+    run_operator("fleet", "enroll", "--replace", "--no-publish", bob.name)
+    (directory / "staging/.revocations").mkdir(parents=True)
+    (directory / "pool-map").rename(directory / "staging/.revocations/pool-map")
+    (directory / "pool-map").write_bytes(first_map)
+    bob.state_directory.rename(directory / "staging" / bob.name)
+    assert "epoch 2" in run_operator("pool", "publish").stdout

@@ -335,6 +335,46 @@ TEST_F(LargeMapTest, DownloadsOfWholeMapYieldOnSharedLink) {
   EXPECT_LE(measure_congestion(1000), 1s);
 }
 
+class RevocationCountTest : public LargeMapTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(RevocationCountTest, DownloadsDoNotCongestSharedLink) {
+  EXPECT_LE(measure_congestion(GetParam()), 100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, RevocationCountTest, testing::Values(30, 60, 300, 1000, 4000));
+
+TEST_F(LargeMapTest, DeviceDownloadsOnlyTheChangeOfLargeMap) {
+  publish_revocations(100'000, 20'000);
+  pool.run_for(1s);
+  TestDevice& device = pool.add_device();
+  ASSERT_NE(pool.run_update(device), 0);
+  std::size_t received_size = 0;
+  pool.should_hold = [&](const Packet& packet) {
+    if (packet.destination == device.node) received_size += packet.payload.size();
+    return false;
+  };
+  publish_revocations(200'000, 1000);
+  pool.run_for(10s);
+  EXPECT_TRUE(device.client->get_pool_map().is_revoked(200'999));
+  EXPECT_LT(received_size, 6000);
+}
+
+TEST_F(LargeMapTest, ServerWithoutDeltaDoesNotRestartDownload) {
+  publish_revocations(100'000, 20'000);
+  pool.run_for(1s);
+  TestDevice& device = pool.add_device();
+  publish_revocations(200'000, 20'000);
+  pool.run_for(1s);
+  pool.restart_with_empty_disk(second);
+  pool.run_for(1s);
+  pool.should_hold = [&](const Packet& packet) {
+    return !packet.is_replication() && pool.random() % 10 == 0;
+  };
+  device.client->handle_pool_epoch(3, pool.now);
+  pool.run_for(30s);
+  EXPECT_TRUE(device.client->get_pool_map().is_revoked(200'000));
+}
+
 TEST_F(LargeMapTest, HigherRttWithoutQueueDoesNotStallDownload) {
   publish_revocations(100'000, 4000);
   ASSERT_NE(pool.run_update(reader), 0);
