@@ -165,10 +165,11 @@ void print_table(const Json& servers) {
 Result<void> run_pool_status(const PoolOptions& options) {
   const TimePoint start_time = read_clock();
   const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
-  const Result<std::vector<ServerReport>> reports = pool.and_then([&](const PoolSnapshot& snapshot) {
-    // The query has taken at least the RTT of each server that answered.
-    return collect_reports(snapshot, kQueryTimeout + (read_clock() - start_time));
-  });
+  const Result<std::vector<ServerReport>> reports =
+      pool.and_then([&](const PoolSnapshot& snapshot) {
+        // The query has taken at least the RTT of each server that answered.
+        return collect_reports(snapshot, kQueryTimeout + (read_clock() - start_time));
+      });
   if (!reports) return tl::unexpected(reports.error());
   const PoolMap& pool_map = *pool->map;
   const std::vector<ServerInfo>& servers = pool_map.get_servers();

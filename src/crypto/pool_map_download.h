@@ -19,7 +19,8 @@ class PoolMapSource {
  public:
   void set_map(std::shared_ptr<const PoolMap> map);
   /// Returns a chunk of the delta from the base of `range`, or of the map if there is none. Without
-  /// `splits_delta`, a delta is returned only if it fits, and whatever the offset. Precondition: a map was set.
+  /// `splits_delta`, a delta is returned only if it fits, and whatever the offset. Precondition: a
+  /// map was set.
   [[nodiscard]] PoolMapChunk get_chunk(const PoolMapRange& range, bool splits_delta) const;
 
  private:

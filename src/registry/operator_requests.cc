@@ -16,7 +16,9 @@ replication::CertificatePage build_certificate_page(
       .end_cursor = context.table.get_last_sequence(),
       .end = PageEnd::kLog};
   for (const RecordEntry& entry : context.table.get_changes(page.begin_cursor)) {
-    if (!entry.record || (request.stripe && to_underlying(entry.record->get_device()) % kCertificateStripeCount != *request.stripe)) {
+    if (!entry.record ||
+        (request.stripe &&
+         to_underlying(entry.record->get_device()) % kCertificateStripeCount != *request.stripe)) {
       continue;
     }
     page.certificates.push_back(entry.record->get_view().certificate);
@@ -64,7 +66,8 @@ void answer_operator_request(ReplicaContext& context, const Synchronizer& synchr
     // The operator repeats the request until the version is durable.
     const std::uint64_t version =
         context.log.is_durable(entry->sequence) ? entry->record->get_version() : 0;
-    context.transport.send_reply(route, kOperatorId, replication::Confirmation{forward->request_id, version});
+    context.transport.send_reply(route, kOperatorId,
+                                 replication::Confirmation{forward->request_id, version});
   } else if (const auto* request = std::get_if<replication::CertificatePageRequest>(&message);
              request != nullptr && context.log.is_loaded()) {
     context.transport.send_reply(route, kOperatorId, build_certificate_page(context, *request));

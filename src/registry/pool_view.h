@@ -44,7 +44,8 @@ class PoolView {
   [[nodiscard]] const ServerIdentity& get_identity() const { return *identity_; }
   [[nodiscard]] ServerId get_own_id() const { return identity_->server_id; }
   [[nodiscard]] const std::shared_ptr<const PoolMap>& get_map() const { return map_; }
-  /// Splits no delta, because a server joins the chunks of all its peers, and some may lack the base.
+  /// Splits no delta, because a server joins the chunks of all its peers, and some may lack the
+  /// base.
   [[nodiscard]] PoolMapChunk get_map_chunk(const PoolMapRange& range) const {
     return source_.get_chunk(range, /*splits_delta=*/false);
   }

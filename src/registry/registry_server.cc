@@ -241,7 +241,8 @@ class RegistryServer::Implementation {
   }
 
   void start_epoch_notices(bool has_new_placement, TimePoint now) {
-    announces_placement_ = has_new_placement || (announces_placement_ && epoch_notices_.is_active());
+    announces_placement_ =
+        has_new_placement || (announces_placement_ && epoch_notices_.is_active());
     epoch_notices_ = {};  // The new rounds cover every device of the previous ones.
     epoch_notices_.start_rounds(devices_.list_serials(), now);
   }
@@ -252,7 +253,8 @@ class RegistryServer::Implementation {
     while (const std::optional<std::uint32_t> serial = epoch_notices_.poll_recipient(now)) {
       if (const DeviceContact* contact = devices_.find_contact(*serial)) {
         replies_.send_reply(replies_.make_requester(*contact),
-                            {.status = RegistryReplyStatus::kEpochNotice, .allows_paced_download = !announces_placement_});
+                            {.status = RegistryReplyStatus::kEpochNotice,
+                             .allows_paced_download = !announces_placement_});
       }
     }
   }

@@ -35,7 +35,8 @@ TEST(RequestWindowTest, UsesSlowLinkWithoutLongQueue) {
   for (const Duration base_rtt : {5ms, 60ms, 150ms}) {
     for (const Duration transmission_time : {1ms, 3ms, 10ms}) {
       const Measurement result = measure_link(base_rtt, transmission_time);
-      EXPECT_LE(result.max_queueing_delay, 60ms) << base_rtt / 1ms << " " << transmission_time / 1ms;
+      EXPECT_LE(result.max_queueing_delay, 60ms)
+          << base_rtt / 1ms << " " << transmission_time / 1ms;
       EXPECT_GT(result.utilization, 0.75) << base_rtt / 1ms << " " << transmission_time / 1ms;
     }
   }
@@ -46,7 +47,8 @@ TEST(RequestWindowTest, RandomLossLeavesSeveralRequestsInFlight) {
   TimePoint now;
   for (int count = 0; count < 10'000; ++count) {
     now += 5ms;
-    count % 4 == 0 && count > 1000 ? window.handle_loss(60ms, now) : window.handle_reply(60ms, 60ms, now);
+    count % 4 == 0 && count > 1000 ? window.handle_loss(60ms, now)
+                                   : window.handle_reply(60ms, 60ms, now);
   }
   EXPECT_GE(window.get_size(), 16);
   EXPECT_LE(window.get_size(), 20);

@@ -17,7 +17,8 @@
 namespace roamlink {
 
 /// An operator's exchange of replication messages with some servers, which it also gives the map of
-/// its identity. It ends when nothing has advanced for a timeout. A server is an index in `servers`.
+/// its identity. It ends when nothing has advanced for a timeout. A server is an index in
+/// `servers`.
 class OperatorExchange {
  public:
   /// A sequence of requests to one server, each of which follows the reply to the one before.
