@@ -1,5 +1,6 @@
 #include "audio/audio_container.h"
 
+#include <absl/strings/match.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 
 namespace roamlink {
 namespace {
+
+constexpr std::size_t kChunkSize = 65536;
 
 /// Returns fewer than `size` bytes at the end of the file or after an error.
 std::string read_bytes(int descriptor, off_t offset, std::size_t size) {
@@ -60,7 +63,6 @@ std::optional<Mp3Frame> parse_mp3_header(std::string_view bytes, std::size_t off
 }  // namespace
 
 std::chrono::duration<double> measure_mp3_duration(int descriptor) {
-  constexpr std::size_t kChunkSize = 65536;
   constexpr std::size_t kLookaheadSize = 2048;  // Above the largest frame and the next header.
   double seconds = 0;
   for (off_t chunk_offset = 0;;) {
@@ -104,6 +106,43 @@ bool has_chained_ogg_stream(int descriptor) {
       offset += 1 + static_cast<std::uint8_t>(segment_size);
     }
   }
+}
+
+bool has_second_flac_stream(int descriptor) {
+  using namespace std::string_view_literals;
+  // The block header's first bit is set if no other block follows.
+  constexpr std::array kSignatures{"fLaC\x00\x00\x00\x22"sv, "fLaC\x80\x00\x00\x22"sv};
+  int stream_count = 0;
+  for (off_t offset = 0; stream_count < 2; offset += kChunkSize) {
+    const std::string bytes =
+        read_bytes(descriptor, offset, kChunkSize + kSignatures[0].size() - 1);
+    if (bytes.empty()) {
+      return false;
+    }
+    for (const std::string_view signature : kSignatures) {
+      for (std::size_t index = bytes.find(signature); index != std::string::npos;
+           index = bytes.find(signature, index + 1)) {
+        ++stream_count;
+      }
+    }
+  }
+  return true;
+}
+
+bool has_second_top_level_chunk(int descriptor) {
+  constexpr std::size_t kFieldSize = 4;
+  const std::string type = read_bytes(descriptor, 0, kFieldSize);
+  std::string size_field = read_bytes(descriptor, kFieldSize, kFieldSize);
+  if (type == "RIFF") {
+    std::ranges::reverse(size_field);  // The other types are big-endian.
+  }
+  off_t size = 0;
+  for (const char byte : size_field) {
+    size = size * 256 + static_cast<std::uint8_t>(byte);
+  }
+  // Some writers omit the padding byte after an odd size.
+  return absl::StrContains(read_bytes(descriptor, size + off_t{2 * kFieldSize}, kFieldSize + 1),
+                           type);
 }
 
 }  // namespace roamlink

@@ -111,10 +111,18 @@ class FileSource final : public AudioSource {
                                                   kSampleRate);
       return measure_mp3_duration(descriptor) < decoded + kMaxPadding;
     }
-    if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) {
-      return !has_chained_ogg_stream(descriptor);
+    switch (format_ & SF_FORMAT_TYPEMASK) {
+      case SF_FORMAT_OGG:
+        return !has_chained_ogg_stream(descriptor);
+      case SF_FORMAT_FLAC:
+        return !has_second_flac_stream(descriptor);
+      case SF_FORMAT_WAV:
+      case SF_FORMAT_WAVEX:
+      case SF_FORMAT_AIFF:
+        return !has_second_top_level_chunk(descriptor);
+      default:
+        return true;
     }
-    return true;
   }
 
   std::string path_;

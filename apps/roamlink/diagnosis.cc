@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/traversal/stream_fallback.h"
 #include "roamlink/call_types.h"
 #include "text_format.h"
 
@@ -121,7 +122,10 @@ Json diagnose_device(const Json& links) {
                        "Check the servers with 'roamlink pool status', the network, and that this "
                        "device is not revoked.");
   }
-  if (links.size() == 1) {
+  const auto is_own_network = [](const Json& link) {
+    return !link.at("name").get<std::string_view>().ends_with(kStreamLinkSuffix);
+  };
+  if (std::ranges::count_if(links, is_own_network) == 1) {
     return add_problem(finding, "warning",
                        "A call is silent while its only link is down. Enable a second network.");
   }

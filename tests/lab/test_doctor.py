@@ -115,3 +115,13 @@ def test_doctor_reports_the_loss_to_a_peer_beyond_the_default_deadline(lab, flee
     bob.wifi.set_profile(replace(WIFI, delay_ms=150, loss_ratio=0.25), Direction.DOWNLINK)
     peer = alice.start_command("doctor", "bob").wait_for_event("peer", timeout_s=60)
     assert 0.05 < peer["loss_ratio"] < 0.7
+
+
+def test_doctor_counts_no_tcp_fallback_as_a_second_link(lab, fleet):
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(), start=False)
+    alice.wifi.block_udp()
+    alice.start()
+    doctor = alice.start_command("doctor")
+    doctor.wait_for_success(60)
+    assert "wlan0/tcp" in [link["name"] for link in doctor.get_events("link")]
+    assert "second network" in doctor.get_events("device")[0].get("remedy", "")

@@ -5,7 +5,6 @@
 namespace roamlink {
 namespace {
 
-constexpr std::string_view kStreamLinkSuffix = "/tcp";
 // The time for which TCP sends may go unanswered before the link's addresses are suspected.
 constexpr Duration kStreamResponseTimeout = 2s;
 

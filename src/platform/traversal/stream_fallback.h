@@ -11,6 +11,9 @@
 
 namespace roamlink {
 
+/// Follows the name of a link in the name of its TCP fallback.
+inline constexpr std::string_view kStreamLinkSuffix = "/tcp";
+
 /// What the traversal of one link needs from the device. Called on the media thread.
 class TraversalHost {
  public:
