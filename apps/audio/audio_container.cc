@@ -134,7 +134,9 @@ bool has_second_top_level_chunk(int descriptor) {
   const std::string type = read_bytes(descriptor, 0, kFieldSize);
   std::string size_field = read_bytes(descriptor, kFieldSize, kFieldSize);
   if (type == "RIFF") {
-    std::ranges::reverse(size_field);  // The other types are big-endian.
+    std::ranges::reverse(size_field);  // AIFF is big-endian.
+  } else if (type != "FORM") {
+    return false;
   }
   off_t size = 0;
   for (const char byte : size_field) {

@@ -111,18 +111,10 @@ class FileSource final : public AudioSource {
                                                   kSampleRate);
       return measure_mp3_duration(descriptor) < decoded + kMaxPadding;
     }
-    switch (format_ & SF_FORMAT_TYPEMASK) {
-      case SF_FORMAT_OGG:
-        return !has_chained_ogg_stream(descriptor);
-      case SF_FORMAT_FLAC:
-        return !has_second_flac_stream(descriptor);
-      case SF_FORMAT_WAV:
-      case SF_FORMAT_WAVEX:
-      case SF_FORMAT_AIFF:
-        return !has_second_top_level_chunk(descriptor);
-      default:
-        return true;
+    if ((format_ & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) {
+      return !has_chained_ogg_stream(descriptor);
     }
+    return true;
   }
 
   std::string path_;
@@ -307,6 +299,12 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
     return make_read_error(std::generic_category().message(errno));
   }
   SoundFile file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
+  const int descriptor = fileno(stream.get());
+  if (has_second_top_level_chunk(descriptor) ||
+      ((info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_FLAC &&
+       has_second_flac_stream(descriptor))) {
+    return make_read_error("it is several files joined, so it cannot be decoded to its end");
+  }
   if (!file) {
     return make_read_error(
         fmt::format("{} Supported formats include WAV, FLAC, Ogg and MP3.", sf_strerror(nullptr)));

@@ -202,6 +202,7 @@ def test_draining_call_delays_no_other_recording(alice, bob, carol, tmp_path):
         ("{encode} a.mp3 && cat a.mp3 a.mp3 > input", 1),
         ("{encode} a.ogg && {encode} b.ogg && cat a.ogg b.ogg > input", 1),
         ("{encode} a.flac && cat a.flac a.flac > input", 1),
+        ("{encode} -ar 48000 a.flac && cat a.flac a.flac > input", 1),
         ("{encode} a.wav && cat a.wav a.wav > input", 1),
         ("{encode} a.aiff && cat a.aiff a.aiff > input", 1),
         ("{encode} -f flac - > input", 0),
