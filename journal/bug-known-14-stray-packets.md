@@ -5,5 +5,5 @@
 - **Cause:** It timed each source address separately, and a sender tries the direct path and each relay in turn.
 - **Fix:** One connection's packets to one address are timed together.
 - **Test:** `test_stray_media_is_timed_across_the_relays_that_forward_it`.
-- **Cost and remainder:** Still open: the check has no group calls, elastic calls or streams, and it and the simulator
-  have exemptions that the promises lack.
+- **Cost and remainder:** The check also has group calls, elastic calls and streams, each rule with a planted bug. Still open: it and
+  the simulator have exemptions that the promises lack.
