@@ -1,5 +1,7 @@
 """NAT-PMP and UPnP, against miniupnpd."""
 
+import time
+
 import pytest
 from call_checks import wait_for_direct_path
 from network_checks import add_remote_peer, assert_call_and_files_continue
@@ -19,6 +21,20 @@ def test_mapped_port_gives_a_direct_path_between_symmetric_nats(lab, fleet, prot
     for server in fleet.servers:
         server.process.kill()
     assert_call_and_files_continue(call)
+
+
+def test_request_is_repeated_after_the_router_did_not_answer(lab, fleet):
+    network = lab.add_wifi(Nat.SYMMETRIC)
+    start_port_mapping(network, nat_pmp=True, upnp=True)
+    network.router.run_script(f"""nft 'table inet fault {{ chain input {{
+        type filter hook input priority -5; udp dport {{ {NAT_PMP_PORT}, {SSDP_PORT} }} drop; }}; }}'""")
+    bob = add_remote_peer(fleet)
+    alice = fleet.add_phone("alice", wifi=network)
+    call = alice.start_call(bob)
+    time.sleep(10)
+    network.router.run_script("nft delete table inet fault")
+    time.sleep(10)
+    wait_for_direct_path(call)
 
 
 def test_phone_whose_port_another_has_mapped_by_upnp_gets_a_direct_path(lab, fleet):

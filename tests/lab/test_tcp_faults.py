@@ -1,6 +1,7 @@
 """Faults of the TCP fallback's connections."""
 
 import dataclasses
+import socket
 import sys
 import time
 from ipaddress import IPv4Address, ip_network
@@ -135,6 +136,30 @@ def test_idle_phone_reconnects_to_restarted_servers_before_its_next_burst(lab, f
             server.start()
         wait_until(lambda: len(list_connections(alice)) == 3, "three connections", timeout_s=6)
     assert_call_continues(add_remote_peer(fleet).start_call(alice))
+
+
+def test_call_to_an_idle_phone_connects_when_its_link_returns(lab, fleet):
+    alice = start_blocked_phone(fleet, lab.add_wifi())
+    bob = add_remote_peer(fleet)
+    time.sleep(3)
+    alice.wifi.fail()
+    call = bob.start_command("call", "alice", "--silent")
+    time.sleep(5)
+    alice.wifi.restore()
+    call.wait_for_event("call_connected")
+
+
+def test_server_retransmits_to_an_idle_phone_without_backoff(lab, fleet):
+    alice = start_blocked_phone(fleet, lab.add_wifi())
+    bob = add_remote_peer(fleet)
+    time.sleep(3)
+    alice.wifi.fail()
+    bob.start_command("call", "alice", "--silent")
+    time.sleep(8)
+    fleet.servers[0].wired.start_capture()
+    time.sleep(7)  # Exponential backoff sends one segment in this time.
+    packets = fleet.servers[0].wired.read_capture()
+    assert sum(each.is_sent and each.protocol == socket.IPPROTO_TCP for each in packets) >= 3
 
 
 def test_tls_replaces_plain_tcp_that_a_firewall_ends_after_its_first_packets(lab):

@@ -232,6 +232,7 @@ void StreamGateway::forward_to_client(Client& client) {
                                    guess_priority(datagram.payload), datagram.payload, now);
   }
   if (has_media) watch_media(client, now);
+  client.unacknowledged_time = std::min(client.unacknowledged_time, now);
   client.connection->flush();
 }
 
@@ -271,6 +272,15 @@ void StreamGateway::run_tick() {
   if (!clients_.empty()) tick_timer_.set_deadline(now + kTickInterval);
 }
 
+void StreamGateway::extend_timeout(Client& client, TimePoint now) {
+  if (client.unacknowledged_time == kNever) return;
+  const int descriptor = client.connection->get_descriptor();
+  const TcpStatus status = read_tcp_status(descriptor);
+  const TimePoint stall_time = std::max(client.unacknowledged_time, now - status.silence);
+  extend_stall_timeout(descriptor, status.has_unacknowledged_bytes ? now - stall_time : Duration{});
+  if (!status.has_unacknowledged_bytes) client.unacknowledged_time = kNever;
+}
+
 void StreamGateway::remove_client(const Client& client) {
   unauthenticated_clients_.remove_connection(client.source, client.id);
   clients_.erase(clients_.find(client.id));
@@ -286,7 +296,8 @@ bool StreamGateway::evict_client() {
 void StreamGateway::remove_idle_clients() {
   const TimePoint now = read_clock();
   for (auto entry = clients_.begin(); entry != clients_.end();) {
-    const Client& client = *(entry++)->second;
+    Client& client = *(entry++)->second;
+    extend_timeout(client, now);
     if (client.expiry_time < now) remove_client(client);
   }
   for (const auto& acceptor : acceptors_) {

@@ -65,6 +65,8 @@ class StreamGateway {
     std::int64_t credit = 0;
     /// When the first media since the device's last segment was sent, or `kNever`.
     TimePoint media_time = kNever;
+    /// When the first frame was sent since a sweep found all bytes acknowledged, or `kNever`.
+    TimePoint unacknowledged_time = kNever;
     std::optional<DescriptorWatcher> watcher;
     std::optional<StreamConnection> connection;
   };
@@ -83,6 +85,8 @@ class StreamGateway {
   void watch_media(Client& client, TimePoint now);
   /// Aborts the connections whose media is unacknowledged, and bounds the age of unread frames.
   void run_tick();
+  /// Keeps a connection open through an outage, since an idle device would not notice its end.
+  static void extend_timeout(Client& client, TimePoint now);
   void remove_client(const Client& client);
   /// Returns false if every client is authenticated.
   bool evict_client();

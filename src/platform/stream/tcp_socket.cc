@@ -14,7 +14,8 @@ namespace {
 
 constexpr int kEnabled = 1;
 // After this long without an acknowledgement, a new connection recovers sooner than TCP's backoff.
-constexpr unsigned kStallTimeoutMs = 3000;
+constexpr Duration kStallTimeout = 3s;
+constexpr Duration kStallExtension = 2s;
 
 FileDescriptor create_tcp_socket(AddressFamily family) {
   FileDescriptor descriptor(
@@ -23,7 +24,7 @@ FileDescriptor create_tcp_socket(AddressFamily family) {
   descriptor.set_close_on_fork();
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, kEnabled);
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1);
-  set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kStallTimeoutMs);
+  extend_stall_timeout(descriptor.get(), {});
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, kEnabled);
   return descriptor;
 }
@@ -77,6 +78,14 @@ TcpStatus read_tcp_status(int descriptor) {
   return {info.tcpi_unacked > 0,
           std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
           std::chrono::microseconds(info.tcpi_rtt)};
+}
+
+void extend_stall_timeout(int descriptor, Duration stall_duration) {
+  // Linux shortens the retransmission timer to what remains of this timeout, which caps its
+  // backoff.
+  const Duration timeout = std::max(kStallTimeout, stall_duration + kStallExtension);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                    static_cast<unsigned>(timeout / 1ms));
 }
 
 void enable_abort_on_close(int descriptor) {

@@ -34,6 +34,9 @@ struct TcpStatus {
 
 /// Returns zeros if the kernel reports nothing.
 [[nodiscard]] TcpStatus read_tcp_status(int descriptor);
+/// Keeps a connection that has had unacknowledged bytes for `stall_duration` open for 2 s more, and
+/// makes the kernel retransmit within that time. A duration of 0 restores the timeout of 3 s.
+void extend_stall_timeout(int descriptor, Duration stall_duration);
 /// Makes closing the socket reset the connection, so that the kernel retransmits nothing.
 void enable_abort_on_close(int descriptor);
 

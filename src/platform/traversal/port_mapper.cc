@@ -22,12 +22,16 @@ namespace {
 
 constexpr std::chrono::seconds kRequestedLifetime = 20min;
 constexpr Duration kMinRenewalInterval = 30s;
-constexpr Duration kRetryInterval = 30min;
+// The interval after a failed request doubles, since most routers never answer.
+constexpr Duration kMinRetryInterval = 10s;
+constexpr Duration kMaxRetryInterval = 10min;
 // Covers three transmissions (RFC 6886, section 3.1).
 constexpr Duration kNatPmpTimeout = 1500ms;
 constexpr int kNatPmpPollIntervalMs = 50;
 constexpr int kSsdpTimeoutMs = 1000;
 constexpr unsigned char kSsdpHopLimit = 1;
+constexpr std::array kSsdpSearchTargets{"urn:schemas-upnp-org:device:InternetGatewayDevice:1",
+                                        "upnp:rootdevice", static_cast<const char*>(nullptr)};
 constexpr int kUpnpConflictError = 718;  // ConflictInMappingEntry: another host has the port.
 constexpr int kMaxUpnpPortCount = 8;
 constexpr unsigned kFirstDynamicPort = 49152;
@@ -110,8 +114,9 @@ std::optional<Mapping> add_upnp_mapping(const char* control_url, const char* ser
 std::optional<Mapping> request_upnp_mapping(const SocketAddress& local,
                                             const SocketAddress& gateway) {
   const std::unique_ptr<UPNPDev, decltype(&freeUPNPDevlist)> devices(
-      upnpDiscover(kSsdpTimeoutMs, format_ip(local).c_str(), /*minissdpdsock=*/"",
-                   UPNP_LOCAL_PORT_ANY, /*ipv6=*/0, kSsdpHopLimit, nullptr),
+      upnpDiscoverDevices(kSsdpSearchTargets.data(), kSsdpTimeoutMs, format_ip(local).c_str(),
+                          /*minissdpdsock=*/"", UPNP_LOCAL_PORT_ANY, /*ipv6=*/0, kSsdpHopLimit,
+                          nullptr, /*searchalltypes=*/1),
       freeUPNPDevlist);
   for (const UPNPDev* device = devices.get(); device != nullptr; device = device->pNext) {
     // Any host of the subnet can answer SSDP, so only URLs on the gateway are followed.
@@ -178,8 +183,12 @@ void PortMapper::handle_observed_address(const SocketAddress& address) {
       address.has_same_ip(*local_address_)) {
     return;
   }
-  if (observed_address_ && observed_address_->has_same_ip(address)) return;
+  if (observed_address_ && observed_address_->has_same_ip(address)) {
+    if (read_clock() >= retry_time_) start_request();
+    return;
+  }
   observed_address_ = address;
+  retry_interval_ = {};
   report_mapping();
   // A router that has a new public address may also have lost its mappings.
   timer_.set_deadline(std::max(read_clock(), request_time_ + kMinRenewalInterval));
@@ -187,10 +196,14 @@ void PortMapper::handle_observed_address(const SocketAddress& address) {
 
 void PortMapper::start_request() {
   request_time_ = read_clock();
-  timer_.set_deadline(request_time_ + kRetryInterval);
+  timer_.set_deadline(kNever);
+  retry_interval_ = std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
+  retry_time_ = request_time_ + retry_interval_;
   runner_.start_task([this, local = local_address_.value(), gateway = gateway_.value()] {
     return [this, mapping = request_mapping(local, gateway)] {
       if (mapping) {
+        retry_interval_ = {};
+        retry_time_ = kNever;
         timer_.set_deadline(read_clock() + std::max(mapping->lifetime / 2, kMinRenewalInterval));
       }
       mapped_address_ = mapping ? std::optional(mapping->address) : std::nullopt;

@@ -20,7 +20,8 @@ class PortMapper {
 
   /// Requests a mapping whenever servers observe a new address that is not the link's, and reports
   /// it only while it has that IP address. A link that has no
-  /// NAT, is not Wi-Fi or wired, or has no IPv4 gateway never sends any.
+  /// NAT, is not Wi-Fi or wired, or has no IPv4 gateway never sends any. A request that failed is
+  /// repeated only from here, so that it wakes no idle radio.
   void handle_observed_address(const SocketAddress& address);
   /// Returns whether `link` has the IPv4 address and the router of this mapping.
   [[nodiscard]] bool serves_link(const OpenLink& link) const;
@@ -33,6 +34,8 @@ class PortMapper {
   std::optional<SocketAddress> gateway_;
   Listener listener_;
   TimePoint request_time_ = kDistantPast;
+  TimePoint retry_time_ = kNever;
+  Duration retry_interval_{};  ///< 0 unless the last request failed.
   std::optional<SocketAddress> observed_address_;
   std::optional<SocketAddress> mapped_address_;
   std::optional<SocketAddress> reported_address_;
