@@ -68,6 +68,10 @@ class EndpointCore {
   /// does not count as the network's delay. An `arrival_time` after `now` counts as `now`.
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint arrival_time,
                        TimePoint now);
+  /// Reports that `now` may have gained or lost time since the previous call, as in a system
+  /// suspend. Call it before any other method gets that `now`. Waiting frames are dropped, and both
+  /// ends of each connection deliver none until a round trip has measured the new clock offset.
+  void handle_clock_discontinuity(TimePoint now);
   /// Runs due timers and sends everything that earlier input made ready.
   void advance(TimePoint now);
   /// Returns the time of the next required `advance`, or `kNever`. Valid after `advance`.

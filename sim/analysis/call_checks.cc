@@ -39,7 +39,7 @@ class CallChecker {
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= limit) continue;
       const RunTime time = history_.get_delivery_time(frame);
-      if (conditions_.has_clock_step({time, time})) continue;
+      if (conditions_.has_hidden_clock_step({time, time})) continue;
       report(Check::kLateFrame, time,
              fmt::format("frame {} was delivered after {:.1f} ms", frame.index,
                          to_milliseconds(frame.delay)));

@@ -50,14 +50,25 @@ bool CallConditions::has_outage(PhoneFaultKind kind, const Interval& interval) c
          context_.world.phones[call_.target].has_outage(kind, interval);
 }
 
+std::vector<LocalClock::Step> CallConditions::list_clock_steps(const Interval& interval) const {
+  std::vector<LocalClock::Step> steps;
+  for (const Index phone : {call_.source, call_.target}) {
+    std::ranges::copy_if(context_.world.phones[phone].clock.steps, std::back_inserter(steps),
+                         [&](const LocalClock::Step& step) {
+                           return step.time < interval.end &&
+                                  find_next_contact(step.time) >=
+                                      interval.start - kClockRecoveryTime;
+                         });
+  }
+  return steps;
+}
+
 bool CallConditions::has_clock_step(const Interval& interval) const {
-  return std::ranges::any_of(std::array{call_.source, call_.target}, [&](Index phone) {
-    return std::ranges::any_of(
-        context_.world.phones[phone].clock.steps, [&](const LocalClock::Step& step) {
-          return step.time < interval.end &&
-                 find_next_contact(step.time) >= interval.start - kClockRecoveryTime;
-        });
-  });
+  return !list_clock_steps(interval).empty();
+}
+
+bool CallConditions::has_hidden_clock_step(const Interval& interval) const {
+  return std::ranges::any_of(list_clock_steps(interval), &LocalClock::Step::is_hidden);
 }
 
 PathList CallConditions::list_settled_paths(const Interval& interval) const {

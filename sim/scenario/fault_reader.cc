@@ -45,14 +45,13 @@ class FaultReader {
       case FaultType::kSharedRateChange:
         return read_shared_rate_change();
       case FaultType::kSuspend:
-        return PhoneFault{read_phones(), PhoneFaultKind::kSuspend};
+        return read_suspend();
       case FaultType::kPowerOff:
         return PhoneFault{read_phones(), PhoneFaultKind::kPowerOff};
       case FaultType::kReaderStall:
         return PhoneFault{read_phones(), PhoneFaultKind::kReaderStall};
       case FaultType::kClockStep:
-        reader_.require_key("duration_s");
-        return PhoneFault{read_phones(), PhoneFaultKind::kClockStep};
+        return read_clock_step();
       case FaultType::kStall:
         return PhoneFault{read_phones(), PhoneFaultKind::kStall};
       case FaultType::kServerCrash:
@@ -100,6 +99,19 @@ class FaultReader {
       reader_.read("reattach_delay_s", failure.reattach_delay, kTimeBounds);
     }
     return failure;
+  }
+
+  PhoneFault read_suspend() {
+    PhoneFault suspend{read_phones(), PhoneFaultKind::kSuspend};
+    reader_.read("clock_loss_s", suspend.clock_loss, kTimeBounds);
+    return suspend;
+  }
+
+  PhoneFault read_clock_step() {
+    reader_.require_key("duration_s");
+    PhoneFault step{read_phones(), PhoneFaultKind::kClockStep};
+    reader_.read("is_hidden", step.is_hidden);
+    return step;
   }
 
   NatRebind read_nat_rebind() {

@@ -203,6 +203,8 @@ enum class PhoneFaultKind : std::uint8_t { kSuspend, kPowerOff, kReaderStall, kC
 struct PhoneFault {
   PhoneSelector phones;
   PhoneFaultKind kind{};
+  bool is_hidden = false;  ///< A clock step that does not count as suspended time.
+  Duration clock_loss{};   ///< The part of a suspend that the clock does not count.
 };
 
 enum class ServerFaultKind : std::uint8_t { kCrash, kPause, kSlowDisk, kPartition };

@@ -24,11 +24,19 @@ PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, In
       random_(world.seed, phone),
       application_(observers, world, phone, storage_.get_file_system()) {}
 
+void PhoneDriver::set_time(RunTime now) {
+  now_ = {now, phone_.clock.read(now)};
+  if (!is_running_) return;
+  const Duration monotonic_time = now_.local.time_since_epoch() - phone_.get_suspended_time(now);
+  if (suspend_detector_.detect_resume({now_.local, monotonic_time, now_.local}) && endpoint_)
+    endpoint_->handle_clock_discontinuity(now_.local);
+}
+
 void PhoneDriver::apply_world(RunTime now) {
+  is_running_ = phone_.is_scheduled(now);
   set_time(now);
   const bool is_off = phone_.has_outage(PhoneFaultKind::kPowerOff, now);
   if (is_off && endpoint_) power_off();
-  is_running_ = phone_.is_scheduled(now);
   next_timeout_ = kEndOfTime;
   if (!is_running_) return;
   if (!endpoint_) power_on();

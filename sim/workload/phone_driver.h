@@ -3,6 +3,7 @@
 #include <map>
 
 #include "crypto/identity.h"
+#include "platform/io/clock_monitors.h"
 #include "sim/record/phone_random.h"
 #include "sim/workload/application.h"
 #include "virtual_storage/virtual_transfer_storage.h"
@@ -34,7 +35,8 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   [[nodiscard]] std::optional<Bytes> load_value(std::string_view key) override;
   void store_value(std::string_view key, ByteView value) override;
 
-  void set_time(RunTime now) { now_ = {now, phone_.clock.read(now)}; }
+  /// Also tells a running Endpoint of a suspend or a clock step since the last call.
+  void set_time(RunTime now);
   void power_on();
   void power_off();
   void report_links();
@@ -49,6 +51,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   TraceLog& trace_;
   SendFunction send_;
   Instant now_;
+  SuspendDetector suspend_detector_;
   RunTime next_timeout_ = kEndOfTime;
   bool is_running_ = false;
   std::vector<Datagram> queued_datagrams_;

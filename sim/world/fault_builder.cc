@@ -92,10 +92,14 @@ class FaultBuilder {
     for (const Victim& victim : select_victims(fault, phone_fault.phones)) {
       Phone& phone = world_.phones[victim.phone];
       phone.outages.push_back({phone_fault.kind, victim.interval});
-      if (phone_fault.kind == PhoneFaultKind::kClockStep) {
-        phone.clock.steps.push_back({victim.interval.start, victim.interval.get_length()});
-        std::ranges::sort(phone.clock.steps, {}, &LocalClock::Step::time);
+      const Interval& interval = victim.interval;
+      if (phone_fault.kind == PhoneFaultKind::kClockStep)
+        phone.clock.steps.push_back({interval.start, interval.get_length(), phone_fault.is_hidden});
+      if (phone_fault.clock_loss > Duration::zero()) {
+        phone.clock.steps.push_back(
+            {interval.end, -std::min(phone_fault.clock_loss, interval.get_length())});
       }
+      std::ranges::sort(phone.clock.steps, {}, &LocalClock::Step::time);
     }
   }
 

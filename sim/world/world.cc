@@ -45,6 +45,18 @@ RunTime LocalClock::find_time(TimePoint reading, RunTime now) const {
   return std::min(time, kEndOfTime);
 }
 
+Duration Phone::get_suspended_time(RunTime time) const {
+  Duration total{};
+  for (const PhoneOutage& outage : outages) {
+    if (outage.kind == PhoneFaultKind::kSuspend && outage.interval.start <= time)
+      total += std::min(time, outage.interval.end) - outage.interval.start;
+  }
+  for (const LocalClock::Step& step : clock.steps) {
+    if (!step.is_hidden && step.time <= time) total += step.size;
+  }
+  return total;
+}
+
 bool Phone::has_outage(PhoneFaultKind kind, RunTime time) const {
   return has_outage(kind, Interval{time, time + 1ns});
 }

@@ -99,11 +99,12 @@ struct LocalClock {
   struct Step {
     RunTime time{};
     Duration size{};
+    bool is_hidden = false;  ///< The phone's operating system gives no sign of it.
   };
 
   Duration offset{};
   double drift = 0;
-  std::vector<Step> steps;  ///< In time order. Each moves the clock forward.
+  std::vector<Step> steps;  ///< In time order. Only the end of a suspend moves the clock back.
 
   [[nodiscard]] TimePoint read(RunTime time) const;
   /// Returns the earliest time, not before `now`, at which the clock has reached `reading`.
@@ -133,6 +134,8 @@ struct Phone {
   [[nodiscard]] bool is_running(RunTime time) const;
   /// Whether the process runs too. During a stall, only the operating system does.
   [[nodiscard]] bool is_scheduled(RunTime time) const;
+  /// Returns the time that the clock has counted as suspended, which includes its visible steps.
+  [[nodiscard]] Duration get_suspended_time(RunTime time) const;
   /// Returns the starts of all epochs and the ends of all outages, in ascending order.
   [[nodiscard]] std::vector<RunTime> list_change_times() const;
 };

@@ -1,7 +1,6 @@
 #include "directory/base_rtt_estimator.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace roamlink {
 namespace {
@@ -23,8 +22,34 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
   if (!timestamp) return;
   const auto offset =
       static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
+  update_rtt(rtt, offset, now);
+  const Duration excess = std::max(rtt - rtt_, Duration{});
+  DelayExcess::Range uplink{{}, excess};
+  if (reference_time_) {
+    const Duration middle = excess / 2 + get_shift(offset);
+    // A larger shift shows that a clock has stepped, or that the relay has restarted.
+    if (std::chrono::abs(get_shift(offset)) <= excess / 2 + get_drift(now) + kRttJitter) {
+      uplink = {std::clamp(middle - get_drift(now), Duration{}, excess),
+                std::clamp(middle + get_drift(now), Duration{}, excess)};
+    }
+  }
+  excess_ = {uplink,
+             {excess - uplink.max, excess - uplink.min},
+             now,
+             reference_time_.value_or(kDistantPast)};
+}
+
+Duration BaseRttEstimator::get_shift(std::uint16_t offset) const {
+  return static_cast<std::int16_t>(offset - reference_offset_) * 1ms;
+}
+
+Duration BaseRttEstimator::get_drift(TimePoint now) const {
+  return std::max(now - *reference_time_ - kMaxUndriftedAge, Duration{}) / kDriftDivisor;
+}
+
+void BaseRttEstimator::update_rtt(Duration rtt, std::uint16_t offset, TimePoint now) {
   // A delay in one direction moves the middle of the round trip by half of that delay.
-  const Duration shift = std::abs(static_cast<std::int16_t>(offset - reference_offset_)) * 1ms;
+  const Duration shift = std::chrono::abs(get_shift(offset));
   // A queue may keep the RTT up while the other direction shows that the slower route is gone.
   if (reference_time_ && rtt - 2 * shift < rtt_ - kRttJitter)
     rtt_ = std::max(lowest_rtt_, rtt - 2 * shift);
@@ -33,9 +58,7 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
     reference_offset_ = offset;
   }
   if (!reference_time_) return;
-  const Duration drift =
-      std::max(now - *reference_time_ - kMaxUndriftedAge, Duration{}) / kDriftDivisor;
-  const Duration symmetric_rtt = rtt - 2 * (shift + drift);
+  const Duration symmetric_rtt = rtt - 2 * (shift + get_drift(now));
   if (symmetric_rtt <= rtt_ + kRttJitter) {
     slower_time_.reset();
   } else if (!slower_time_ || std::chrono::abs(symmetric_rtt - slower_rtt_) > 2 * kRttJitter) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "directory/delay_excess.h"
 
 namespace roamlink {
 
@@ -15,10 +16,18 @@ class BaseRttEstimator {
  public:
   /// Returns `Duration::max()` before the first sample.
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
+  /// Returns by how much the last sample with a timestamp exceeded `get_rtt()`.
+  [[nodiscard]] const std::optional<DelayExcess>& get_excess() const { return excess_; }
   /// `timestamp` is the answer's `BindResponse::timestamp`, if it has one.
   void add_sample(Duration rtt, std::optional<std::uint16_t> timestamp, TimePoint now);
 
  private:
+  void update_rtt(Duration rtt, std::uint16_t offset, TimePoint now);
+  /// Returns `offset` less `reference_offset_`: half of the uplink's excess over the downlink's.
+  [[nodiscard]] Duration get_shift(std::uint16_t offset) const;
+  /// Returns the part of a shift that drift may have caused. Precondition: there is a reference.
+  [[nodiscard]] Duration get_drift(TimePoint now) const;
+
   Duration rtt_ = Duration::max();
   Duration lowest_rtt_ = Duration::max();
   /// When a round trip last took about `rtt_`, and the relay's clock minus the local one in its
@@ -28,6 +37,7 @@ class BaseRttEstimator {
   /// Since when every sample has shown a slower route of about `slower_rtt_`.
   std::optional<TimePoint> slower_time_;
   Duration slower_rtt_{};
+  std::optional<DelayExcess> excess_;
 };
 
 }  // namespace roamlink

@@ -58,6 +58,9 @@ class BindingState {
   [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
   [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.get_rtt(); }
+  [[nodiscard]] const std::optional<DelayExcess>& get_delay_excess() const {
+    return base_rtt_.get_excess();
+  }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.

@@ -11,6 +11,7 @@
 #include "base/injected_defects.h"
 #include "base/time_util.h"
 #include "crypto/identity.h"
+#include "directory/delay_excess.h"
 #include "roamlink/environment.h"
 #include "roamlink/error.h"
 #include "roamlink/status.h"
@@ -39,6 +40,7 @@ struct LinkReachability {
   bool is_responsive = true;
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
+  DelayExcess delay_excess;  ///< Over the relays that answer. Raises no event.
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };

@@ -180,6 +180,7 @@ void LinkBindings::restart_bindings(TimePoint now) {
   probe_count_ = 0;
   reachability_.server_rtt.reset();
   reachability_.min_server_rtt = {};
+  reachability_.delay_excess = {};
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
   fill_slots(now);
@@ -425,13 +426,17 @@ void LinkBindings::update_delays() {
   reachability_.server_rtt = nearest.state.get_smoothed_rtt();
   reachability_.min_server_rtt = nearest.state.get_min_rtt();
   using ExtraDelay = decltype(RelayBinding::extra_delay);
+  std::optional<DelayExcess> link_excess;
   for (Slot& slot : slots_) {
     if (!slot.state.is_answering()) continue;
+    if (const std::optional<DelayExcess>& excess = slot.state.get_delay_excess())
+      link_excess = merge_delay_excess(*excess, link_excess.value_or(*excess));
     const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
     slot.binding.extra_delay =
         std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
     pool_.find_relay(slot.binding.server)->binding = slot.binding;
   }
+  reachability_.delay_excess = link_excess.value_or(DelayExcess{});
 }
 
 void LinkBindings::advance(TimePoint now) {
@@ -468,6 +473,7 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .server_rtt = reachability_.server_rtt,
                            .min_server_rtt = reachability_.min_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
+                           .delay_excess = reachability_.delay_excess,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
     if (!is_advertised(slot)) continue;

@@ -52,6 +52,17 @@ Channel::Channel(const PathContext& context, DeviceId peer, CompletedHandshake h
   }
 }
 
+void Channel::handle_clock_discontinuity(TimePoint now) {
+  paths_.get_clock().handle_local_discontinuity(now);
+  paths_.get_sender().announce_clock_epoch(now);
+  restart_clock_review(now);
+}
+
+void Channel::restart_clock_review(TimePoint time) {
+  clock_review_count_ = 0;
+  clock_review_time_ = time;
+}
+
 void Channel::prefetch_state() const {
   prefetch_object(this);
   for (const CallState& call : calls_.get_calls()) prefetch_object(&call);
@@ -106,11 +117,19 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   if (payload->closes_connection) return PacketResult::kClosesConnection;
 
   const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
-  if (!payload->frames.empty())
-    paths_.get_clock().set_has_link_queue(payload->has_link_queue ||
-                                          context_.links.has_pool_queue(packet.link));
+  if (payload->clock_epoch > peer_clock_epoch_) {
+    peer_clock_epoch_ = payload->clock_epoch;
+    paths_.get_clock().handle_peer_discontinuity();
+    restart_clock_review(now + kClockReviewInterval);
+  }
+  // Its timestamp precedes a discontinuity, so the packet counts as lost.
+  if (packet.content.packet_number + 1 < peer_clock_epoch_) return PacketResult::kAccepted;
   const PeerTime send_time = paths_.get_clock().record_inbound(
       payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
+  if (!payload->responses.empty()) {
+    paths_.get_clock().set_link_excess(
+        context_.links.get_receiver_excess(packet.link, arrival_time), payload->link_excess);
+  }
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
@@ -132,8 +151,6 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   paths_.handle_answers(*payload, send_time, arrival_time);
   if (payload->feedback) frame_sender_.handle_feedback(*payload, send_time, arrival_time);
   update_selection(now);
-  Path* const active = paths_.get_selector().get_active();
-  if (active != nullptr && !paths_.get_clock().is_bounded()) paths_.request_check(*active, now);
   frame_receiver_.handle_payload(*payload, arrival, send_time, reply, now);
   paths_.send_reply(arrival, *payload, reply, now);
   return PacketResult::kAccepted;
@@ -175,8 +192,10 @@ void Channel::review_clock_margin(TimePoint now) {
   clock_review_time_ =
       ++clock_review_count_ < kClockReviewCount ? now + kClockReviewInterval : kNever;
   Path* active = paths_.get_selector().get_active();
-  if (active == nullptr || now < active->get_spare_time()) return;
+  if (active == nullptr) return;
   const ClockOffset& clock = paths_.get_clock();
+  if (!clock.is_bounded() && !calls_.is_empty()) paths_.request_check(*active, now);
+  if (now < active->get_spare_time()) return;
   const Duration excess_margin = clock.get_deadline_margin() - clock.get_peer_margin();
   const Duration delay_limit = get_demand(now).delay_limit;
   const auto is_excluded = [&](const Path* path) {

@@ -55,6 +55,8 @@ class Channel {
   void prefetch_state() const;
   /// Precondition: `packet` is in PacketSpace::kRealtime.
   [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
+  /// Discards the clock offset, and tells the peer to do so.
+  void handle_clock_discontinuity(TimePoint now);
   /// Notes that a frame was submitted or received, which speeds up checks for a while.
   void record_voice_activity(TimePoint now);
   void set_has_transfers(bool has_transfers) { has_transfers_ = has_transfers; }
@@ -72,6 +74,7 @@ class Channel {
   [[nodiscard]] PathDemand get_demand(TimePoint now) const;
   [[nodiscard]] bool is_talking() const;
   void announce_calls(TimePoint now);
+  void restart_clock_review(TimePoint time);
   /// Challenges the active path if only the clock offset's margin makes a selected path too slow.
   void review_clock_margin(TimePoint now);
 
@@ -86,6 +89,7 @@ class Channel {
   TimePoint voice_end_time_ = kDistantPast;
   std::uint8_t clock_review_count_ = 0;
   TimePoint clock_review_time_;
+  std::uint64_t peer_clock_epoch_ = 0;  ///< The highest `RealtimePayload::clock_epoch` received.
   PacketProtector protector_;
   PathManager paths_;
   ArrivalLog arrivals_;

@@ -284,6 +284,13 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
   if (!is_valid) ++context_.drops.malformed_count;
 }
 
+void Connection::handle_clock_discontinuity(TimePoint now) {
+  // The age of every waiting frame is unknown.
+  frames_.drop_frames(calls_, now);
+  for (CallState& call : calls_.get_calls()) call.reorder_buffer.drop_frames();
+  if (channel_) channel_->handle_clock_discontinuity(now);
+}
+
 void Connection::prepare_paths(TimePoint now) {
   if (channel_) channel_->update_selection(now);
   context_.table.request_advance(*this);

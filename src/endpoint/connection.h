@@ -88,6 +88,8 @@ class Connection final : private FileChannel::Owner {
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.
+  /// See `EndpointCore::handle_clock_discontinuity`.
+  void handle_clock_discontinuity(TimePoint now);
   void handle_link_event(const LocalLink& link, TimePoint now);
 
   /// Returns false if `noise_message` is not the awaited response.

@@ -126,6 +126,11 @@ void Device::remove_link(LinkId id, TimePoint now) {
   links_.remove_link(id, now);
 }
 
+void Device::handle_clock_discontinuity(TimePoint now) {
+  links_.get_input_clock().record_discontinuity(now);
+  update_connections([now](Connection& connection) { connection.handle_clock_discontinuity(now); });
+}
+
 void Device::close_revoked_connections(TimePoint now) {
   update_connections([&](Connection& connection) {
     const std::optional<std::uint32_t> serial = connection.get_peer_serial();

@@ -45,6 +45,7 @@ class Device : private PeerConnector, private GatewayHost {
     links_.get_input_clock().end_datagram();
   }
 
+  void handle_clock_discontinuity(TimePoint now);
   void stop_forwarding(TimePoint now) { gateway_.stop_forwarding(now); }
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;

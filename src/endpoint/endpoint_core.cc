@@ -129,6 +129,10 @@ void EndpointCore::handle_datagram(const Route& route, MutableByteView datagram,
   implementation_->handle_datagram(route, datagram, arrival_time, now);
 }
 
+void EndpointCore::handle_clock_discontinuity(TimePoint now) {
+  implementation_->handle_clock_discontinuity(now);
+}
+
 void EndpointCore::advance(TimePoint now) { implementation_->advance(now); }
 TimePoint EndpointCore::get_next_timeout() const { return implementation_->get_next_timeout(); }
 std::optional<Event> EndpointCore::poll_event() { return implementation_->poll_event(); }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/realtime_payload.h"
-
 namespace roamlink {
 namespace {
 
@@ -31,6 +29,9 @@ constexpr std::int64_t kPlateauDivisor = 100;
 constexpr Duration kMinRoundTripInterval = 1s;
 // Drift lowers the offset that a round trip supports by 4 ms in this time.
 constexpr Duration kSymmetricTripLifetime = 20s;
+// Links register the routes of a new connection, and so measure their excess, this shortly before
+// its packets settle on one route.
+constexpr Duration kMaxExcessLead = 1s;
 // Exceeds every deadline.
 constexpr Duration kUnboundedMargin = 1h;
 
@@ -59,18 +60,18 @@ std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
 PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
                                      std::uint64_t route_key) {
   if (!update_time_) {
-    upper_bound_ = floor_ = now.time_since_epoch() - timestamp * kTimestampTick;
-    lower_bound_ = upper_bound_ - (now - handshake_time_);
-    // The two messages of a handshake may have taken different routes, so none of it is base delay.
-    last_trip_ = {lower_bound_, upper_bound_};
-    trusted_offset_ = lower_bound_;
-    update_time_ = floor_time_ = now;
+    update_time_ = now;
+    reset_bounds(now.time_since_epoch() - timestamp * kTimestampTick, now - handshake_time_);
   }
   apply_drift((now - *std::exchange(update_time_, now)) / kDriftDivisor);
 
   const std::int64_t expected_ticks = (now.time_since_epoch() - upper_bound_) / kTimestampTick;
   const PeerTime time{expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   const Duration bound = now.time_since_epoch() - time.since_origin;
+  if (std::exchange(has_discontinuity_, false)) {
+    reset_bounds(bound, upper_bound_ - lower_bound_);
+    step_time_ = time;
+  }
   compare_routes(bound, route_key);
   inbound_bound_ = bound;
   route_key_ = route_key;
@@ -82,6 +83,44 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   has_plateau_trip_ &= inbound_plateau_.is_stable();
   update_trusted_offset();
   return time;
+}
+
+void ClockOffset::reset_bounds(Duration upper_bound, Duration width) {
+  upper_bound_ = floor_ = upper_bound;
+  lower_bound_ = trusted_offset_ = upper_bound - width;
+  // The two messages of a handshake may have taken different routes, so none of it is base delay.
+  last_trip_ = {lower_bound_, upper_bound_};
+  floor_time_ = *update_time_;
+}
+
+void ClockOffset::handle_peer_discontinuity() {
+  ClockOffset restarted(handshake_time_);
+  // The old bounds still expand timestamps, and give the width of the estimate until a round trip.
+  restarted.update_time_ = update_time_;
+  restarted.lower_bound_ = lower_bound_;
+  restarted.upper_bound_ = upper_bound_;
+  restarted.discontinuity_time_ = discontinuity_time_;
+  restarted.lowest_pool_delay_ = lowest_pool_delay_;
+  restarted.max_verified_delay_ = max_verified_delay_;
+  restarted.previous_offset_ = needs_restart_ ? previous_offset_ : get_estimate();
+  restarted.has_discontinuity_ = true;
+  restarted.is_bounded_ = false;
+  *this = restarted;
+}
+
+void ClockOffset::handle_local_discontinuity(TimePoint now) {
+  discontinuity_time_ = now;
+  handle_peer_discontinuity();
+}
+
+void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
+                                  const std::optional<LinkExcess>& peer) {
+  if (!inbound_plateau_.contains(inbound_bound_)) return;
+  link_excess_time_ = *update_time_;
+  const LinkExcess first = local.value_or(LinkExcess{});
+  const LinkExcess second = peer.value_or(LinkExcess{});
+  link_excess_ = {first.forward_delay + second.forward_delay,
+                  first.reverse_delay + second.reverse_delay, std::max(first.age, second.age)};
 }
 
 void ClockOffset::compare_routes(Duration bound, std::uint64_t route_key) {
@@ -110,6 +149,7 @@ void ClockOffset::apply_drift(Duration drift) {
   trusted_offset_ -= drift;
   last_trip_.lower_bound -= drift;
   outbound_delay_.apply_drift(drift);
+  if (previous_offset_) *previous_offset_ += drift * (kDriftDivisor / kPlateauDivisor);
 }
 
 void ClockOffset::lower_upper_bound(PeerTime send_time) {
@@ -136,7 +176,7 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
 
 std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTime arrival_time,
                                                      const PathBaseline& baseline) {
-  if (arrival_time < step_time_) return std::nullopt;
+  if (arrival_time < step_time_ || send_time < discontinuity_time_) return std::nullopt;
   route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
@@ -235,6 +275,7 @@ void ClockOffset::record_last_trip(RoundTrip trip, const PathBaseline& baseline)
   // Doubt applies to what the estimate uses of the base delay, not to what it has rejected already.
   if (trip.doubt > Duration{}) trip.doubt += trip.base_delay - delay;
   trip.may_exceed_base_delay = baseline.may_exceed_pool_delay;
+  if (!baseline.is_mixed) trip.pool_delay = pool_delay;
   last_trip_ = trip;
 }
 
@@ -244,31 +285,59 @@ Duration ClockOffset::get_usual_delay() const {
 
 Duration ClockOffset::get_remaining_doubt() const {
   if (inbound_plateau_.is_stable() && !last_trip_.has_queue()) return {};
+  // The links, the round trip and an earlier packet have measured the same delay at different
+  // times.
+  if (matches_pool_delay(last_trip_.get_rtt(), {last_trip_.pool_delay}) &&
+      inbound_plateau_.contains(last_trip_.upper_bound) &&
+      inbound_plateau_.get_duration() >= DelayPlateau::kMaxSampleInterval)
+    return {};
   if (floor_duration_ < kMinFloorDuration) return last_trip_.doubt;
   // A queue that never empties has a floor too, so an unusual delay gains trust only slowly.
   const Duration trusted_delay = get_usual_delay() + floor_duration_ / kPlateauDivisor;
   return std::clamp(last_trip_.base_delay - trusted_delay, Duration{}, last_trip_.doubt);
 }
 
+Duration ClockOffset::get_outbound_excess() const {
+  // It still applies if neither the inbound delay nor the RTT has changed since it was measured.
+  const bool has_same_inbound_delay =
+      inbound_plateau_.is_stable() &&
+      link_excess_time_ - link_excess_.age >= inbound_plateau_.get_start_time() - kMaxExcessLead;
+  const Duration excess = link_excess_.forward_delay + link_excess_.reverse_delay;
+  const bool has_same_rtt = last_trip_.pool_delay && last_trip_.get_rtt() + kRttJitter >=
+                                                         2 * *last_trip_.pool_delay + excess;
+  return has_same_inbound_delay && has_same_rtt ? link_excess_.reverse_delay : Duration{};
+}
+
 Duration ClockOffset::get_supported_offset() const {
   const RoundTrip& trip = last_trip_;
   const Duration offset = trip.lower_bound + trip.base_delay - get_remaining_doubt();
-  // A constant delay that neither link has on the way to its relays is the distance between those.
-  if (!trip.may_exceed_base_delay || has_link_queue_) return offset;
+  if (!inbound_plateau_.contains(trip.upper_bound) ||
+      link_excess_time_ < inbound_plateau_.get_start_time())
+    return offset;
+  const Duration outbound_excess = get_outbound_excess();
+  const Duration measured_offset = offset + outbound_excess;
   const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
   // A round trip whose answer was delayed for longer than its request never raises the offset.
-  if (!inbound_plateau_.contains(trip.upper_bound) || middle > get_estimate() + kJitter)
-    return offset;
-  return std::min(middle, offset + inbound_plateau_.get_duration() / kPlateauDivisor);
+  if (!trip.may_exceed_base_delay || middle > get_estimate() + kJitter) return measured_offset;
+  // A constant delay that neither link has on the way to its relays is the distance between those.
+  const Duration symmetric_offset = middle - (link_excess_.forward_delay - outbound_excess) / 2;
+  return std::max(measured_offset,
+                  std::min(symmetric_offset,
+                           measured_offset + inbound_plateau_.get_duration() / kPlateauDivisor));
 }
 
 void ClockOffset::update_trusted_offset() {
-  trusted_offset_ = std::min(std::max(trusted_offset_, get_supported_offset()), get_estimate());
+  // The clock may not have stepped at all, and the first round trips may all have met a queue.
+  if (!needs_restart_ && previous_offset_ &&
+      (*previous_offset_ < lower_bound_ || has_plateau_trip_))
+    previous_offset_.reset();
+  const Duration limit = std::min(get_estimate(), previous_offset_.value_or(Duration::max()));
+  trusted_offset_ = std::min(std::max(trusted_offset_, get_supported_offset()), limit);
 }
 
 Duration ClockOffset::get_deadline_margin() const {
-  if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
   if (!is_bounded_) return kUnboundedMargin;
+  if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
   const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - kAsymmetryMargin);
   return get_estimate() - lowest_offset + kDeliveryMargin;
 }

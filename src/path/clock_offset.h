@@ -7,6 +7,7 @@
 #include "base/time_util.h"
 #include "path/delay_plateau.h"
 #include "path/outbound_delay_tracker.h"
+#include "wire/realtime_payload.h"
 
 namespace roamlink {
 
@@ -55,8 +56,14 @@ class ClockOffset {
   std::optional<Duration> record_outbound(TimePoint send_time, PeerTime arrival_time,
                                           const PathBaseline& baseline = {});
 
-  /// Records whether a link of the peer's frames has measured a queue on its way to a relay.
-  void set_has_link_queue(bool has_link_queue) { has_link_queue_ = has_link_queue; }
+  /// Records what the two links of the last inbound packet have measured to their relays. It
+  /// applies to later round trips while the inbound delay stays the same.
+  void set_link_excess(const std::optional<LinkExcess>& local,
+                       const std::optional<LinkExcess>& peer);
+  /// These discard all bounds, because a clock has gained or lost an unknown time. The next inbound
+  /// packet must have a timestamp from after that.
+  void handle_peer_discontinuity();
+  void handle_local_discontinuity(TimePoint now);
 
   [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
     return TimePoint(time.since_origin + get_estimate());
@@ -64,8 +71,8 @@ class ClockOffset {
   /// Returns what a receiver subtracts from a deadline: the most by which `to_local_time` can be
   /// too late, and the time to hand over a frame. Without queues, that is at most 16 ms.
   [[nodiscard]] Duration get_deadline_margin() const;
-  /// Returns false from a packet that proves a forward step of the peer's clock until the next
-  /// round trip. The margin then exceeds every deadline.
+  /// Returns false from a discontinuity, or a packet that proves a forward step of the peer's
+  /// clock, until the next round trip. The margin then exceeds every deadline.
   [[nodiscard]] bool is_bounded() const { return is_bounded_; }
   /// Returns the margin that a sender expects its peer to subtract. An inbound queue says nothing
   /// about that, and the peer enforces its own margin.
@@ -82,6 +89,7 @@ class ClockOffset {
     Duration base_delay{};  ///< One way: the least that any measurement of the path gives.
     Duration doubt{};       ///< The part of `base_delay` that may be a queue nevertheless.
     bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
+    std::optional<Duration> pool_delay;  ///< Absent if the round trip is mixed.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;
@@ -114,8 +122,13 @@ class ClockOffset {
   [[nodiscard]] Duration get_usual_delay() const;
   /// Returns the doubt of `last_trip_` that inbound packets have not dispelled.
   [[nodiscard]] Duration get_remaining_doubt() const;
+  /// Returns the part of `link_excess_` that the outbound packet of `last_trip_` is known to have
+  /// met.
+  [[nodiscard]] Duration get_outbound_excess() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
+  /// Replaces the bounds by `upper_bound` and a lower bound that is `width` below it.
+  void reset_bounds(Duration upper_bound, Duration width);
   void apply_drift(Duration drift);
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
   void lower_upper_bound(PeerTime send_time);
@@ -134,6 +147,7 @@ class ClockOffset {
   void update_trusted_offset();
 
   TimePoint handshake_time_;
+  TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
   std::optional<TimePoint> update_time_;
   TimePoint round_trip_time_ = kDistantPast;
   /// Of the last round trip since a suspected step that was not mixed and met no queue.
@@ -144,12 +158,16 @@ class ClockOffset {
   Duration inbound_bound_{};  ///< Of the last packet.
   /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
   Duration trusted_offset_{};
+  /// The estimate before a discontinuity, until a round trip refutes or replaces it.
+  std::optional<Duration> previous_offset_;
   Duration floor_{};  ///< `upper_bound_` without its small falls, as far as they exceed drift.
   Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
-  DelayPlateau inbound_plateau_;  ///< Of the bounds of all inbound packets.
+  LinkExcess link_excess_;  ///< The sum over both links of a packet on the plateau.
+  TimePoint link_excess_time_ = kDistantPast;  ///< When that packet arrived.
+  DelayPlateau inbound_plateau_;               ///< Of the bounds of all inbound packets.
   OutboundDelayTracker outbound_delay_;
   std::uint64_t route_key_ = 0;  ///< Of the last packet.
   std::optional<RouteChange> route_change_;
@@ -162,10 +180,10 @@ class ClockOffset {
   /// One round trip that took the pool delay has confirmed both bounds, and neither has jumped
   /// since.
   bool has_symmetric_bounds_ = false;
-  bool has_link_queue_ = true;     ///< Assumed until the first frame.
-  bool is_estimate_low_ = false;   ///< `outbound_delay_` supports more than the estimate.
-  bool needs_restart_ = true;      ///< The next round trip replaces all that is known.
-  bool has_plateau_trip_ = false;  ///< An answer came while `inbound_plateau_` was stable.
+  bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
+  bool is_estimate_low_ = false;    ///< `outbound_delay_` supports more than the estimate.
+  bool needs_restart_ = true;       ///< The next round trip replaces all that is known.
+  bool has_plateau_trip_ = false;   ///< An answer came while `inbound_plateau_` was stable.
 };
 
 }  // namespace roamlink

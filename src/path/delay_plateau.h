@@ -24,6 +24,7 @@ class DelayPlateau {
     } else if (delay < level_ || interval >= kMaxSampleInterval) {
       level_ = delay;
       duration_ = {};
+      start_time_ = now;
     } else {
       return;
     }
@@ -35,11 +36,13 @@ class DelayPlateau {
   }
   /// Returns for how long the plateau was observed. Each sample adds at most `kMaxSampleInterval`.
   [[nodiscard]] Duration get_duration() const { return duration_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool is_stable() const { return duration_ >= 3 * kMaxSampleInterval; }
 
  private:
   Duration level_{};
   Duration duration_{};
+  TimePoint start_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;
 };
 

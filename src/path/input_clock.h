@@ -22,8 +22,13 @@ class InputClock {
   [[nodiscard]] TimePoint get_time(TimePoint now) const {
     return now < catch_up_time_ ? input_time_ : now;
   }
-  /// Returns when the datagram that is being handled at `now` reached the device.
-  [[nodiscard]] TimePoint get_arrival_time(TimePoint now) const { return now - wait_time_; }
+  /// Returns when the datagram that is being handled at `now` reached the device, or the latest
+  /// discontinuity if that is later.
+  [[nodiscard]] TimePoint get_arrival_time(TimePoint now) const {
+    return std::max(now - wait_time_, discontinuity_time_);
+  }
+  /// Returns when the clock last gained or lost an unknown time, or `kDistantPast`.
+  [[nodiscard]] TimePoint get_discontinuity_time() const { return discontinuity_time_; }
   /// Returns how much of the latest stall lies after `time`.
   [[nodiscard]] Duration get_stall_duration_since(TimePoint time) const {
     return time >= stall_end_time_ ? Duration{}
@@ -33,6 +38,8 @@ class InputClock {
   [[nodiscard]] TimePoint defer_timeout(TimePoint timeout, TimePoint now) const {
     return timeout <= now && now < catch_up_time_ ? catch_up_time_ : timeout;
   }
+
+  void record_discontinuity(TimePoint now) { discontinuity_time_ = now; }
 
   void begin_datagram(TimePoint arrival_time, TimePoint now) {
     detect_stall(now);
@@ -79,6 +86,7 @@ class InputClock {
   static constexpr Duration kStallMemory = 1s;
 
   TimePoint input_time_ = kDistantPast;
+  TimePoint discontinuity_time_ = kDistantPast;
   TimePoint catch_up_time_ = kDistantPast;
   TimePoint advance_time_ = kDistantPast;
   TimePoint timeout_ = kNever;

@@ -145,8 +145,31 @@ void LocalLinks::poll_unheard_links(TimePoint now) {
   }
 }
 
-bool LocalLinks::has_pool_queue(const LocalLink& link) const {
-  return directory_.get_reachability(link.get_id()).queueing_delay > kMaxPoolJitter;
+std::optional<LinkExcess> LocalLinks::get_sender_excess(const LocalLink& link,
+                                                        TimePoint now) const {
+  const DelayExcess& excess = directory_.get_reachability(link.get_id()).delay_excess;
+  return describe_excess(excess, excess.uplink, excess.downlink, now);
+}
+
+std::optional<LinkExcess> LocalLinks::get_receiver_excess(const LocalLink& link,
+                                                          TimePoint now) const {
+  const DelayExcess& excess = directory_.get_reachability(link.get_id()).delay_excess;
+  return describe_excess(excess, excess.downlink, excess.uplink, now);
+}
+
+std::optional<LinkExcess> LocalLinks::describe_excess(const DelayExcess& excess,
+                                                      DelayExcess::Range forward,
+                                                      DelayExcess::Range reverse,
+                                                      TimePoint now) const {
+  if (excess.reference_time < input_clock_.get_discontinuity_time()) {
+    forward.max += reverse.max;
+    reverse.min = {};
+  }
+  // A queue on the way to only some relays may be on the way to the peer too.
+  const Duration forward_delay =
+      forward.max - forward.min > kMaxPoolJitter ? forward.max : forward.min;
+  if (forward_delay + reverse.min <= kMaxPoolJitter) return std::nullopt;
+  return LinkExcess{forward_delay, reverse.min, std::max(now - excess.sample_time, Duration{})};
 }
 
 LinkCandidates LocalLinks::describe_link(const LocalLink& link, TimePoint now) const {

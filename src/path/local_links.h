@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/time_util.h"
@@ -14,6 +15,7 @@
 #include "path/input_clock.h"
 #include "roamlink/link.h"
 #include "wire/candidate_set.h"
+#include "wire/realtime_payload.h"
 
 namespace roamlink {
 
@@ -79,8 +81,12 @@ class LocalLinks {
   /// Returns when a relay was last found to have lost a binding.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
 
-  /// Returns whether the last round trip from `link` to a relay met a queue.
-  [[nodiscard]] bool has_pool_queue(const LocalLink& link) const;
+  /// These return what the latest round trips from `link` to its relays say about frames that it
+  /// sends or receives. They return `std::nullopt` if jitter explains the excess.
+  [[nodiscard]] std::optional<LinkExcess> get_sender_excess(const LocalLink& link,
+                                                            TimePoint now) const;
+  [[nodiscard]] std::optional<LinkExcess> get_receiver_excess(const LocalLink& link,
+                                                              TimePoint now) const;
 
   /// Returns whether a server has answered on any link.
   [[nodiscard]] bool has_reached_pool() const {
@@ -124,6 +130,11 @@ class LocalLinks {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  /// `forward` is the direction of the frames in `excess`, and `reverse` the other one.
+  [[nodiscard]] std::optional<LinkExcess> describe_excess(const DelayExcess& excess,
+                                                          DelayExcess::Range forward,
+                                                          DelayExcess::Range reverse,
+                                                          TimePoint now) const;
   [[nodiscard]] LinkCandidates describe_link(const LocalLink& link, TimePoint now) const;
   /// Replaces the candidates of `link` with its current description, and returns how they changed.
   [[nodiscard]] CandidateChange update_candidates(LocalLink& link, TimePoint now);

@@ -57,10 +57,8 @@ class PacketSender::Packet {
                     .first(buffer_.size() - kAeadTagSize)
                     .subspan(get_packet_header_size(space))) {}
 
-  Packet(const LocalLink& link, RealtimePayload& payload, TimePoint now)
+  explicit Packet(const RealtimePayload& payload)
       : Packet(PacketSpace::kRealtime, classify_payload(payload)) {
-    payload.sender_link = link.get_id();
-    payload.timestamp = ClockOffset::make_timestamp(now);
     encode_realtime_payload(payload, writer_);
   }
 
@@ -81,6 +79,24 @@ class PacketSender::Packet {
   TrafficClass traffic_class_;
   ByteWriter writer_;
 };
+
+void PacketSender::announce_clock_epoch(TimePoint now) {
+  clock_epoch_ = get_next_realtime_number() + 1;
+  clock_epoch_time_ = now;
+}
+
+void PacketSender::record_answer(TimePoint send_time) {
+  if (send_time >= clock_epoch_time_) clock_epoch_ = 0;
+}
+
+void PacketSender::stamp_payload(const LocalLink& link, RealtimePayload& payload,
+                                 TimePoint now) const {
+  payload.sender_link = link.get_id();
+  payload.timestamp = ClockOffset::make_timestamp(now);
+  payload.clock_epoch = clock_epoch_;
+  payload.link_excess =
+      payload.responses.empty() ? std::nullopt : context_.links.get_sender_excess(link, now);
+}
 
 void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
   if (path.estimate.is_local()) return;
@@ -114,20 +130,21 @@ std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePay
                                                          TimePoint now) {
   // An urgent challenge is answered several times.
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
-  Packet packet(*path.local, payload, now);
+  stamp_payload(*path.local, payload, now);
+  Packet packet(payload);
   return send_on_path(path, packet, now);
 }
 
 std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePayload& payload,
                                                        const Listener& listener, TimePoint now) {
   const LinkId link = path.local->get_id();
+  stamp_payload(*path.local, payload, now);
   if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload) ||
       !fan_out_monitor_.admit_packet(listener.is_recovering, path.is_congested(now), now)) {
     return send_realtime(path, payload, now);
   }
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
-  payload.timestamp = ClockOffset::make_timestamp(now);
   if (!path.detour) path.detour = std::make_shared<DetourEstimator>();
   const Duration age = std::ranges::max(payload.frames, {}, &VoiceFrame::age).age;
   const DelayEstimator& estimate = path.estimate;
@@ -160,7 +177,8 @@ void PacketSender::restart_home_rotation(const CandidateSet& candidates) {
 
 void PacketSender::send_addressed_realtime(const LocalLink& link, RealtimePayload& payload,
                                            TimePoint now) {
-  Packet packet(link, payload, now);
+  stamp_payload(link, payload, now);
+  Packet packet(payload);
   send_addressed(link, packet, now);
 }
 

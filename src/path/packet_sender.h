@@ -41,7 +41,8 @@ using HomeOrder = std::array<std::uint8_t, kHomeServerCount>;
                                           const CandidateSet& candidates);
 
 /// Seals and sends the packets of one connection. All media passes one check of its lease here.
-/// The methods that take a RealtimePayload set its `sender_link` and `timestamp`.
+/// The methods that take a RealtimePayload set its `sender_link`, `timestamp`, `clock_epoch` and
+/// `link_excess`.
 class PacketSender {
  public:
   PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)
@@ -60,6 +61,11 @@ class PacketSender {
   void set_delay_limit(Duration delay_limit) { delay_limit_ = delay_limit; }
   /// Sets whether either end talks, which gives control packets a larger part of a full link.
   void set_has_voice(bool has_voice) { has_voice_ = has_voice; }
+  /// Tells the peer that the local clock had a discontinuity at `now`, in every packet until one is
+  /// answered.
+  void announce_clock_epoch(TimePoint now);
+  /// Records that the peer answered a packet that was sent at `send_time`.
+  void record_answer(TimePoint send_time);
   /// Records that the answer to a packet on `path` took `rtt`.
   void record_round_trip(const Path& path, Duration rtt, TimePoint now);
   void record_late_frame(LocalLink& link, TimePoint now);
@@ -91,6 +97,8 @@ class PacketSender {
   [[nodiscard]] bool is_overloaded(const LocalLink& link, TimePoint now) const {
     return overload_.is_overloaded(now) || link.overload.is_overloaded(now);
   }
+  /// Sets the fields of `payload` that describe `link` and the local clock.
+  void stamp_payload(const LocalLink& link, RealtimePayload& payload, TimePoint now) const;
   /// Records media of `traffic_class` in the lease of `path`. Returns false if it has none.
   [[nodiscard]] bool admit_media(Path& path, TrafficClass traffic_class, TimePoint now) const;
   std::optional<std::uint64_t> send_on_path(Path& path, Packet& packet, TimePoint now);
@@ -102,6 +110,8 @@ class PacketSender {
   OverloadDetector overload_;
   FanOutMonitor fan_out_monitor_;
   TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
+  std::uint64_t clock_epoch_ = 0;          ///< 0 once the peer has answered a packet with it.
+  TimePoint clock_epoch_time_ = kDistantPast;
   Duration delay_limit_{};
   bool has_voice_ = false;
   HomeOrder home_order_{0, 1, 2};

@@ -22,8 +22,10 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
       challenges_(table_, clock_, context.random),
       announcer_(context, sender_, handshake.announced_version),
       checker_(context, table_, selector_, challenges_, announcer_, sender_, context.own_id > peer),
-      replies_(table_, selector_, challenges_, announcer_, sender_),
+      replies_(table_, selector_, challenges_, announcer_, sender_, clock_),
       evidence_time_(now) {
+  if (const TimePoint time = get_input_clock().get_discontinuity_time(); time > handshake.send_time)
+    clock_.handle_local_discontinuity(time);
   table_.set_remote_candidates(std::move(handshake.peer_candidates), now);
   sender_.restart_home_rotation(table_.get_remote_set());
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
@@ -82,6 +84,7 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
   for (const ChallengeResponse& response : payload.responses) {
     Path* path = challenges_.handle_response(response, send_time, now);
     if (path == nullptr) continue;
+    sender_.record_answer(path->answered_challenge_time);
     if (response.delay == Duration{})
       sender_.record_round_trip(*path, path->estimate.get_latest_rtt(), now);
     // Checks are too sparse to show a short queue.
@@ -97,6 +100,7 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
 void PathManager::record_answer(Path& path, TimePoint send_time, TimePoint now) {
   const bool was_overdue = path.is_overdue();
   path.record_answer(send_time, now);
+  sender_.record_answer(send_time);
   evidence_time_ = now;
   selector_.record_answer(now);
   if (was_overdue || selector_.is_recovering()) selector_.invalidate_selection();

@@ -33,6 +33,7 @@ class PathTable {
     arrival_links_ = {local, remote};
     arrival_relay_ = relay;
   }
+  [[nodiscard]] std::optional<ServerId> get_arrival_relay() const { return arrival_relay_; }
   /// Returns the baseline of a round trip that left over `path` and that this packet completes.
   [[nodiscard]] PathBaseline get_baseline(const Path& path) const;
 

@@ -16,9 +16,12 @@ constexpr Duration kMinRepeatSpacing = 90ms;
 }  // namespace
 
 Path* ReplySender::select_relay_path(const Arrival& arrival, const Path* excluded) {
-  const auto get_rank = [](const Path* path) {
-    return std::tuple(path->is_overdue(), path->unanswered_challenge_count > 0,
-                      path->remote->binding.extra_delay);
+  const auto get_rank = [this](const Path* path) {
+    // The relay of the latest packet works. Without a clock offset, a lost reply costs frames.
+    const bool is_unheard = path->remote->binding.server != table_.get_arrival_relay();
+    return std::tuple(is_unheard && !clock_.is_bounded(), path->is_overdue(),
+                      path->unanswered_challenge_count > 0, path->remote->binding.extra_delay,
+                      is_unheard);
   };
   absl::InlinedVector<Path*, kHomeServerCount> paths;
   for (Path& path : table_.get_paths()) {
@@ -92,10 +95,13 @@ void ReplySender::attach_deferred_responses(RealtimePayload& payload, TimePoint 
 
 void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payload,
                              RealtimePayload& reply, const PathDemand& demand, TimePoint now) {
+  // No frame is delivered without a round trip, and the route of `payload` is known to work.
+  const bool measures_clock =
+      !clock_.is_bounded() && now - clock_challenge_time_ >= kMinRepeatSpacing;
   if (payload.challenge) {
     if (arrival.direct_path) table_.find_path(*arrival.direct_path)->peer_challenge_time = now;
     const bool can_defer = payload.allows_deferral && !reply.acknowledgement && !reply.feedback &&
-                           deferred_responses_.size() + 1 < kMaxResponseCount;
+                           !measures_clock && deferred_responses_.size() + 1 < kMaxResponseCount;
     if (can_defer && challenges_.awaits_renewal()) {
       deferred_responses_.push_back({*payload.challenge, now});
       deferred_arrival_ = arrival;
@@ -108,7 +114,7 @@ void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payl
       reply.acknowledgement && (reply.acknowledgement != acknowledgement_ ||
                                 now - acknowledgement_time_ >= kMinRepeatSpacing);
   if (reply.responses.empty() && !reply.feedback && !is_acknowledgement_due &&
-      !payload.requests_challenge) {
+      !payload.requests_challenge && !measures_clock) {
     return;
   }
   if (reply.acknowledgement) {
@@ -116,9 +122,13 @@ void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payl
     acknowledgement_time_ = now;
   }
 
-  Path* path = select_return_path(arrival, payload.challenge || payload.is_urgent);
+  Path* path =
+      select_return_path(arrival, payload.challenge || payload.is_urgent || measures_clock);
   attach_deferred_responses(reply, now);
-  if (path != nullptr && should_challenge_back(*path, payload, demand, now)) {
+  if (measures_clock) clock_challenge_time_ = now;
+  if (path != nullptr && measures_clock) {
+    challenges_.attach_challenge(*path, reply, now);
+  } else if (path != nullptr && should_challenge_back(*path, payload, demand, now)) {
     if (path->is_relayed()) return_challenge_time_ = now;
     reply.allows_deferral = path->has_lease(now) && !selector_.is_recovering();
     challenges_.attach_challenge(*path, reply, now);

@@ -17,12 +17,13 @@ class ReplySender {
  public:
   /// References must outlive this object.
   ReplySender(PathTable& table, const PathSelector& selector, ChallengeTracker& challenges,
-              StateAnnouncer& announcer, PacketSender& sender)
+              StateAnnouncer& announcer, PacketSender& sender, const ClockOffset& clock)
       : table_(table),
         selector_(selector),
         challenges_(challenges),
         announcer_(announcer),
-        sender_(sender) {}
+        sender_(sender),
+        clock_(clock) {}
 
   /// Completes `reply` with what `payload` asks for and sends it, unless it has no content.
   void send_reply(const Arrival& arrival, const RealtimePayload& payload, RealtimePayload& reply,
@@ -56,8 +57,10 @@ class ReplySender {
   ChallengeTracker& challenges_;
   StateAnnouncer& announcer_;
   PacketSender& sender_;
+  const ClockOffset& clock_;
   std::uint8_t return_count_ = 0;
   TimePoint return_challenge_time_ = kDistantPast;  ///< Of the last one through a relay.
+  TimePoint clock_challenge_time_ = kDistantPast;   ///< Of the last one for the clock offset.
   TimePoint repeat_time_ = kDistantPast;
   std::vector<DeferredResponse> deferred_responses_;
   Arrival deferred_arrival_;

@@ -62,6 +62,14 @@ void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
   if (frames_.empty()) frames_.shrink_to_fit();
 }
 
+void FrameQueue::drop_frames(const CallTable& calls, TimePoint now) {
+  for (PendingFrame& frame : frames_) {
+    frame.deadline = now;
+    frame.is_new = false;
+  }
+  drop_expired_frames(calls, now);
+}
+
 void FrameQueue::forget_transmissions() {
   for (PendingFrame& frame : frames_) {
     frame.packet_numbers.clear();

@@ -44,6 +44,8 @@ class FrameQueue {
   /// Drops the frames whose deadline has passed, and counts those that were never sent. A frame
   /// that was submitted after its deadline stays until the sender has seen it.
   void drop_expired_frames(const CallTable& calls, TimePoint now);
+  /// As `drop_expired_frames`, for all frames.
+  void drop_frames(const CallTable& calls, TimePoint now);
   /// Makes all frames unsent again, because packet numbers start anew.
   void forget_transmissions();
   [[nodiscard]] std::vector<PendingFrame>& get_frames() { return frames_; }

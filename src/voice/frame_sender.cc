@@ -309,7 +309,6 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();
   }
   if (payload.frames.empty()) return;
-  payload.has_link_queue = links_.has_pool_queue(*path.local);
   paths_.get_sender().set_has_long_deadline(
       std::ranges::all_of(transmission.frames, [&](const PendingFrame* frame) {
         return get_time_left(*frame, frame->submit_time) > kDefaultFrameDeadline;

@@ -22,7 +22,6 @@ class FrameSender {
         queue_(queue),
         arrivals_(arrivals),
         events_(events),
-        links_(context.links),
         tuning_(context.tuning),
         planner_(paths.get_selector(), context.tuning),
         sent_packets_(paths) {}
@@ -88,7 +87,6 @@ class FrameSender {
   FrameQueue& queue_;
   ArrivalLog& arrivals_;
   EventQueue& events_;
-  const LocalLinks& links_;
   const Tuning& tuning_;
   FramePlanner planner_;
   SentPacketLog sent_packets_;

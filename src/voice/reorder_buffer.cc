@@ -1,6 +1,7 @@
 #include "voice/reorder_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -10,8 +11,10 @@ constexpr std::size_t kMaxStoredFrameCount = 1024;
 // A fallback waits for its original until this long before it expires, which leaves the application
 // time to take it.
 constexpr Duration kFallbackReleaseLead = 8ms;
-// An application that polls once per frame would not ask again before the fallback expires.
-constexpr Duration kPollInterval = 20ms;
+// A reader that polls less often than once per frame misses frames in any case.
+constexpr Duration kMaxPollInterval = 20ms;
+// The longest interval between polls is forgotten at this fraction of the time that passes.
+constexpr int kPollIntervalDecayDivisor = 8;
 
 }  // namespace
 
@@ -89,10 +92,19 @@ void ReorderBuffer::drop_expired_frames(TimePoint now) {
                 [now](const StoredFrame& frame) { return now > frame.timing.expiry_time; });
 }
 
+void ReorderBuffer::record_poll(TimePoint now) {
+  const Duration interval = now - std::exchange(poll_time_, now);
+  // The next interval may be somewhat longer.
+  poll_interval_ = std::max(std::min(interval + interval / 4, kMaxPollInterval),
+                            poll_interval_ - interval / kPollIntervalDecayDivisor);
+}
+
 std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, TimePoint now) {
   drop_expired_frames(now);
+  record_poll(now);
+  // The reader may not ask again before the fallback expires.
   if (!frames_.empty() && frames_.front().is_fallback &&
-      now >= frames_.front().timing.expiry_time - kPollInterval)
+      now >= frames_.front().timing.expiry_time - poll_interval_)
     frames_.front().timing.hold_time = now;
   release_frames(now);
   if (frames_.empty() || frames_.front().sequence >= release_limit_) return std::nullopt;

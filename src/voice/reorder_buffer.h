@@ -42,6 +42,8 @@ class ReorderBuffer {
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Returns the next released frame that has not expired. Its payload is kept in `storage`.
   [[nodiscard]] std::optional<ReceivedFrame> take_frame(FramePayload& storage, TimePoint now);
+  /// Drops every stored frame.
+  void drop_frames() { frames_.clear(); }
   [[nodiscard]] ReceptionReport make_report(CallNumber call) const;
 
  private:
@@ -55,6 +57,7 @@ class ReorderBuffer {
   void store_frame(const VoiceFrame& frame, std::int64_t sequence, const Timing& timing,
                    TimePoint now);
   void drop_expired_frames(TimePoint now);
+  void record_poll(TimePoint now);
 
   CallStats& stats_;
   std::vector<StoredFrame> frames_;  ///< In ascending order of sequence.
@@ -62,6 +65,8 @@ class ReorderBuffer {
   std::int64_t delivery_limit_ = 0;  ///< Frames below this are delivered or counted as missed.
   std::int64_t newest_sequence_ = -1;
   std::int64_t newest_original_sequence_ = -1;  ///< Ignores fallbacks.
+  TimePoint poll_time_ = kDistantPast;          ///< Of the last call of `take_frame`.
+  Duration poll_interval_{};                    ///< The longest recent time between two such calls.
   std::uint32_t on_time_count_ = 0;
 };
 

@@ -1,6 +1,9 @@
 #include "wire/realtime_payload.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
+#include <initializer_list>
 #include <tuple>
 
 #include "base/ids.h"
@@ -29,10 +32,13 @@ enum Field : unsigned {
   kClosesConnection = 1 << 14,
   kDeadlineMargin = 1 << 15,
   kHasFullSequences = 1 << 16,
-  kHasLinkQueue = 1 << 17,
+  // Bit 17 has no content and is ignored.
+  kClockEpoch = 1 << 18,
+  kLinkExcess = 1 << 19,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 18;
+constexpr unsigned kKnownFieldCount = 20;
+constexpr std::size_t kMaxSizedFieldSize = 10;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -55,7 +61,8 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.feedback && payload.feedback->reception, kReception) |
          select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
                     kDeadlineMargin) |
-         select_bit(payload.has_link_queue, kHasLinkQueue) |
+         select_bit(payload.clock_epoch != 0, kClockEpoch) |
+         select_bit(payload.link_excess.has_value(), kLinkExcess) |
          select_bit(payload.has_full_sequences, kHasFullSequences) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
@@ -107,6 +114,39 @@ Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception
     report.on_time_count = report.frame_count - static_cast<std::uint32_t>(reader.read_varint());
   }
   return feedback;
+}
+
+void encode_sized_varints(std::initializer_list<std::uint64_t> values, ByteWriter& writer) {
+  std::array<std::uint8_t, kMaxSizedFieldSize> buffer{};
+  ByteWriter field(buffer);
+  for (const std::uint64_t value : values) field.write_varint(value);
+  writer.write_sized_bytes(field.get_written());
+}
+
+template <std::size_t kCount>
+std::array<std::uint64_t, kCount> decode_sized_varints(ByteReader& reader) {
+  ByteReader field(reader.read_sized_bytes(kMaxSizedFieldSize));
+  std::array<std::uint64_t, kCount> values{};
+  for (std::uint64_t& value : values) value = field.read_varint();
+  if (!field.is_complete()) reader.invalidate();
+  return values;
+}
+
+void encode_link_excess(const LinkExcess& excess, ByteWriter& writer) {
+  const auto to_count = [](Duration duration) {
+    return std::min<std::uint64_t>(duration / milliseconds(1), UINT16_MAX);
+  };
+  encode_sized_varints(
+      {to_count(excess.forward_delay), to_count(excess.reverse_delay), to_count(excess.age)},
+      writer);
+}
+
+LinkExcess decode_link_excess(ByteReader& reader) {
+  const auto to_duration = [](std::uint64_t count) {
+    return milliseconds(static_cast<std::uint16_t>(count));
+  };
+  const auto [forward_delay, reverse_delay, age] = decode_sized_varints<3>(reader);
+  return {to_duration(forward_delay), to_duration(reverse_delay), to_duration(age)};
 }
 
 void decode_responses(ByteReader& reader, RealtimePayload& payload) {
@@ -164,6 +204,8 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.feedback && payload.feedback->deadline_margin != Duration{}) size += 3;
   if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
+  size += 1 + kMaxSizedFieldSize;
+  if (!payload.responses.empty() || payload.link_excess) size += 1 + kMaxSizedFieldSize;
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
   return size;
@@ -187,6 +229,8 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   }
   if (!payload.candidate_set.empty()) writer.write_sized_bytes(payload.candidate_set);
   if (!payload.call_list.empty()) writer.write_sized_bytes(payload.call_list);
+  if (payload.clock_epoch != 0) encode_sized_varints({payload.clock_epoch}, writer);
+  if (payload.link_excess) encode_link_excess(*payload.link_excess, writer);
   for (const VoiceFrame& frame : payload.frames) {
     encode_frame(frame, payload.has_full_sequences, &frame == &payload.frames.back(), writer);
   }
@@ -208,7 +252,6 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->requests_challenge = has_field(kRequestsChallenge);
   payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
-  payload->has_link_queue = has_field(kHasLinkQueue);
   payload->has_full_sequences = has_field(kHasFullSequences);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
@@ -221,6 +264,8 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kCandidateSet)) payload->candidate_set = reader.read_sized_bytes(encoded.size());
   if (has_field(kCallList)) payload->call_list = reader.read_sized_bytes(encoded.size());
+  if (has_field(kClockEpoch)) payload->clock_epoch = decode_sized_varints<1>(reader).front();
+  if (has_field(kLinkExcess)) payload->link_excess = decode_link_excess(reader);
   for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {
     std::ignore = reader.read_sized_bytes(encoded.size());
   }

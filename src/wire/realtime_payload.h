@@ -88,6 +88,15 @@ struct StateAcknowledgement {
   friend bool operator==(const StateAcknowledgement&, const StateAcknowledgement&) = default;
 };
 
+/// By how much a link's latest round trips to its relays exceeded their base delay.
+struct LinkExcess {
+  Duration forward_delay{};  ///< At most, in the direction of the frames.
+  Duration reverse_delay{};  ///< At least, in the opposite direction.
+  Duration age{};            ///< Of the oldest of those round trips.
+
+  friend bool operator==(const LinkExcess&, const LinkExcess&) = default;
+};
+
 /// The plaintext of a packet in PacketSpace::kRealtime. Views point into the packet.
 struct RealtimePayload {
   LinkId sender_link{};
@@ -109,8 +118,13 @@ struct RealtimePayload {
   bool closes_connection = false;
   /// The receiver may have missed too many frames to expand a truncated sequence number.
   bool has_full_sequences = false;
-  /// Only with frames: the last round trip from the sender's link to a relay met a queue.
-  bool has_link_queue = false;
+
+  /// One more than the number of the first packet after the latest discontinuity of the sender's
+  /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
+  std::uint64_t clock_epoch = 0;
+  /// Only with `responses`: that of `sender_link`, for the sender's frames, in whole milliseconds
+  /// up to 65,535.
+  std::optional<LinkExcess> link_excess;
 
   std::optional<ChallengeToken> challenge;
   absl::InlinedVector<ChallengeResponse, 2> responses;
@@ -121,7 +135,8 @@ struct RealtimePayload {
   absl::InlinedVector<VoiceFrame, 2> frames;
 };
 
-/// Returns an upper bound of the encoded size of `payload`.
+/// Returns an upper bound of the encoded size of `payload`, which also holds if `clock_epoch` and
+/// `link_excess` are set later.
 [[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
 /// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
 [[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {

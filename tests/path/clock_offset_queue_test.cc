@@ -17,7 +17,7 @@ struct Route {
   std::function<Duration(Duration)> get_inbound_delay;
   std::optional<Duration> pool_delay;
   bool has_common_relay = true;
-  bool has_link_queue = false;
+  std::optional<LinkExcess> link_excess;  ///< Measured at every round trip.
 };
 
 std::function<Duration(Duration)> make_constant(Duration delay) {
@@ -51,9 +51,9 @@ class Listener {
     for (Duration time{}; time < duration; time += kFrameInterval, now_ += kFrameInterval) {
       const Duration delay = route.get_inbound_delay(time) + draw_jitter();
       const Duration rtt = delay + route.get_outbound_delay(time) + draw_jitter();
-      clock_.set_has_link_queue(route.has_link_queue);
       const PeerTime send_time = clock_.record_inbound(get_timestamp(now_ - delay), now_);
       if (now_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s)) {
+        clock_.set_link_excess(std::nullopt, route.link_excess);
         clock_.record_outbound(now_ - rtt, send_time,
                                {route.pool_delay, lowest_rtt_, false, !route.has_common_relay});
         lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
@@ -177,8 +177,31 @@ TEST(ClockOffsetQueueTest, RouteThatIsSlowerThanItsPoolDelayIsTrustedWithinSecon
 TEST(ClockOffsetQueueTest, QueueThatALinkMeasuresMakesNoFrameLateWithoutACommonRelay) {
   Listener listener;
   const Route route{make_constant(20ms), make_constant(120ms), 20ms, /*has_common_relay=*/false,
-                    /*has_link_queue=*/true};
+                    LinkExcess{.forward_delay = 100ms}};
   EXPECT_EQ(listener.receive_frames(600s, route).late_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, DelayThatALinkHasGainedIsTrustedWithinASecond) {
+  for (const Duration inbound_excess : {0ms, 33ms}) {
+    Listener listener;
+    const Route route{make_constant(84ms), make_constant(51ms + inbound_excess), 53ms,
+                      /*has_common_relay=*/true, LinkExcess{inbound_excess, 33ms}};
+    listener.receive_frames(1s, route);
+    EXPECT_EQ(listener.receive_frames(10s, route).dropped_count, 0);
+  }
+}
+
+TEST(ClockOffsetQueueTest, OutdatedLinkExcessMakesNoFrameLate) {
+  // The link measured 35 ms more in both directions before the inbound queue took its place.
+  Listener listener;
+  const Route moved{make_constant(51ms), make_constant(121ms), 53ms, /*has_common_relay=*/true,
+                    LinkExcess{35ms, 35ms, /*age=*/1h}};
+  EXPECT_EQ(listener.receive_frames(10s, moved).late_count, 0);
+  // It measured 70 ms in both directions, and the outbound queue has drained since.
+  Listener other_listener;
+  const Route drained{make_constant(51ms), make_constant(121ms), 53ms, /*has_common_relay=*/true,
+                      LinkExcess{70ms, 70ms}};
+  EXPECT_EQ(other_listener.receive_frames(10s, drained).late_count, 0);
 }
 
 TEST(ClockOffsetQueueTest, QueueThatReplacesASlowerRouteMakesNoFrameLate) {

@@ -246,6 +246,41 @@ TEST(ClockOffsetTest, NoFrameIsTimelyBetweenAProvenStepAndTheNextRoundTrip) {
   EXPECT_LT(pair.clock.get_deadline_margin(), 17ms);
 }
 
+TEST(ClockOffsetTest, DiscontinuityRevealsAStepThatAQueueHides) {
+  const PathBaseline baseline{.pool_delay = 40ms, .lowest_rtt = 80ms};
+  for (const bool is_local : {false, true}) {
+    ClockPair pair;
+    pair.repeat_exchange(1s, 40ms, baseline);
+    pair.offset += 100ms;
+    is_local ? pair.clock.handle_local_discontinuity(pair.now)
+             : pair.clock.handle_peer_discontinuity();
+    EXPECT_FALSE(pair.clock.is_bounded());
+    const Duration error = pair.exchange_packets(40ms, 140ms, baseline);
+    EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(40ms, 40ms, baseline)), 2ms);
+    EXPECT_LT(pair.clock.get_deadline_margin(), 17ms);
+  }
+}
+
+TEST(ClockOffsetTest, QueuedRoundTripDoesNotReplaceTheEstimateFromBeforeADiscontinuity) {
+  ClockPair pair;
+  pair.repeat_exchange(1s, 40ms);
+  pair.clock.handle_peer_discontinuity();
+  const Duration error = pair.exchange_packets(20ms, 120ms, {.pool_delay = 70ms});
+  EXPECT_GE(error + pair.clock.get_deadline_margin(), Duration{});
+}
+
+TEST(ClockOffsetTest, IgnoresRoundTripThatSpansALocalDiscontinuity) {
+  ClockPair pair;
+  pair.exchange_packets(40ms, 40ms);
+  const TimePoint send_time = pair.now;
+  pair.now += 10ms;
+  pair.clock.handle_local_discontinuity(pair.now);
+  const PeerTime time = pair.clock.record_inbound(pair.get_peer_timestamp(pair.now), pair.now);
+  EXPECT_EQ(pair.clock.record_outbound(send_time, time), std::nullopt);
+  EXPECT_FALSE(pair.clock.is_bounded());
+}
+
 TEST(ClockOffsetTest, MarginCoversStepThatASlowerPathPartlyHides) {
   ClockPair pair;
   pair.exchange_packets(55ms, 55ms, {.pool_delay = 55ms});

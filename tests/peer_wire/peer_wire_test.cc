@@ -51,6 +51,8 @@ TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
                       .timestamp = 0xfffff,
                       .is_urgent = true,
                       .ends_talkspurt = true,
+                      .clock_epoch = UINT64_MAX,
+                      .link_excess = LinkExcess{85ms, 0ms, 1h},
                       .challenge = ChallengeToken{7},
                       .responses = {{ChallengeToken{8}, 255ms}},
                       .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}},
@@ -64,6 +66,8 @@ TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   EXPECT_GE(estimate_encoded_size(*decoded), encoded.size());
   EXPECT_EQ(decoded->sender_link, LinkId{15});
   EXPECT_EQ(decoded->feedback->arrivals[0].age, 17ms);
+  EXPECT_EQ(decoded->clock_epoch, UINT64_MAX);
+  EXPECT_EQ(decoded->link_excess, (LinkExcess{85ms, 0ms, 65535ms}));
   EXPECT_EQ(decoded->frames[0].age, 2s);
   EXPECT_THAT(decoded->frames[0].payload, ElementsAreArray(blob));
   for (std::size_t size = 0; size < encoded.size(); ++size) {

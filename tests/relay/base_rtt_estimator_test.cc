@@ -41,6 +41,25 @@ TEST(BaseRttEstimatorTest, TakesARiseBackWhenAQueueReplacesTheSlowerRoute) {
   EXPECT_NEAR(probe.add_samples(100, 95ms, 25ms), 50, 2);
 }
 
+TEST(BaseRttEstimatorTest, DividesTheExcessBetweenTheDirections) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  probe.add_samples(1, 105ms, 45ms);
+  const DelayExcess excess = probe.estimator.get_excess().value();
+  EXPECT_NEAR(excess.uplink.min / 1ms, 80, 1);
+  EXPECT_NEAR(excess.downlink.max / 1ms, 20, 1);
+}
+
+TEST(BaseRttEstimatorTest, ExcessHasNoKnownDirectionAfterAClockStep) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  probe.drift_ppm = 1000;  // The relay's clock is 1 s further ahead.
+  probe.add_samples(1, 25ms, 105ms);
+  const DelayExcess excess = probe.estimator.get_excess().value();
+  EXPECT_EQ(excess.uplink.min, 0ms);
+  EXPECT_EQ(excess.downlink.max, 80ms);
+}
+
 TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
   for (const std::int64_t drift_ppm : {-100, 0, 100}) {
     RelayProbe probe{drift_ppm};

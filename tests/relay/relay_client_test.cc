@@ -196,6 +196,16 @@ class RelayClientTest : public ::testing::Test {
   std::size_t received_packet_count_ = 0;
 };
 
+TEST_F(RelayClientTest, DelayExcessCoversEveryRelay) {
+  add_link();
+  run_for(1s);
+  extra_delays_[ServerId{1}] = 40ms;
+  run_for(5s);
+  const DelayExcess& excess = get_reachability().delay_excess;
+  EXPECT_NEAR(excess.uplink.max / 1ms, 40, 1);
+  EXPECT_EQ(excess.uplink.min, 0ms);
+}
+
 TEST_F(RelayClientTest, AdvertisesEveryHomeRelayAtOnceAndProvesThemInThreeOneWayDelays) {
   add_link();
   const auto announced = get_reachability().bindings;

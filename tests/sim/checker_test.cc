@@ -204,9 +204,12 @@ TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
   for (const auto& [outage_s, expected_count] : {std::pair{"13.8", 1U}, std::pair{"14.2", 0U}}) {
     const World world = build_pair_world(
         {make_fault("a", "link_failure", std::string("start_s=5, duration_s=") + outage_s),
-         make_fault("b", "clock_step", "start_s=6, duration_s=1")});
+         make_fault("b", "clock_step", "start_s=6, duration_s=1, is_hidden=true")});
     EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), expected_count);
   }
+  const World world =
+      build_pair_world({make_fault("a", "clock_step", "start_s=19.5, duration_s=1")});
+  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
 }
 
 TEST(CheckerTest, P2FiresIfTheProductIgnoresTheRemainingPath) {

@@ -348,12 +348,15 @@ TEST(FieldTest, DriftForTenMinutesLosesNoFrame) {
 }
 
 TEST(FieldTest, CallRecoversFromAClockStep) {
-  for (const std::string step : {"0.03", "0.1", "0.15", "1", "5"}) {
-    SCOPED_TRACE(step);
-    const FieldRun run(
-        {"duration_s=30", "populations.phone.links=['lte']", "links.lte.delay_ms=38",
-         make_fault("a", "clock_step", "indexes=[0], start_s=10, duration_s=" + step)});
-    EXPECT_EQ(run.find_longest_gap({20s}), 0ms);
+  for (const std::string is_hidden : {"false", "true"}) {
+    for (const std::string step : {"0.03", "0.1", "0.15", "1", "5"}) {
+      const std::string fields = "is_hidden=" + is_hidden + ", duration_s=" + step;
+      SCOPED_TRACE(fields);
+      const FieldRun run({"duration_s=30", "populations.phone.links=['lte']",
+                          "links.lte.delay_ms=38",
+                          make_fault("a", "clock_step", "indexes=[0], start_s=10, " + fields)});
+      EXPECT_EQ(run.find_longest_gap({20s}), 0ms);
+    }
   }
 }
 

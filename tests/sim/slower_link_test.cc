@@ -1,3 +1,4 @@
+#include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
 // A link whose delay rises before a call, with the same address.
@@ -19,6 +20,20 @@ TestRun run_call(int delay_ms, int call_start_s, int steady_start_s) {
 TEST(SlowerLinkTest, CallReachesItsMaximumBitrate) {
   const TestRun run = run_call(45, 3, 13);
   EXPECT_GE(run.summary.find_ratio("mean_frame_size_steady").value_or(0), 76);
+}
+
+TEST(SlowerLinkTest, CallThatStartsAtOnceIsAudibleAfterTwoSeconds) {
+  const TestRun run = run_call(58, 3, 5);
+  for (const Index stream : {0, 1})
+    EXPECT_THAT(StreamHistory(run.world, run.record, stream).list_gaps({5s}), testing::IsEmpty());
+}
+
+TEST(SlowPathTest, NewCallLosesNoFrameOnceItIsConnected) {
+  const TestRun run(
+      {"populations.phone.links=['lte']", "links.lte.delay_ms=43", "calls.pair.start_s=3"});
+  const RunTime connect_time = run.record.call_ends[0].connect_times.at(0);
+  EXPECT_THAT(StreamHistory(run.world, run.record, 0).list_gaps({connect_time + 100ms}),
+              testing::IsEmpty());
 }
 
 TEST(SlowerLinkTest, LaterCallLosesOnlyTheFramesOfItsSetup) {

@@ -63,6 +63,18 @@ TEST_F(ReorderBufferTest, DoesNotWaitForFramesThatWereNeverSent) {
   EXPECT_THAT(take_sequences(TimePoint(200ms)), ElementsAre(9));
 }
 
+TEST_F(ReorderBufferTest, ReaderThatPollsOftenGetsTheFrameAndNotItsFallback) {
+  const Bytes payload{0};
+  buffer.insert_frame({.payload = payload, .is_fallback = true}, has_full_sequences,
+                      {TimePoint(0ms), TimePoint(100ms), TimePoint(80ms)}, TimePoint(0ms));
+  for (TimePoint now(0ms); now <= TimePoint(90ms); now += 2ms)
+    ASSERT_THAT(take_sequences(now), IsEmpty());
+  insert_frame(0, TimePoint(91ms));
+  const std::optional<ReceivedFrame> frame = buffer.take_frame(storage, TimePoint(92ms));
+  ASSERT_TRUE(frame);
+  EXPECT_FALSE(frame->is_fallback);
+}
+
 TEST_F(ReorderBufferTest, ReaderThatPollsEveryFrameIntervalGetsAFallback) {
   const Bytes payload{0};
   buffer.insert_frame({.payload = payload, .is_fallback = true}, has_full_sequences,

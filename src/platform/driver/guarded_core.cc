@@ -9,7 +9,7 @@ GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
 
 void GuardedCore::start(const std::shared_ptr<const DeviceIdentity>& identity,
                         EndpointEnvironment environment, const EndpointSettings& settings) {
-  core_.emplace(identity, environment, settings, read_clock());
+  core_.emplace(identity, environment, settings, read_core_time());
   timer_.set_deadline(kDistantPast);
 }
 
@@ -33,6 +33,16 @@ void GuardedCore::close() {
   for (const LinkId id : links_.get_link_ids()) links_.remove_link(id);
   has_call_activity_.notify_all();
   events_.close();
+}
+
+TimePoint GuardedCore::read_core_time() {
+  const ClockComparison comparison = compare_clock(CLOCK_MONOTONIC);
+  // The first reading, which precedes the core, detects nothing.
+  if (suspend_detector_.detect_resume(comparison)) {
+    core_->handle_clock_discontinuity(comparison.start_time);
+    timer_.set_deadline(kDistantPast);
+  }
+  return comparison.start_time;
 }
 
 void GuardedCore::advance() {
@@ -66,7 +76,8 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
   std::unique_lock lock(mutex_);
   wait_with_timeout(has_call_activity_, lock, timeout, [&] {
     if (!core_) return true;
-    if (const std::optional<ReceivedFrame> received = core_->receive_frame(call, read_clock())) {
+    if (const std::optional<ReceivedFrame> received =
+            core_->receive_frame(call, read_core_time())) {
       frame = {received->sequence,
                received->age,
                Bytes(received->payload.begin(), received->payload.end()),

@@ -59,7 +59,7 @@ class GuardedCore {
     }
     const std::scoped_lock lock(mutex_);
     if (!core_) return make_error(ErrorCode::kClosed, "the Endpoint is closed");
-    return function(*core_, read_clock());
+    return function(*core_, read_core_time());
   }
 
   /// Runs due timers and finished storage tasks.
@@ -73,11 +73,14 @@ class GuardedCore {
   [[nodiscard]] BlockingEventQueue& get_events() { return events_; }
 
  private:
+  /// Reads the clock, and tells the core if the system was suspended since the last reading.
+  [[nodiscard]] TimePoint read_core_time();
   void advance_core(EndpointCore& core, TimePoint now);
 
   pid_t process_id_ = getpid();
   BlockingEventQueue events_;
   Timer timer_;
+  SuspendDetector suspend_detector_;
   FairMutex mutex_;
   std::condition_variable_any has_call_activity_;
   LogFunction log_;

@@ -3,15 +3,22 @@
 #include <cassert>
 #include <ctime>
 
+#include "platform/io/clock_monitors.h"
 #include "roamlink/types.h"
 
 namespace roamlink {
 
-/// Reads CLOCK_BOOTTIME, which is monotonic and includes suspended time.
-[[nodiscard]] inline TimePoint read_clock() {
+[[nodiscard]] inline Duration read_system_clock(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+/// Reads CLOCK_BOOTTIME, which is monotonic and includes suspended time.
+[[nodiscard]] inline TimePoint read_clock() { return TimePoint(read_system_clock(CLOCK_BOOTTIME)); }
+
+[[nodiscard]] inline ClockComparison compare_clock(clockid_t clock) {
+  return {read_clock(), read_system_clock(clock), read_clock()};
 }
 
 /// Precondition: `duration` >= 0.

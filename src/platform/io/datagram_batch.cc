@@ -17,8 +17,6 @@ constexpr std::size_t kSlotSize = 65536 + 192;
 // The kernel's limits for one segmented send: UDP_MAX_SEGMENTS and the size of an IP packet.
 constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kMaxMessageSize = 65000;
-constexpr Duration kMaxClockReadTime = 100us;
-constexpr Duration kMinClockStep = 1ms;
 
 template <typename Value>
 Value read_control_value(const cmsghdr* control) {
@@ -40,18 +38,7 @@ ReceiveBatch::ReceiveBatch(std::size_t message_count)
       slots_(message_count),
       headers_(message_count),
       used_message_count_(message_count) {
-  update_clock_offset();
-}
-
-void ReceiveBatch::update_clock_offset() {
-  const TimePoint before = read_clock();
-  const Duration real_time = std::chrono::system_clock::now().time_since_epoch();
-  const TimePoint now = read_clock();
-  const bool is_first = clock_step_time_ == kNever;
-  if (now - before > kMaxClockReadTime && !is_first) return;  // The thread was preempted.
-  const Duration offset = real_time - now.time_since_epoch();
-  if (is_first || std::chrono::abs(offset - clock_offset_) > kMinClockStep) clock_step_time_ = now;
-  clock_offset_ = offset;
+  wall_clock_.update_offset(compare_clock(CLOCK_REALTIME));
 }
 
 std::span<const ReceivedDatagram> ReceiveBatch::read_socket(int descriptor,
@@ -69,7 +56,7 @@ std::span<const ReceivedDatagram> ReceiveBatch::read_socket(int descriptor,
   const int result = recvmmsg(descriptor, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
   used_message_count_ = std::max(result, 0);
   datagrams_.clear();
-  if (used_message_count_ > 0) update_clock_offset();
+  if (used_message_count_ > 0) wall_clock_.update_offset(compare_clock(CLOCK_REALTIME));
   for (mmsghdr& header : std::span(headers_).first(used_message_count_)) {
     split_message(header, bound_address);
   }
@@ -88,8 +75,8 @@ void ReceiveBatch::split_message(mmsghdr& header, const SocketAddress& bound_add
       segment_size = read_control_value<int>(control);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMP) {
       const auto stamp = read_control_value<timeval>(control);
-      const TimePoint time(stamp.tv_sec * 1s + stamp.tv_usec * 1us - clock_offset_);
-      if (time >= clock_step_time_) arrival_time = time;
+      arrival_time =
+          wall_clock_.convert_timestamp(stamp.tv_sec * 1s + stamp.tv_usec * 1us).value_or(kNever);
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       local = to_socket_address(read_control_value<in_pktinfo>(control).ipi_addr, local.get_port());
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {

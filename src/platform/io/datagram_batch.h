@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "platform/io/clock_monitors.h"
 #include "platform/io/native_address.h"
 #include "roamlink/types.h"
 
@@ -45,6 +46,8 @@ class ReceiveBatch {
   std::span<const ReceivedDatagram> read_socket(int descriptor, const SocketAddress& bound_address);
   /// Returns true if the last read filled every message, so that more datagrams may be queued.
   [[nodiscard]] bool is_full() const { return used_message_count_ == headers_.size(); }
+  /// Valid for the timestamps of the datagrams of the last read.
+  [[nodiscard]] const WallClockConverter& get_wall_clock() const { return wall_clock_; }
 
  private:
   struct Slot {
@@ -53,7 +56,6 @@ class ReceiveBatch {
     iovec buffer;
   };
 
-  void update_clock_offset();
   void split_message(mmsghdr& header, const SocketAddress& bound_address);
 
   std::unique_ptr<std::uint8_t[]> storage_;  // NOLINT(*-avoid-c-arrays): left uninitialized.
@@ -61,10 +63,7 @@ class ReceiveBatch {
   std::vector<mmsghdr> headers_;
   std::size_t used_message_count_;
   std::vector<ReceivedDatagram> datagrams_;
-  /// CLOCK_REALTIME, which timestamps use, less `read_clock()`.
-  Duration clock_offset_{};
-  /// When `clock_offset_` was last seen to step, which invalidates earlier timestamps.
-  TimePoint clock_step_time_ = kNever;
+  WallClockConverter wall_clock_;
 };
 
 struct DatagramHeader {
