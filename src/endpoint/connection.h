@@ -44,6 +44,7 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] CallTable& get_calls() { return calls_; }
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
+  [[nodiscard]] bool has_transfers() const { return is_retained_; }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
   /// Returns whether a session is connecting or held, or has lost its mesh path.
   [[nodiscard]] bool needs_path(TimePoint now) const {

@@ -89,9 +89,8 @@ void CrewGateway::handle_beacon(const directory_event::CertificateFound& beacon,
   member_forwarder_.handle_beacon(beacon, now);
 }
 
-void CrewGateway::set_has_sessions(bool has_sessions) {
-  has_sessions_ = has_sessions;
-  request_review();
+void CrewGateway::set_demand(const RouteDemand& demand) {
+  if (std::exchange(demand_, demand) != demand) request_review();
 }
 
 void CrewGateway::stop_forwarding(TimePoint now) {
@@ -106,7 +105,7 @@ void CrewGateway::advance(TimePoint now) {
     tunnels_.remove_invalid_tunnels();
     const Uplinks uplinks = list_uplinks(context_);
     uplink_forwarder_.set_uplinks(uplinks, now);
-    uplink_client_.review_need(uplinks, has_sessions_, now);
+    uplink_client_.review_need(uplinks, demand_, now);
     member_client_.remove_dead_routes(now);
   }
   if (uplink_client_.advance(now)) request_review();

@@ -33,7 +33,8 @@ class CrewGateway final : public DatagramSink {
   void handle_beacon(const directory_event::CertificateFound& beacon, TimePoint now);
   /// Reports a change of a link, its reachability or the pool map.
   void request_review() { needs_review_ = true; }
-  void set_has_sessions(bool has_sessions);
+  /// Takes effect in the next `advance`, which `get_next_timeout` then asks for.
+  void set_demand(const RouteDemand& demand);
   /// Tells the clients to find another gateway, and accepts no new ones.
   void stop_forwarding(TimePoint now);
   /// See MemberClient.
@@ -57,7 +58,7 @@ class CrewGateway final : public DatagramSink {
   MemberClient member_client_{context_, tunnels_};
   UplinkForwarder uplink_forwarder_{context_, tunnels_};
   MemberForwarder member_forwarder_{context_, tunnels_};
-  bool has_sessions_ = false;
+  RouteDemand demand_;
   bool needs_review_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "gateway/gateway_link.h"
 
+#include <utility>
+
 #include "wire/packet_header.h"
 #include "wire/relay_messages.h"
 
@@ -11,6 +13,8 @@ constexpr Duration kRequestInterval = 60ms;
 constexpr unsigned kMaxRequestCount = 5;
 // A neighbor that was heard this recently has not restarted.
 constexpr Duration kMaxUnverifiedSilence = 500ms;
+// A status is sent once. A link for files repairs the loss of one with a request this often.
+constexpr Duration kFileRefreshInterval = 3s;
 
 LinkConfig make_link_config(const Tunnel& tunnel, const LinkConfig& carrier,
                             const UplinkOffer& uplink, std::uint8_t generation) {
@@ -52,18 +56,26 @@ void GatewayLink::update_confirmation() {
   is_confirmed_ |= context_.directory.get_reachability(id_).server_rtt.has_value();
 }
 
+void GatewayLink::restart_requests(TimePoint now) {
+  request_count_ = 0;
+  request_time_ = now;
+}
+
+void GatewayLink::set_purpose(tunnel::UplinkPurpose purpose, TimePoint now) {
+  if (std::exchange(purpose_, purpose) != purpose && request_count_ > 0) restart_requests(now);
+}
+
 void GatewayLink::send_request(TimePoint now) {
   is_refused_ |= request_count_++ == kMaxRequestCount;
   request_time_ = is_refused_ ? kNever : now + kRequestInterval;
-  if (!is_refused_) tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_}, now);
+  if (!is_refused_) tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_, purpose_}, now);
 }
 
 void GatewayLink::verify_gateway(TimePoint now) {
   const Tunnel* tunnel = tunnels_.find_tunnel(tunnel_);
   if (has_link_ && request_time_ == kNever && tunnel != nullptr &&
       now - tunnel->receive_time > kMaxUnverifiedSilence) {
-    request_count_ = 0;
-    request_time_ = now;
+    restart_requests(now);
   }
 }
 
@@ -91,6 +103,13 @@ void GatewayLink::handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus
 
 void GatewayLink::send_datagram(const SocketAddress& remote, TrafficClass traffic_class,
                                 ByteView datagram, TimePoint now) {
+  if (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kFeedback) {
+    voice_time_ = now;
+  }
+  if (purpose_ == tunnel::UplinkPurpose::kFiles && now - refresh_time_ >= kFileRefreshInterval) {
+    refresh_time_ = now;
+    tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_, purpose_}, now);
+  }
   if (uplink_.is_metered && traffic_class == TrafficClass::kFile && has_file_bytes(datagram))
     return;
   if (const std::optional<ServerPortId> port = find_server_port(context_.directory, remote)) {

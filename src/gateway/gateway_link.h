@@ -19,11 +19,17 @@ class GatewayLink {
   [[nodiscard]] const UplinkOffer& get_uplink() const { return uplink_; }
   /// Returns whether a server has answered through the neighbor.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  /// Returns whether it is confirmed, and the neighbor forwards file bytes on it.
+  [[nodiscard]] bool carries_files() const { return is_confirmed_ && !uplink_.is_metered; }
+  /// Returns when it last sent a frame, feedback or a call's state.
+  [[nodiscard]] TimePoint get_voice_time() const { return voice_time_; }
   /// Returns whether the neighbor has refused, or it or the servers have stopped answering.
   [[nodiscard]] bool has_failed() const;
 
   /// Applies a change of the link's reachability.
   void update_confirmation();
+  /// Repeats the request if `purpose` is new.
+  void set_purpose(tunnel::UplinkPurpose purpose, TimePoint now);
   /// Asks for forwarding, and repeats that until the neighbor answers.
   void send_request(TimePoint now);
   void handle_status(const Tunnel& tunnel, const tunnel::UplinkStatus& status, TimePoint now);
@@ -43,12 +49,17 @@ class GatewayLink {
   [[nodiscard]] TimePoint get_next_timeout() const { return request_time_; }
 
  private:
+  void restart_requests(TimePoint now);
+
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   LinkId id_;
   TunnelId tunnel_;
   DeviceId neighbor_;
   UplinkOffer uplink_;
+  tunnel::UplinkPurpose purpose_{};
+  TimePoint voice_time_ = kDistantPast;
+  TimePoint refresh_time_ = kDistantPast;  ///< When a link for files last repeated its request.
   unsigned request_count_ = 0;
   TimePoint request_time_ = kNever;
   std::uint8_t generation_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <tuple>
 
 #include "base/random.h"
 
@@ -24,19 +25,25 @@ constexpr Duration kMaxSolicitationInterval = 60s;
 // A neighbor does not announce the end of a silent outage of the local link. Sessions without a
 // route must find it in the time that the hold leaves for recovery.
 constexpr Duration kMaxSessionSolicitationInterval = 2s;
+// Nor does it announce that it has come into range.
+constexpr Duration kMaxFileSolicitationInterval = 8s;
+// A neighbor whose unmetered offer does not work costs the device its standby this rarely.
+constexpr Duration kMinReplacementInterval = 30s;
 constexpr std::uint8_t kMaxSolicitationCount = 10;
 // The offers of one local link arrive within this time of each other.
 constexpr Duration kSelectionDelay = 25ms;
 constexpr std::size_t kMaxFailedNeighborCount = 4;
 
 // Costs of an offer. The random part spreads clients over equal gateways.
-constexpr unsigned kFailedCost = 1U << 11;
+constexpr unsigned kFailedCost = 1U << 12;
+constexpr unsigned kNoFilesCost = 1U << 11;
 constexpr unsigned kSameNetworkCost = 1U << 10;
 constexpr unsigned kSameKindCost = 1U << 9;
 constexpr unsigned kMeteredCost = 1U << 8;
 
 bool is_open(const std::optional<GatewayLink>& link) { return link.has_value(); }
 bool is_confirmed(const std::optional<GatewayLink>& link) { return link && link->is_confirmed(); }
+bool carries_files(const std::optional<GatewayLink>& link) { return link && link->carries_files(); }
 
 }  // namespace
 
@@ -54,7 +61,7 @@ GatewayLink* UplinkClient::find_link(TunnelId tunnel) {
   return nullptr;
 }
 
-std::ptrdiff_t UplinkClient::count_required_links(const Uplinks& uplinks, bool has_sessions) const {
+std::ptrdiff_t UplinkClient::count_required_links(const Uplinks& uplinks) const {
   const bool has_local_link = std::ranges::any_of(context_.links.get_links(), [](const auto* link) {
     return has_beacons(link->config.kind) && !link->config.is_relay_only &&
            !is_virtual_link(link->get_id());
@@ -63,7 +70,42 @@ std::ptrdiff_t UplinkClient::count_required_links(const Uplinks& uplinks, bool h
   // Dependent uplinks may all run over one link, which may be among the others.
   const std::ptrdiff_t own_count = std::max<std::ptrdiff_t>(
       std::ranges::count(uplinks, false, &Uplink::is_dependent), uplinks.empty() ? 0 : 1);
-  return std::max<std::ptrdiff_t>((has_sessions ? 2 : 1) - own_count, 0);
+  // An idle device notices only at its next burst that a gateway has vanished, so it has a spare.
+  return std::max<std::ptrdiff_t>((demand_.has_sessions || uplinks.empty() ? 2 : 1) - own_count, 0);
+}
+
+bool UplinkClient::lacks_file_route() const {
+  return demand_.has_transfers && std::ranges::none_of(links_, carries_files);
+}
+
+UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
+  const std::ptrdiff_t required_count = count_required_links(uplinks);
+  if (std::ranges::count_if(links_, is_confirmed) >= required_count) {
+    return required_count > 0 && lacks_file_route() ? Need::kFiles : Need::kNone;
+  }
+  if (uplinks.empty() && routes_.empty()) {
+    return demand_.has_sessions ? Need::kUrgentWithSessions : Need::kUrgent;
+  }
+  return demand_.has_sessions ? Need::kStandby : Need::kSpare;
+}
+
+void UplinkClient::assign_purposes(TimePoint now) {
+  const auto get_rank = [](const std::optional<GatewayLink>& link) {
+    return std::tuple(carries_files(link), is_confirmed(link), is_open(link));
+  };
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (get_rank(links_.at(index)) > get_rank(links_.at(primary_index_))) primary_index_ = index;
+  }
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    std::optional<GatewayLink>& link = links_.at(index);
+    if (!link) continue;
+    using enum tunnel::UplinkPurpose;
+    if (index == primary_index_) {
+      link->set_purpose(demand_.has_transfers ? kFiles : kGeneral, now);
+    } else {
+      link->set_purpose(demand_.has_sessions ? kGeneral : kSpare, now);
+    }
+  }
 }
 
 void UplinkClient::close_failed_links(TimePoint now) {
@@ -78,7 +120,9 @@ void UplinkClient::close_failed_links(TimePoint now) {
   }
 }
 
-void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now) {
+void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand, TimePoint now) {
+  const bool lacked_file_route = lacks_file_route();
+  demand_ = {demand.has_sessions, demand.has_transfers && uplinks.empty()};
   close_failed_links(now);
   UplinkOffers routes;
   for (const Uplink& uplink : uplinks) {
@@ -91,17 +135,17 @@ void UplinkClient::review_need(const Uplinks& uplinks, bool has_sessions, TimePo
   }
   if (routes.size() < routes_.size()) loss_time_ = now;
   routes_ = std::move(routes);
+  if (std::ranges::any_of(links_, carries_files)) replacement_time_ = kDistantPast;
+  assign_purposes(now);
 
   // A link that never worked leaves the need and its backoff as they are, so that a broken neighbor
   // causes no loop.
-  const std::ptrdiff_t required_count = count_required_links(uplinks, has_sessions);
-  Need need = Need::kNone;
-  if (std::ranges::count_if(links_, is_confirmed) < required_count) {
-    const Need first_route_need = has_sessions ? Need::kUrgentWithSessions : Need::kUrgent;
-    need = uplinks.empty() && routes_.empty() ? first_route_need : Need::kStandby;
-  }
+  const Need need = compute_need(uplinks);
   if (std::exchange(need_, need) != need) plan_solicitations(now);
-  release_time_ = std::ranges::count_if(links_, is_open) > required_count
+  if (lacks_file_route() && !lacked_file_route) {
+    solicitation_time_ = std::min(solicitation_time_, now + kMaxFileSolicitationInterval);
+  }
+  release_time_ = std::ranges::count_if(links_, is_open) > count_required_links(uplinks)
                       ? std::min(release_time_, now + kReleaseDelay)
                       : kNever;
 }
@@ -114,7 +158,7 @@ bool UplinkClient::is_seeking() const {
 void UplinkClient::plan_solicitations(TimePoint now) {
   solicitation_count_ = 0;
   solicitation_time_ = now;
-  if (need_ != Need::kStandby) return;
+  if (need_ == Need::kNone || need_ >= Need::kUrgent) return;
   solicitation_time_ += kMinStandbyDelay + generate_jitter(context_.random, kStandbyJitter);
   const Duration delay =
       kStandbyDelayAfterLoss + generate_jitter(context_.random, kStandbyJitterAfterLoss);
@@ -124,10 +168,13 @@ void UplinkClient::plan_solicitations(TimePoint now) {
 void UplinkClient::send_solicitation(TimePoint now) {
   context_.directory.solicit_uplinks(solicitation_count_, now);
   const Duration first_interval =
-      need_ == Need::kStandby ? kFirstStandbyInterval : kFirstUrgentInterval;
-  const Duration max_interval = need_ == Need::kUrgentWithSessions ? kMaxSessionSolicitationInterval
-                                                                   : kMaxSolicitationInterval;
+      need_ >= Need::kUrgent ? kFirstUrgentInterval : kFirstStandbyInterval;
+  Duration max_interval =
+      lacks_file_route() ? kMaxFileSolicitationInterval : kMaxSolicitationInterval;
+  if (need_ == Need::kUrgentWithSessions) max_interval = kMaxSessionSolicitationInterval;
   solicitation_time_ = now + std::min(first_interval * (1 << solicitation_count_), max_interval);
+  // An idle device that has a route lets its radio sleep, and waits for announcements.
+  if (need_ == Need::kSpare) solicitation_time_ = kNever;
   if (solicitation_count_ < kMaxSolicitationCount) ++solicitation_count_;
 }
 
@@ -138,21 +185,26 @@ unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) c
     cost += kSameNetworkCost;
   }
   if (std::ranges::count(routes_, offer.kind, &UplinkOffer::kind) > 0) cost += kSameKindCost;
+  if (offer.is_metered && lacks_file_route()) cost += kNoFilesCost;
   return offer.is_metered ? cost + kMeteredCost : cost;
 }
 
 void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon, TimePoint now) {
   if (!beacon.local_route) return;
   const DeviceId neighbor = compute_device_id(beacon.certificate.name);
-  for (std::optional<GatewayLink>& link : links_) {
-    if (link && link->get_neighbor() == neighbor) link->verify_gateway(now);
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    std::optional<GatewayLink>& link = links_.at(index);
+    if (!link || link->get_neighbor() != neighbor) continue;
+    link->verify_gateway(now);
+    if (lacks_file_route() && !std::ranges::all_of(beacon.uplinks, &UplinkOffer::is_metered)) {
+      primary_index_ = index;
+      assign_purposes(now);
+    }
+    return;
   }
   if (!is_seeking() || solicitation_count_ == 0) return;
-  const auto uses_neighbor = [&](const auto& link) {
-    return link && link->get_neighbor() == neighbor;
-  };
-  if (std::ranges::any_of(links_, uses_neighbor)) return;
   for (const UplinkOffer& offer : beacon.uplinks) {
+    if (need_ == Need::kFiles && offer.is_metered) continue;
     const unsigned cost = rate_offer(neighbor, offer);
     if (best_candidate_ && best_candidate_->cost <= cost) continue;
     best_candidate_ = Candidate{beacon.certificate, *beacon.local_route, offer, cost};
@@ -161,15 +213,26 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
 }
 
 void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
-  const auto index =
-      static_cast<std::size_t>(std::ranges::find_if_not(links_, is_open) - links_.begin());
   if (!is_seeking() || context_.links.find_link(candidate.route.link) == nullptr) return;
-  if (const auto tunnel = tunnels_.open_tunnel(candidate.certificate, candidate.route, now,
-                                               /*is_for_uplink=*/true)) {
-    links_.at(index).emplace(context_, tunnels_,
-                             static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + index),
-                             *tunnels_.find_tunnel(*tunnel), candidate.offer);
+  // A free slot, or else that of the link which calls have used less recently.
+  auto* const slot = std::ranges::min_element(links_, {}, [](const auto& link) {
+    return link ? link->get_voice_time() : TimePoint::min();
+  });
+  std::optional<GatewayLink>& link = *slot;
+  if (link && (candidate.offer.is_metered || now - replacement_time_ < kMinReplacementInterval)) {
+    return;
   }
+  const auto tunnel =
+      tunnels_.open_tunnel(candidate.certificate, candidate.route, now, /*is_for_uplink=*/true);
+  if (!tunnel) return;
+  if (link) {
+    link->close(now);
+    replacement_time_ = now;
+  }
+  link.emplace(context_, tunnels_,
+               static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + (slot - links_.begin())),
+               *tunnels_.find_tunnel(*tunnel), candidate.offer);
+  assign_purposes(now);
 }
 
 void UplinkClient::release_link(TimePoint now) {

@@ -8,15 +8,23 @@
 
 namespace roamlink {
 
-/// Finds neighbors as gateways, so that the device has one route to the pool, and two while it has
-/// sessions. Its own uplinks count as routes.
+/// What a device needs its routes for.
+struct RouteDemand {
+  bool has_sessions = false;
+  bool has_transfers = false;
+
+  friend bool operator==(const RouteDemand&, const RouteDemand&) = default;
+};
+
+/// Finds neighbors as gateways, so that the device has two routes to the pool, of which one carries
+/// its transfers. Its own uplinks count as routes, and one of those suffices without sessions.
 class UplinkClient {
  public:
   UplinkClient(const GatewayContext& context, TunnelTable& tunnels)
       : context_(context), tunnels_(tunnels) {}
 
   /// Applies a change of the device's links, its sessions, its tunnels or a GatewayLink's state.
-  void review_need(const Uplinks& uplinks, bool has_sessions, TimePoint now);
+  void review_need(const Uplinks& uplinks, const RouteDemand& demand, TimePoint now);
   void handle_offers(const directory_event::CertificateFound& beacon, TimePoint now);
 
   /// Returns null if `id` is not in use. Precondition: `is_gateway_link(id)`.
@@ -29,7 +37,14 @@ class UplinkClient {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  enum class Need : std::uint8_t { kNone, kStandby, kUrgent, kUrgentWithSessions };
+  enum class Need : std::uint8_t {
+    kNone,
+    kSpare,    ///< The second link of an idle device.
+    kFiles,    ///< Both links exist, and neither carries the device's transfers.
+    kStandby,  ///< The second route of a device with sessions.
+    kUrgent,
+    kUrgentWithSessions,
+  };
 
   struct Candidate {
     Certificate certificate;
@@ -38,12 +53,15 @@ class UplinkClient {
     unsigned cost = 0;
   };
 
-  [[nodiscard]] std::ptrdiff_t count_required_links(const Uplinks& uplinks,
-                                                    bool has_sessions) const;
+  [[nodiscard]] std::ptrdiff_t count_required_links(const Uplinks& uplinks) const;
+  [[nodiscard]] Need compute_need(const Uplinks& uplinks) const;
+  /// Returns whether transfers wait for a gateway with an unmetered uplink.
+  [[nodiscard]] bool lacks_file_route() const;
   [[nodiscard]] unsigned rate_offer(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether a link is needed and none is being set up.
   [[nodiscard]] bool is_seeking() const;
   void close_failed_links(TimePoint now);
+  void assign_purposes(TimePoint now);
   void plan_solicitations(TimePoint now);
   void send_solicitation(TimePoint now);
   void open_link(const Candidate& candidate, TimePoint now);
@@ -52,11 +70,17 @@ class UplinkClient {
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   std::array<std::optional<GatewayLink>, kGatewayLinkCount> links_;
+  /// `has_transfers` is false while the device has an uplink of its own.
+  RouteDemand demand_;
+  /// The link that is asked to carry files, and that is not the spare of an idle device.
+  std::size_t primary_index_ = 0;
   Need need_ = Need::kNone;
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;
   TimePoint loss_time_ = kDistantPast;  ///< When `routes_` last became shorter.
   TimePoint release_time_ = kNever;
+  /// When a link was last closed for a neighbor that has not carried files since.
+  TimePoint replacement_time_ = kDistantPast;
 
   TimePoint solicitation_time_ = kNever;
   std::uint8_t solicitation_count_ = 0;

@@ -81,13 +81,20 @@ void UplinkForwarder::set_uplinks(const Uplinks& uplinks, TimePoint now) {
   publish_offers(now);
 }
 
+void UplinkForwarder::evict_spare_client(TimePoint now) {
+  const auto spare = std::ranges::find_if(clients_, &Client::is_spare);
+  if (spare == clients_.end()) return;
+  tunnels_.send_message(spare->tunnel, tunnel::UplinkStatus{}, now);
+  remove_client(spare->tunnel);
+}
+
 void UplinkForwarder::publish_offers(TimePoint now) {
+  const bool has_slot =
+      clients_.size() < kMaxClientCount || std::ranges::any_of(clients_, &Client::is_spare);
   for (const LocalLink* link : context_.links.get_links()) {
     UplinkOffers offers;
     for (const Uplink& uplink : list_usable_uplinks(link->get_id())) {
-      if (offers.size() < kMaxUplinkOfferCount && clients_.size() < kMaxClientCount) {
-        offers.push_back(uplink.offer);
-      }
+      if (offers.size() < kMaxUplinkOfferCount && has_slot) offers.push_back(uplink.offer);
     }
     context_.directory.set_offered_uplinks(link->get_id(), offers, now);
   }
@@ -105,8 +112,9 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
     });
   };
   const bool keeps_previous = previous && (client.has_voice || !client.is_metered_for_voice);
+  const bool has_files = client.purpose == tunnel::UplinkPurpose::kFiles;
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    return std::tuple(is_slow(uplink), !keeps_previous || previous->id != uplink.id,
+    return std::tuple(is_slow(uplink), has_files && uplink.offer.is_metered, !keeps_previous || previous->id != uplink.id,
                       uplink.offer != client.preferred, uplink.is_dependent,
                       uplink.offer.is_metered);
   });
@@ -135,6 +143,9 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
       const Tunnel* other_tunnel = tunnels_.find_tunnel(other.tunnel);
       return other_tunnel == nullptr || other_tunnel->peer == tunnel.peer;
     });
+    if (clients_.size() == kMaxClientCount && request.purpose != tunnel::UplinkPurpose::kSpare) {
+      evict_spare_client(now);
+    }
     if (clients_.size() == kMaxClientCount) {
       tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);
       tunnels_.release_uplink(tunnel.id);
@@ -146,9 +157,10 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
                                            .preferred = request.preferred,
                                            .outbound_limiter = limiter,
                                            .inbound_limiter = limiter});
-    assign_uplink(*client, tunnel);
-    publish_offers(now);
   }
+  client->purpose = request.purpose;
+  assign_uplink(*client, tunnel);
+  publish_offers(now);
   send_status(*client, now);
 }
 

@@ -41,6 +41,7 @@ class UplinkForwarder {
     TunnelId tunnel{};
     std::uint16_t channel = 0;
     UplinkOffer preferred;
+    tunnel::UplinkPurpose purpose{};
     std::optional<Uplink> uplink;
     std::uint8_t generation = 0;
     /// These keep one client from taking all of the voice. Transfers share by themselves.
@@ -53,12 +54,16 @@ class UplinkForwarder {
     /// Whether it avoids an unmetered uplink only because that is too slow for voice.
     bool is_metered_for_voice = false;
     std::map<ServerId, TimePoint> registry_request_times;
+
+    [[nodiscard]] bool is_spare() const { return purpose == tunnel::UplinkPurpose::kSpare; }
   };
 
   [[nodiscard]] Client* find_client(TunnelId tunnel);
   [[nodiscard]] std::uint16_t generate_channel() const;
   /// Returns the uplinks that a neighbor on `link` cannot use by itself.
   [[nodiscard]] Uplinks list_usable_uplinks(LinkId link) const;
+  /// Frees the slot of a spare link, if there is one.
+  void evict_spare_client(TimePoint now);
   void publish_offers(TimePoint now);
   /// Returns whether the client's status changed.
   bool assign_uplink(Client& client, const Tunnel& tunnel);

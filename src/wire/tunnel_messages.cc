@@ -9,7 +9,8 @@ namespace {
 
 enum DatagramType : std::uint8_t { kHello = 0x4b, kHelloReply = 0x4c, kPacket = 0x4d };
 
-// The first byte of a message has its type in the high five bits, and the traffic class below.
+// The first byte of a message has its type in the high five bits, and below them the traffic class
+// or the purpose of an uplink request.
 enum MessageType : std::uint8_t {
   kUplinkRequest,
   kUplinkStatus,
@@ -27,14 +28,15 @@ constexpr unsigned kTrafficClassBitCount = 3;
 constexpr std::uint64_t kMemberPrefix = 0xfe80'524c'0000'0000;
 constexpr std::uint16_t kMemberPort = 1;
 
-void write_type(unsigned type, TrafficClass traffic_class, ByteWriter& writer) {
-  writer.write(type << kTrafficClassBitCount | to_underlying(traffic_class), 1);
+template <typename Detail = TrafficClass>
+void write_type(unsigned type, Detail detail, ByteWriter& writer) {
+  writer.write(type << kTrafficClassBitCount | to_underlying(detail), 1);
 }
 
 void encode_message(const TunnelMessage& message, ByteWriter& writer) {
   std::visit(
       Overloaded{[&](const tunnel::UplinkRequest& request) {
-                   write_type(kUplinkRequest, {}, writer);
+                   write_type(kUplinkRequest, request.purpose, writer);
                    encode_uplink_offers({request.preferred}, writer);
                  },
                  [&](const tunnel::UplinkStatus& status) {
@@ -80,7 +82,8 @@ TunnelMessage decode_message(ByteReader& reader) {
   if (type > kToRegistry || traffic_class > TrafficClass::kFile) reader.invalidate();
   switch (type) {
     case kUplinkRequest:
-      return tunnel::UplinkRequest{decode_optional_offer(reader).value_or(UplinkOffer{})};
+      return tunnel::UplinkRequest{decode_optional_offer(reader).value_or(UplinkOffer{}),
+                                   static_cast<tunnel::UplinkPurpose>(traffic_class)};
     case kUplinkStatus:
       return tunnel::UplinkStatus{reader.read<std::uint8_t>(), decode_optional_offer(reader)};
     case kMemberFound:

@@ -17,9 +17,15 @@ inline constexpr std::size_t kMaxTunnelOverhead = 21;
 
 namespace tunnel {
 
-/// Asks for forwarding to the pool, preferably over `preferred`.
+enum class UplinkPurpose : std::uint8_t {
+  kGeneral,
+  kFiles,  ///< The client has transfers that only this link can carry.
+  kSpare,  ///< The second link of an idle client, which any other request may displace.
+};
+/// Asks for forwarding to the pool, preferably over `preferred`. A repetition updates `purpose`.
 struct UplinkRequest {
   UplinkOffer preferred;
+  UplinkPurpose purpose{};
 };
 /// Answers an UplinkRequest, and reports every later change. From a client, releases the gateway.
 struct UplinkStatus {

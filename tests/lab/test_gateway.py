@@ -290,3 +290,15 @@ def test_idle_phone_replaces_a_gateway_that_stops_or_restarts(lab, fleet, crashe
         carol.process.terminate()
     time.sleep(1)
     bob.start_command("call", "alice", "--silent").wait_for_event("call_connected")
+
+
+def test_idle_phone_is_reachable_after_its_gateway_crashes(lab, fleet):
+    mesh = lab.add_mesh()
+    bob = fleet.add_phone("bob", wifi=lab.add_wifi())
+    carol = fleet.add_phone("carol", mesh=mesh, lte=lab.add_lte())
+    dave = fleet.add_phone("dave", mesh=mesh, lte=lab.add_lte(), start=False)
+    fleet.add_phone("alice", mesh=mesh)
+    dave.start()
+    time.sleep(1)
+    carol.process.kill()
+    bob.start_command("call", "alice", "--silent").wait_for_event("call_connected")

@@ -27,7 +27,8 @@ def test_request_is_repeated_after_the_router_did_not_answer(lab, fleet):
     network = lab.add_wifi(Nat.SYMMETRIC)
     start_port_mapping(network, nat_pmp=True, upnp=True)
     network.router.run_script(f"""nft 'table inet fault {{ chain input {{
-        type filter hook input priority -5; udp dport {{ {NAT_PMP_PORT}, {SSDP_PORT} }} drop; }}; }}'""")
+        type filter hook input priority -5;
+        udp dport {{ {NAT_PMP_PORT}, {SSDP_PORT} }} drop; }}; }}'""")
     bob = add_remote_peer(fleet)
     alice = fleet.add_phone("alice", wifi=network)
     call = alice.start_call(bob)

@@ -150,6 +150,98 @@ TEST(GatewayTest, CallResumesAfterALongSilentOutageOfTheMesh) {
   }
 }
 
+/// Phone 0 of `count` on a mesh has no uplink. The others have LTE, and phone 1 has Wi-Fi too.
+Overrides make_mesh_only_overrides(std::size_t count, const Overrides& further) {
+  std::vector<std::size_t> without_wifi(count - 1);
+  std::iota(without_wifi.begin() + 1, without_wifi.end(), 2);
+  Overrides overrides = {
+      "links.mesh={kind='mesh', rate_mbit_s=20}",
+      "links.wired={kind='wired'}",
+      fmt::format("populations.phone={{count={0}, crew_size={0}, links=['wifi', 'lte', 'mesh']}}",
+                  count),
+      "populations.dispatcher.links=['wired']",
+      "calls.pair={to='dispatcher', enabled=false}",
+      kNoUplink,
+      make_fault(
+          "no_wifi", "link_failure",
+          fmt::format("indexes={}, links=['wifi'], start_s=0, signal_delay_s=0", without_wifi))};
+  overrides.insert(overrides.end(), further.begin(), further.end());
+  return overrides;
+}
+
+TEST(GatewayTest, FileUsesTheWifiOfACrewmateThatReturnsOrAppears) {
+  for (const std::size_t count : {2, 3, 6}) {
+    for (const std::string outage :
+         {"links=['wifi'], start_s=10, duration_s=20",
+          "links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0",
+          "links=['wifi', 'lte'], start_s=10, duration_s=20",
+          "links=['mesh'], start_s=0, duration_s=30"}) {
+      for (const std::string ends : {"from='phone', to='dispatcher'", "from='dispatcher', to='phone'"}) {
+        for (const std::string has_call : {"false", "true"}) {
+          if (count == 2 && outage.starts_with("links=['mesh']")) continue;
+          SCOPED_TRACE(fmt::format("{} phones; {}; {}; call {}", count, outage, ends, has_call));
+          const TestRun run(make_mesh_only_overrides(
+              count, {make_fault("a", "link_failure", "indexes=[1], " + outage),
+                      "duration_s=70", "calls.pair.enabled=" + has_call,
+                      "transfers.a={" + ends + ", pairing='in_order', size_mb=50, start_s=5}"}));
+          const std::vector<ByteCountSample>& samples = run.record.transfers[0].acknowledged;
+          const auto first =
+              std::ranges::lower_bound(samples, RunTime{30s}, {}, &ByteCountSample::time);
+          EXPECT_GT(first == samples.end() ? 0 : samples.back().byte_count - first->byte_count,
+                    100'000U);
+        }
+      }
+    }
+  }
+}
+
+TEST(GatewayTest, CallContinuesWhileItsGatewaysChangeForAFile) {
+  for (const std::size_t count : {2, 6}) {
+    for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+      const TestRun run(
+          make_mesh_only_overrides(
+              count,
+              {make_fault("a", "link_failure",
+                          "indexes=[1], links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0"),
+               "duration_s=40", "calls.pair.enabled=true",
+               "transfers.a={from='phone', to='dispatcher', pairing='in_order', start_s=5}"}),
+          seed);
+      EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap) << count << " phones, seed " << seed;
+    }
+  }
+}
+
+TEST(GatewayTest, IdlePhoneIsReachableAfterItsGatewayVanishes) {
+  for (int index = 1; index < 4; ++index) {
+    for (const std::string fault : {"", ", links=['mesh']", ", links=['wifi', 'lte']"}) {
+      const TestRun run(make_mesh_only_overrides(
+          4, {make_fault("a", fault.empty() ? "power_off" : "link_failure",
+                         fmt::format("indexes=[{}], start_s=30{}", index, fault)),
+              "duration_s=33",
+              "calls.pair={from='dispatcher', to='phone', enabled=true, start_s=30.1}"}));
+      EXPECT_EQ(run.record.call_ends[0].connect_times.size(), 1U) << "phone " << index << fault;
+    }
+  }
+}
+
+TEST(GatewayTest, SpareLinksOfIdlePhonesYieldToPhonesWithoutARoute) {
+  // Phones 0 and 1 are the gateways. The 14 last phones start when 16 others have two links each.
+  std::vector<std::size_t> clients(30);
+  std::iota(clients.begin(), clients.end(), 2);
+  const TestRun run(make_single_gateway_overrides(
+      32, {"duration_s=30", "voice.talk_share=0",
+           make_fault("clients", "link_failure",
+                      fmt::format("indexes={}, links=['lte'], start_s=0, signal_delay_s=0", clients)),
+           make_fault("late", "link_failure",
+                      fmt::format("indexes={}, links=['mesh'], start_s=0, duration_s=10, "
+                                  "signal_delay_s=0",
+                                  std::span(clients).last(14))),
+           "calls.pair={from='dispatcher', to='phone', start_s=25}"}));
+  for (Index call = 0; call < 32; ++call) {
+    EXPECT_EQ(run.record.call_ends[std::size_t{2} * call].connect_times.size(), 1U) << call;
+  }
+}
+
 TEST(GatewayTest, KeepsToItsRateLimit) {
   const auto measure_bits_per_s = [](int limit) {
     const Overrides overrides = make_single_gateway_overrides(
