@@ -114,7 +114,8 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const bool keeps_previous = previous && (client.has_voice || !client.is_metered_for_voice);
   const bool has_files = client.purpose == tunnel::UplinkPurpose::kFiles;
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    return std::tuple(is_slow(uplink), has_files && uplink.offer.is_metered, !keeps_previous || previous->id != uplink.id,
+    return std::tuple(is_slow(uplink), has_files && uplink.offer.is_metered,
+                      !keeps_previous || previous->id != uplink.id,
                       uplink.offer != client.preferred, uplink.is_dependent,
                       uplink.offer.is_metered);
   });

@@ -171,18 +171,18 @@ Overrides make_mesh_only_overrides(std::size_t count, const Overrides& further) 
 
 TEST(GatewayTest, FileUsesTheWifiOfACrewmateThatReturnsOrAppears) {
   for (const std::size_t count : {2, 3, 6}) {
-    for (const std::string outage :
-         {"links=['wifi'], start_s=10, duration_s=20",
-          "links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0",
-          "links=['wifi', 'lte'], start_s=10, duration_s=20",
-          "links=['mesh'], start_s=0, duration_s=30"}) {
-      for (const std::string ends : {"from='phone', to='dispatcher'", "from='dispatcher', to='phone'"}) {
+    for (const std::string outage : {"links=['wifi'], start_s=10, duration_s=20",
+                                     "links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0",
+                                     "links=['wifi', 'lte'], start_s=10, duration_s=20",
+                                     "links=['mesh'], start_s=0, duration_s=30"}) {
+      for (const std::string ends :
+           {"from='phone', to='dispatcher'", "from='dispatcher', to='phone'"}) {
         for (const std::string has_call : {"false", "true"}) {
           if (count == 2 && outage.starts_with("links=['mesh']")) continue;
           SCOPED_TRACE(fmt::format("{} phones; {}; {}; call {}", count, outage, ends, has_call));
           const TestRun run(make_mesh_only_overrides(
-              count, {make_fault("a", "link_failure", "indexes=[1], " + outage),
-                      "duration_s=70", "calls.pair.enabled=" + has_call,
+              count, {make_fault("a", "link_failure", "indexes=[1], " + outage), "duration_s=70",
+                      "calls.pair.enabled=" + has_call,
                       "transfers.a={" + ends + ", pairing='in_order', size_mb=50, start_s=5}"}));
           const std::vector<ByteCountSample>& samples = run.record.transfers[0].acknowledged;
           const auto first =
@@ -201,8 +201,9 @@ TEST(GatewayTest, CallContinuesWhileItsGatewaysChangeForAFile) {
       const TestRun run(
           make_mesh_only_overrides(
               count,
-              {make_fault("a", "link_failure",
-                          "indexes=[1], links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0"),
+              {make_fault(
+                   "a", "link_failure",
+                   "indexes=[1], links=['wifi'], start_s=0, duration_s=30, signal_delay_s=0"),
                "duration_s=40", "calls.pair.enabled=true",
                "transfers.a={from='phone', to='dispatcher', pairing='in_order', start_s=5}"}),
           seed);
@@ -229,14 +230,15 @@ TEST(GatewayTest, SpareLinksOfIdlePhonesYieldToPhonesWithoutARoute) {
   std::vector<std::size_t> clients(30);
   std::iota(clients.begin(), clients.end(), 2);
   const TestRun run(make_single_gateway_overrides(
-      32, {"duration_s=30", "voice.talk_share=0",
-           make_fault("clients", "link_failure",
-                      fmt::format("indexes={}, links=['lte'], start_s=0, signal_delay_s=0", clients)),
-           make_fault("late", "link_failure",
-                      fmt::format("indexes={}, links=['mesh'], start_s=0, duration_s=10, "
-                                  "signal_delay_s=0",
-                                  std::span(clients).last(14))),
-           "calls.pair={from='dispatcher', to='phone', start_s=25}"}));
+      32,
+      {"duration_s=30", "voice.talk_share=0",
+       make_fault("clients", "link_failure",
+                  fmt::format("indexes={}, links=['lte'], start_s=0, signal_delay_s=0", clients)),
+       make_fault("late", "link_failure",
+                  fmt::format("indexes={}, links=['mesh'], start_s=0, duration_s=10, "
+                              "signal_delay_s=0",
+                              std::span(clients).last(14))),
+       "calls.pair={from='dispatcher', to='phone', start_s=25}"}));
   for (Index call = 0; call < 32; ++call) {
     EXPECT_EQ(run.record.call_ends[std::size_t{2} * call].connect_times.size(), 1U) << call;
   }
