@@ -199,6 +199,8 @@ void DirectoryClient::request_certificate(DeviceId peer, bool uses_gateways, Tim
   query_local_links(peer, now);
 }
 
+void DirectoryClient::withdraw_certificate() { implementation_->relays_.withdraw_certificate(); }
+
 void DirectoryClient::query_local_links(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_query(peer, now);
 }

@@ -73,6 +73,7 @@ struct CertificateFound {
   std::optional<Route> local_route;       ///< For a beacon: the peer's socket on that link.
   UplinkOffers uplinks;                   ///< For a beacon: what the peer offers as a gateway.
   std::optional<DeviceId> sought_member;  ///< For a beacon: whom the peer asks forwarding to.
+  bool is_bound = false;  ///< It comes from a relay, at which the peer therefore has a binding.
 };
 struct PoolMapChanged {};
 /// `is_revoked()` has become true.
@@ -121,6 +122,9 @@ class DirectoryClient {
   /// on those of crew gateways only if `uses_gateways`. Needs no registry quorum. The caller
   /// repeats the request.
   void request_certificate(DeviceId peer, bool uses_gateways, TimePoint now);
+
+  /// Tells the home relays that this device stops, so that its callers wait for no keepalive.
+  void withdraw_certificate();
 
   /// Asks only the local links for the certificate and the address of `peer`.
   void query_local_links(DeviceId peer, TimePoint now);

@@ -317,6 +317,19 @@ void LinkBindings::poll_relay(TimePoint now) {
   send_request(*std::ranges::min_element(slots_, {}, get_rank), now);
 }
 
+void LinkBindings::withdraw_certificate() {
+  for (const Slot& slot : slots_) {
+    const auto relay = find_relay_address(slot.binding.server, slot.family);
+    if (!relay || !slot.state.is_proven()) continue;
+    BindRequest request = create_request(*relay);
+    request.cookie = slot.state.get_cookie();
+    pool_.find_relay(slot.binding.server)->routes.sign_request(request);
+    request.certificate = kWithdrawnCertificate;
+    request.padding_size = 0;
+    send_message(*relay, request);
+  }
+}
+
 void LinkBindings::handle_proof_request(ServerId server, TimePoint now) {
   Slot* slot = find_slot(server);
   if (slot == nullptr) return;

@@ -55,6 +55,8 @@ class LinkBindings {
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);
+  /// Sends a last proof to each relay, which then forgets the device's certificate.
+  void withdraw_certificate();
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);

@@ -133,6 +133,12 @@ void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
   }
 }
 
+void RelayClient::withdraw_certificate() {
+  for (const auto& link : links_) {
+    if (link) link->withdraw_certificate();
+  }
+}
+
 bool RelayClient::forward_packet(LinkId link, ServerId server, ForwardRequest request) {
   request.sender_serial = context_.get_identity().certificate.serial;
   return send_message(link, server, request.traffic_class, request);
@@ -202,7 +208,7 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
           },
           [&](const CertificateResponse& response) {
             if (auto certificate = context_.verify_device_certificate(response.certificate)) {
-              context_.raise_event(directory_event::CertificateFound{std::move(*certificate)});
+              context_.raise_event(directory_event::CertificateFound{.certificate = std::move(*certificate), .is_bound = true});
             }
           },
           [&](const auto& /*request*/) { ++context_.get_drop_counters().malformed_count; }},

@@ -36,6 +36,7 @@ class RelayClient {
   void remove_route(ConnectionId connection);
 
   void request_certificate(DeviceId peer, bool uses_gateways);
+  void withdraw_certificate();
   bool forward_packet(LinkId link, ServerId server, ForwardRequest request);
   void send_fan_out(LinkId link, FanOutRequest request);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,

@@ -26,11 +26,18 @@ constexpr Duration kMinUnansweredHold = 1s;
 constexpr Duration kFirstLookupDelay = 500ms;
 // A hold counts for lookups only after this long, because a peer that has moved announces itself.
 constexpr Duration kHoldLookupDelay = 2s;
-// If all home servers of an idle peer have lost their bindings and their disks, it binds again only
-// after its next keepalive (up to 25 s).
+// An idle peer whose bindings, NAT mappings or gateway are lost binds again only after its next
+// keepalive (up to 25 s).
 constexpr Duration kRebindDuration = 30s;
+// A handshake asks the relays for the peer's certificate at about this interval too.
+constexpr Duration kBindingQueryInterval = 2s;
+// Outlasts two lost queries.
+constexpr Duration kBindingEvidenceDuration = 7s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
+
+/// Returns false for the call of a group, which repeats its invitations by itself.
+bool awaits_keepalive(const CallState& call) { return call.is_connecting() && !call.member; }
 
 }  // namespace
 
@@ -332,6 +339,28 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
   return get_due_time();
 }
 
+TimePoint Connection::extend_to_keepalive(TimePoint start_time) {
+  const TimePoint timeout =
+      std::min(start_time + kRebindDuration, peer_binding_time_ + kBindingEvidenceDuration);
+  for (CallState& call : calls_.get_calls()) {
+    if (awaits_keepalive(call)) call.close_time = std::max(call.close_time, timeout);
+  }
+  return timeout;
+}
+
+TimePoint Connection::await_keepalive(TimePoint now) {
+  const TimePoint start_time = channel_->get_paths().get_selector().get_recovery_time();
+  if (start_time == kNever || std::ranges::none_of(calls_.get_calls(), awaits_keepalive))
+    return kNever;
+  extend_to_keepalive(start_time);
+  if (now >= start_time + kRebindDuration) return kNever;
+  if (now >= std::max(start_time, binding_query_time_) + kBindingQueryInterval) {
+    context_.paths.directory.request_certificate(peer_, /*uses_gateways=*/true, now);
+    binding_query_time_ = now;
+  }
+  return std::max(start_time, binding_query_time_) + kBindingQueryInterval;
+}
+
 TimePoint Connection::advance_handshake(TimePoint now) {
   // A lookup that is still to come may find the certificate of a replacement.
   const bool is_revoked =
@@ -340,13 +369,16 @@ TimePoint Connection::advance_handshake(TimePoint now) {
   const bool is_unknown = (is_peer_unregistered_ || is_revoked) && !initiator_->get_peer_serial();
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
-  const TimePoint failure_time = connect_time_ + (is_unknown ? kUnknownPeerDelay : timeout);
+  // Version 1 answers no initiation of a later one.
+  const TimePoint keepalive_timeout =
+      has_version_1_record_ ? kDistantPast : extend_to_keepalive(connect_time_);
+  const TimePoint failure_time = is_unknown ? connect_time_ + kUnknownPeerDelay
+                                            : std::max(connect_time_ + timeout, keepalive_timeout);
   if (is_pool_impaired_) {
     calls_.extend_connect_timeouts(failure_time);
     initiator_->use_all_homes();
   }
   if (now >= failure_time && has_version_1_record_ && !is_unknown) {
-    // That version answers no initiation of a later one.
     handle_version_mismatch({1, 1}, now);
     return now;
   }
@@ -390,7 +422,7 @@ TimePoint Connection::advance_channel(TimePoint now) {
       context_.paths.defects.waits_for_registry
           ? channel_->get_paths().get_selector().get_recovery_time()
           : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
-  return std::min({get_expiry_time(), channel_->get_next_timeout(),
+  return std::min({get_expiry_time(), channel_->get_next_timeout(), await_keepalive(now),
                    is_held(now) ? kNever : hold_time_,
                    has_sessions() ? repeat_lookup(lookup_start_time, now) : kNever});
 }

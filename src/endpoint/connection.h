@@ -86,6 +86,8 @@ class Connection final : private FileChannel::Owner {
 
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
   void handle_certificate(const Certificate& certificate, TimePoint now);
+  /// Records that a relay has a binding of the peer.
+  void record_peer_binding(TimePoint now) { peer_binding_time_ = now; }
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.
@@ -114,6 +116,12 @@ class Connection final : private FileChannel::Owner {
   void handle_version_mismatch(VersionRange peer_versions, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
+  /// Lets the calls that have been connecting since `start_time` wait for the peer's next
+  /// keepalive, which reveals a new NAT mapping or a lost gateway, while relays keep confirming its
+  /// binding. Returns their timeout.
+  TimePoint extend_to_keepalive(TimePoint start_time);
+  /// Asks the relays for the peer's binding while calls connect over an unconfirmed channel.
+  [[nodiscard]] TimePoint await_keepalive(TimePoint now);
   [[nodiscard]] bool is_held(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time() const;
   /// Returns whether a link has room for the lookup of a held peer. The search through the peer's
@@ -143,6 +151,8 @@ class Connection final : private FileChannel::Owner {
   /// When the channel that the peer has closed is dropped: once its last frames have expired.
   TimePoint peer_close_time_ = kNever;
   TimePoint lookup_time_ = kDistantPast;
+  TimePoint binding_query_time_ = kDistantPast;
+  TimePoint peer_binding_time_ = kDistantPast;  ///< When a relay last confirmed a binding.
   CallTable calls_;
   FrameQueue frames_;
   std::unique_ptr<HandshakeInitiator> initiator_;

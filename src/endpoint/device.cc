@@ -143,33 +143,37 @@ void Device::close_revoked_connections(TimePoint now) {
 
 bool Device::process_directory_events(TimePoint now) {
   using namespace directory_event;  // NOLINT(google-build-using-namespace)
-  const Overloaded visitor{[&](const ReachabilityChanged&) {
-                             links_.handle_reachability_change();
-                             gateway_.request_review();
-                           },
-                           [&](const RecordAcknowledged& event) {
-                             publisher_.handle_acknowledgement();
-                             events_.emplace_back(RegisteredEvent{event.version});
-                           },
-                           [&](const LookupCompleted& event) {
-                             peers_.handle_lookup(event);
-                             update_connection(event.peer, [&](Connection& connection) {
-                               connection.handle_record(event.record, now);
-                             });
-                           },
-                           [&](const CertificateFound& event) {
-                             gateway_.handle_beacon(event, now);
-                             handle_certificate(event.certificate, event.local_route, now);
-                           },
-                           [&](const DeviceRevoked&) {
-                             update_connections([](Connection&) {});
-                             groups_.close_revoked_groups(now);
-                           },
-                           [&](const PoolMapChanged&) {
-                             close_revoked_connections(now);
-                             groups_.close_revoked_groups(now);
-                             gateway_.request_review();
-                           }};
+  const Overloaded visitor{
+      [&](const ReachabilityChanged&) {
+        links_.handle_reachability_change();
+        gateway_.request_review();
+      },
+      [&](const RecordAcknowledged& event) {
+        publisher_.handle_acknowledgement();
+        events_.emplace_back(RegisteredEvent{event.version});
+      },
+      [&](const LookupCompleted& event) {
+        peers_.handle_lookup(event);
+        update_connection(event.peer, [&](Connection& connection) {
+          connection.handle_record(event.record, now);
+        });
+      },
+      [&](const CertificateFound& event) {
+        gateway_.handle_beacon(event, now);
+        handle_certificate(event.certificate, event.local_route, now);
+        if (!event.is_bound) return;
+        update_connection(compute_device_id(event.certificate.name),
+                          [now](Connection& connection) { connection.record_peer_binding(now); });
+      },
+      [&](const DeviceRevoked&) {
+        update_connections([](Connection&) {});
+        groups_.close_revoked_groups(now);
+      },
+      [&](const PoolMapChanged&) {
+        close_revoked_connections(now);
+        groups_.close_revoked_groups(now);
+        gateway_.request_review();
+      }};
   bool has_event = false;
   while (const std::optional<DirectoryEvent> event = directory_.poll_event()) {
     std::visit(visitor, *event);

@@ -46,7 +46,11 @@ class Device : private PeerConnector, private GatewayHost {
   }
 
   void handle_clock_discontinuity(TimePoint now);
-  void stop_forwarding(TimePoint now) { gateway_.stop_forwarding(now); }
+  /// Tells the relays and the gateway's clients that the device stops.
+  void announce_stop(TimePoint now) {
+    directory_.withdraw_certificate();
+    gateway_.stop_forwarding(now);
+  }
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] std::optional<Event> poll_event();

@@ -328,7 +328,7 @@ void EndpointCore::close_connections(TimePoint now) {
     connection->close(CloseReason::kLocalClose, now);
     connections.request_advance(*connection);
   }
-  implementation_->stop_forwarding(now);
+  implementation_->announce_stop(now);
 }
 
 }  // namespace roamlink

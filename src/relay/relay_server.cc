@@ -1,5 +1,6 @@
 #include "relay/relay_server.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -235,6 +236,8 @@ bool RelayServer::store_certificate(const BindRequest& request) {
       request.certificate.empty() ? std::nullopt : decode_certificate(request.certificate);
   if (certificate && certificate->serial == request.serial) {
     bindings_.store_certificate(request.device, request.certificate);
+  } else if (std::ranges::equal(request.certificate, kWithdrawnCertificate)) {
+    bindings_.store_certificate(request.device, {});
   }
   return !bindings_.find_certificate(request.device).empty();
 }

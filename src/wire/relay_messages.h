@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -25,6 +26,8 @@ inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
 /// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
 inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
 inline constexpr std::size_t kRouteProofSize = 5;
+/// As `BindRequest::certificate`, makes the relay forget the certificate of a device that stops.
+inline constexpr std::array<std::uint8_t, 1> kWithdrawnCertificate{0xff};
 
 /// A relay's proof that it sent a datagram to an address recently. Opaque to the device.
 enum class AddressCookie : std::uint64_t { kNone = 0 };

@@ -239,6 +239,31 @@ TEST_F(CallLifecycleTest, OfflinePeerIsReportedUnreachable) {
   EXPECT_THAT(alice.core->get_status(network.now).peers, IsEmpty());
 }
 
+TEST_F(CallLifecycleTest, CallWaitsForTheKeepaliveOfAPeerThatVanished) {
+  network.start_pool();
+  network.run_for(30s);
+  bob.set_connectivity(false);
+  ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+  network.run_for(29s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), IsEmpty());
+  network.run_for(2s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+}
+
+TEST_F(CallLifecycleTest, CallDoesNotWaitForTheKeepaliveOfAPeerThatStopped) {
+  network.start_pool();
+  network.run_for(30s);
+  bob.core->close_connections(network.now);
+  network.run_for(1ms);
+  bob.set_connectivity(false);
+  network.run_for(1s);
+  ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+  network.run_for(11s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+}
+
 TEST_F(CallLifecycleTest, RefusesInvalidArguments) {
   EndpointCore& core = *alice.core;
   EXPECT_THAT(core.open_call("alice", {}, network.now),
