@@ -23,7 +23,9 @@ Json make_event(std::string_view name, TransferId id, const Json& fields) {
 
 Json describe(const TransferStartedEvent& event) {
   return make_event("transfer_started", event.transfer,
-                    {{"offset_bytes", event.offset_bytes}, {"size_bytes", event.size_bytes}});
+                    {{"offset_bytes", event.offset_bytes},
+                     {"size_bytes", event.size_bytes},
+                     {"is_delivered", event.is_delivered}});
 }
 
 Json describe(const TransferInterruptedEvent& event) {

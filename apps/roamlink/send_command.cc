@@ -61,7 +61,7 @@ class SendOperation {
     std::string name;
     std::uint64_t acknowledged_bytes = 0;
     bool has_started = false;
-    bool was_delivered = false;  ///< The receiver had all bytes when this command first reached it.
+    bool was_delivered = false;  ///< The receiver had the file when this command first reached it.
     bool is_finished = false;
   };
 
@@ -171,8 +171,7 @@ class SendOperation {
     }
     TrackedTransfer& transfer = entry->second;
     if (name == "transfer_started" && !std::exchange(transfer.has_started, true)) {
-      transfer.was_delivered =
-          event.at("offset_bytes") != 0 && event.at("offset_bytes") == event.at("size_bytes");
+      transfer.was_delivered = event.value("is_delivered", false);
     }
     // Such an event precedes this submission, after which the source is checked again.
     if (name == "transfer_completed" && !transfer.has_started) {

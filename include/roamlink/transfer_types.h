@@ -129,6 +129,7 @@ struct TransferStartedEvent {
   TransferId transfer{};
   std::uint64_t offset_bytes = 0;
   std::uint64_t size_bytes = 0;
+  bool is_delivered = false;  ///< The receiver has delivered it earlier, so it makes no new copy.
 };
 
 /// The first `acknowledged_bytes` of an outgoing transfer are durable at the receiver.

@@ -77,6 +77,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
       was_stored_(true),
+      may_have_unsaved_offer_(!record_.is_offered),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
 }
@@ -321,8 +322,12 @@ void OutgoingTransfer::save_record(TimePoint now) {
     const bool is_durable = !was_stored_ || !context_.save_errors.contains(record_.id);
     if (cancellation_event_ && is_durable && !awaits_abort_confirmation_) {
       raise_event(*std::exchange(cancellation_event_, std::nullopt));
+      // A start does not report a stored suspension, so it is stored only after its event.
+      if (record_.phase == RecordPhase::kTransferring) {
+        record_.phase = RecordPhase::kSuspended;
+      }
     }
-    return;
+    if (saved_record_ == record_) return;
   }
   is_saving_ = true;
   tasks_.run_task(
@@ -388,6 +393,7 @@ bool OutgoingTransfer::is_attempt_due(TimePoint now) const {
 
 void OutgoingTransfer::start_attempt(TransferHandle handle, TimePoint now) {
   assert(is_attempt_due(now));
+  may_have_unsaved_offer_ = false;
   if (!record_.is_offered) {
     // No sync is needed: without the flag, a cancellation leaves the receiver's part to its expiry.
     record_.is_offered = saved_record_->is_offered = true;
@@ -467,7 +473,8 @@ void OutgoingTransfer::raise_completed_event() {
 }
 
 void OutgoingTransfer::raise_started_event() {
-  raise_event(TransferStartedEvent{record_.id, record_.acknowledged.size, record_.size});
+  raise_event(TransferStartedEvent{record_.id, record_.acknowledged.size, record_.size,
+                                   record_.phase == RecordPhase::kCompleted});
 }
 
 void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoint now) {
@@ -511,14 +518,18 @@ void OutgoingTransfer::complete_stream(const PrefixDigest& delivered, TimePoint 
       now);
 }
 
+bool OutgoingTransfer::needs_source_comparison() const {
+  return record_.kind == TransferKind::kFile && is_source_unread_ &&
+         record_.acknowledged.hash != ContentHash{};
+}
+
 void OutgoingTransfer::complete(const ContentHash& delivered_hash, TimePoint now) {
   record_.acknowledged = {record_.size, delivered_hash};
   record_.phase = RecordPhase::kCompleted;
   activity_time_ = now;
   is_delivery_reported_ = true;
   record_.is_resubmitted = false;
-  // The delivered bytes may be older than the latest submission. The preparation compares them.
-  if (record_.kind == TransferKind::kFile && is_source_unread_ && delivered_hash != ContentHash{}) {
+  if (needs_source_comparison()) {
     stage_ = Stage::kSubmitted;
   } else {
     if (!attempt_->buffer) raise_started_event();
@@ -636,6 +647,11 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   record_.failure = error.reason;
   awaits_abort_confirmation_ =
       asks_peer || (tells_peer && error.reason == TransferFailure::kCancelled);
+  if (record_.phase == RecordPhase::kCompleted && !is_confirmed_) {
+    // The record prevents a second copy until the receiver denies the delivery.
+    cancellation_event_ = make_failed_event(record_, {TransferFailure::kPeerUnreachable});
+    return save_record(now);
+  }
   // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
   if (is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size,
                    saved_record_.has_value())) {
@@ -643,8 +659,8 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
       cancellation_event_ = make_failed_event(record_, error);
     } else {
       raise_event(make_failed_event(record_, error));
+      record_.phase = RecordPhase::kSuspended;
     }
-    record_.phase = RecordPhase::kSuspended;
     return save_record(now);
   }
   record_.phase = RecordPhase::kFailed;
@@ -692,15 +708,21 @@ void OutgoingTransfer::handle_abort_confirmation(const std::optional<PrefixDiges
   if (is_delivered && std::exchange(cancellation_event_, std::nullopt)) {
     record_.phase = RecordPhase::kCompleted;
     record_.acknowledged = *delivered;
+    if (record_.failure == TransferFailure::kCancelled && needs_source_comparison()) {
+      is_running_ = is_delivery_reported_ = true;
+      stage_ = Stage::kSubmitted;
+      return prepare(now);
+    }
     is_completion_due_ = true;
     raise_started_event();
     return save_record(now);
   }
-  if (!needs_abort()) return save_record(now);
+  const bool is_denied = record_.phase == RecordPhase::kCompleted && cancellation_event_;
+  if (!needs_abort() && !is_denied) return save_record(now);
   if (cancellation_event_ && !delivered) {
     cancellation_event_ = make_failed_event(record_, {TransferFailure::kCancelled});
   }
-  discard_abort(now);
+  return is_denied ? remove(now) : discard_abort(now);
 }
 
 void OutgoingTransfer::discard_abort(TimePoint now) {
@@ -710,7 +732,8 @@ void OutgoingTransfer::discard_abort(TimePoint now) {
 }
 
 void OutgoingTransfer::handle_abort_timeout(TimePoint now) {
-  if (std::exchange(awaits_abort_confirmation_, false)) save_record(now);
+  if (!std::exchange(awaits_abort_confirmation_, false)) return;
+  return may_have_unsaved_offer_ && needs_abort() ? discard_abort(now) : save_record(now);
 }
 
 void OutgoingTransfer::mark_ended() {
@@ -764,6 +787,7 @@ std::optional<TransferState> OutgoingTransfer::get_state() const {
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
   if (!sync_token_) sync_token_ = context_.sync_token;
+  record_.is_offered |= may_have_unsaved_offer_;
   fail({TransferFailure::kCancelled}, /*tells_peer=*/true, now);
 }
 

@@ -139,6 +139,9 @@ class OutgoingTransfer final : public StoredTransfer,
   void raise_started_event();
   void raise_completed_event();
   [[nodiscard]] bool is_awaiting_answer() const;
+  /// Returns whether the delivered bytes may be older than the latest submission. A preparation
+  /// compares them.
+  [[nodiscard]] bool needs_source_comparison() const;
   [[nodiscard]] bool keeps_spool() const;
 
   std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.
@@ -167,6 +170,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool has_submission_ = false;  ///< False while it has only resumed by itself.
   bool is_confirmed_ = false;
   bool was_stored_ = false;  ///< A save has succeeded.
+  /// Loaded as never offered, but an earlier run may have been unable to write the record.
+  bool may_have_unsaved_offer_ = false;
   bool has_waited_ = false;
   bool is_interruption_raised_ = false;
 };

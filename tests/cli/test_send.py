@@ -447,3 +447,12 @@ def test_cancel_does_not_claim_a_file_that_the_receiver_may_have(alice, bob, til
     cancelled_ids = {event["id"] for event in alice.run_command("cancel", "--peer=bob").events}
     assert cancelled_ids
     assert not cancelled_ids & {event["id"] for event in up.get_events("file_received")}
+
+
+def test_send_says_that_it_made_no_new_copy_of_an_empty_file(alice, bob, tmp_path):
+    path = write_random_file(tmp_path / "empty", 0)
+    bob.start_receiver().terminate()
+    alice.run_command("send", "bob", path, "--timeout=0.2", expected_status=1)
+    bob.start_receiver()
+    alice.start_up().wait_for_event("transfer_completed")
+    assert "no new copy" in alice.run_command("send", "bob", path, is_json=False).read_stdout()

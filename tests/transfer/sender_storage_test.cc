@@ -288,6 +288,58 @@ TEST_F(SenderStorageTest, CancellingASubmissionOfADeliveredFileAsksTheReceiver) 
   }
 }
 
+TEST_F(SenderStorageTest, CancelledSubmissionOfAnEditedFileDoesNotComplete) {
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  restart_device(alice);
+  create_and_send("map", 2000);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(10s);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SenderStorageTest, MissingSourceIsReportedAfterAShortRun) {
+  bob.kill();
+  create_and_send("map", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  for (const Duration duration : {1s, 10s, 10s}) {
+    restart_device(alice);
+    network.run_for(duration);
+  }
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
+}
+
+TEST_F(SenderStorageTest, CancellationFindsADeliveryFromAReadOnlyDisk) {
+  bob.kill();
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_disk().set_read_only(true);
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  alice.kill();
+  alice.get_disk().set_read_only(false);
+  alice.start();
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  EXPECT_TRUE(wait_for_completion(2));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(SenderStorageTest, UnansweredCancellationKeepsTheRecordOfADelivery) {
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  bob.kill();
+  restart_device(alice);
+  send_file("map");
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(10s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kPeerUnreachable));
+  bob.start();
+  EXPECT_EQ(send_file("map"), id);
+  EXPECT_TRUE(wait_for_completion(2));
+}
+
 TEST_F(SenderStorageTest, SubmissionWithdrawsTheCompletionOfAnEarlierVersion) {
   create_and_send("map", 1000);
   ASSERT_TRUE(wait_for_completion());
