@@ -299,6 +299,12 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
     return make_read_error(std::generic_category().message(errno));
   }
   SoundFile file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
+  const int descriptor = fileno(stream.get());
+  if (has_second_top_level_chunk(descriptor) ||
+      ((info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_FLAC &&
+       has_second_flac_stream(descriptor))) {
+    return make_read_error("it is several files joined, so it cannot be decoded to its end");
+  }
   if (!file) {
     return make_read_error(
         fmt::format("{} Supported formats include WAV, FLAC, Ogg and MP3.", sf_strerror(nullptr)));

@@ -44,6 +44,7 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] CallTable& get_calls() { return calls_; }
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
+  [[nodiscard]] bool has_transfers() const { return is_retained_; }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
   /// Returns whether a session is connecting or held, or has lost its mesh path.
   [[nodiscard]] bool needs_path(TimePoint now) const {
@@ -88,6 +89,8 @@ class Connection final : private FileChannel::Owner {
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.
+  /// See `EndpointCore::handle_clock_discontinuity`.
+  void handle_clock_discontinuity(TimePoint now);
   void handle_link_event(const LocalLink& link, TimePoint now);
 
   /// Returns false if `noise_message` is not the awaited response.

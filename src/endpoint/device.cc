@@ -126,6 +126,11 @@ void Device::remove_link(LinkId id, TimePoint now) {
   links_.remove_link(id, now);
 }
 
+void Device::handle_clock_discontinuity(TimePoint now) {
+  links_.get_input_clock().record_discontinuity(now);
+  update_connections([now](Connection& connection) { connection.handle_clock_discontinuity(now); });
+}
+
 void Device::close_revoked_connections(TimePoint now) {
   update_connections([&](Connection& connection) {
     const std::optional<std::uint32_t> serial = connection.get_peer_serial();
@@ -204,8 +209,8 @@ void Device::advance(TimePoint now) {
     transfers_.advance(now);
     if (std::exchange(has_sessions_, connections_.has_sessions()) != connections_.has_sessions()) {
       directory_.set_has_sessions(has_sessions_, now);
-      gateway_.set_has_sessions(has_sessions_);
     }
+    gateway_.set_demand({has_sessions_, connections_.has_transfers()});
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
     }
