@@ -400,7 +400,7 @@ TEST_F(LargeMapTest, QuorumHoldsWhileOneOfTwoServersDownloadsMap) {
   pool.get_delay = [](const Packet& packet) { return packet.is_replication() ? 50ms : 10ms; };
   publish_revocations(100'000, 50'000);
   for (const Node silent_server : {first, second}) {
-    pool.should_hold = [&](const Packet& packet) {
+    pool.should_hold = [silent_server](const Packet& packet) {
       return !packet.is_replication() && packet.has_endpoint(silent_server);
     };
     const std::uint64_t version = pool.run_update(writer, 2s);
