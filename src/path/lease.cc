@@ -15,6 +15,10 @@ constexpr std::uint8_t kMinSlowGrantCount = 3;
 // How much sooner one link of a device reaches a relay than another that is fast enough for voice.
 constexpr Duration kMaxOvertakingTime = 60ms;
 
+Duration compute_limit(Duration rtt) {
+  return kUnansweredMediaLimit + (rtt > kMaxVoiceRtt ? 2 * rtt : Duration{});
+}
+
 }  // namespace
 
 std::uint64_t Lease::get_slot_bit(Duration offset) {
@@ -35,9 +39,9 @@ void Lease::grant_route(bool needs_recent_proof, TimePoint now) {
 }
 
 void Lease::update_limit(TimePoint challenge_time, Duration rtt) {
+  unanswered_limit_ = compute_limit(rtt);
   if (rtt <= kMaxVoiceRtt) {
     slow_grant_count_ = 0;
-    unanswered_limit_ = kUnansweredMediaLimit;
     return;
   }
   if (slow_grant_count_ == 0) first_slow_time_ = challenge_time;
@@ -45,10 +49,10 @@ void Lease::update_limit(TimePoint challenge_time, Duration rtt) {
   const bool is_lasting = slow_grant_count_ == kMinSlowGrantCount &&
                           challenge_time - first_slow_time_ >= kMinSlowDuration;
   min_extended_kind_ = is_lasting ? MediaKind::kFile : MediaKind::kLongDeadlineVoice;
-  unanswered_limit_ = kUnansweredMediaLimit + 2 * rtt;
 }
 
-void Lease::record_media(TimePoint now, MediaKind kind) {
+void Lease::record_media(TimePoint now, MediaKind kind, Duration measured_rtt) {
+  measured_limit_ = compute_limit(measured_rtt);
   unanswered_kind_ = has_unanswered_media() ? std::min(unanswered_kind_, kind) : kind;
   if (unanswered_slots_ == 0) first_slot_time_ = now;
   const std::uint64_t slot_bit = get_slot_bit(now - first_slot_time_);

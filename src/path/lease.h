@@ -36,7 +36,10 @@ class Lease {
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
   /// Returns how long the media that is now unanswered may stay so.
   [[nodiscard]] Duration get_limit() const {
-    return unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
+    const Duration limit =
+        unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;
+    return unanswered_kind_ == MediaKind::kLongDeadlineVoice ? std::max(limit, measured_limit_)
+                                                             : limit;
   }
   /// Returns whether the path seems too slow for voice, and further challenges must confirm that.
   [[nodiscard]] bool is_slowness_in_doubt() const {
@@ -52,7 +55,8 @@ class Lease {
   [[nodiscard]] bool needs_recent_proof() const { return needs_recent_proof_; }
   void revoke() { expiry_time_ = kDistantPast; }
 
-  void record_media(TimePoint now, MediaKind kind);
+  /// `measured_rtt` includes jitter and queues. It extends only the limit of `kLongDeadlineVoice`.
+  void record_media(TimePoint now, MediaKind kind, Duration measured_rtt = {});
   /// Records that media sent at `send_time` was answered. Never revives an ended lease.
   void record_answer(TimePoint send_time, TimePoint now);
   /// Records that media sent at `send_time` was lost, and nothing later on its path was answered.
@@ -69,6 +73,7 @@ class Lease {
 
   TimePoint expiry_time_ = kDistantPast;
   Duration unanswered_limit_ = kUnansweredMediaLimit;
+  Duration measured_limit_ = kUnansweredMediaLimit;  ///< For the last `measured_rtt`.
   /// The first of `slow_grant_count_` consecutive challenges that found the path too slow for
   /// voice.
   TimePoint first_slow_time_;

@@ -169,7 +169,8 @@ struct Path {
 
   void record_media(TimePoint now, MediaKind kind) {
     Lease& lease = get_lease();
-    lease.record_media(now, kind);
+    const bool is_rtt_current = now - estimate.get_sample_time() < kDirectLeaseDuration;
+    lease.record_media(now, kind, is_rtt_current ? estimate.get_rtt() : Duration{});
     if (!is_relayed()) remote->address_media.record_media(now, lease.get_limit());
     if (remote->link_media != nullptr) remote->link_media->record_media(now, lease.get_limit());
   }

@@ -93,6 +93,9 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   Binding& binding = entry->second;
   if (is_new) devices_[request.device].bindings.push_back(id);
   const bool is_renewal = !is_new && has_address(binding, proof.flow);
+  const bool is_same_process = match.table != nullptr && match.table == binding.routes;
+  if (!is_new && !is_renewal && !is_same_process)
+    displaced_addresses_[id] = {binding.get_address(), binding.proof_time};
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
   binding = {.flow = proof.flow,
@@ -123,6 +126,11 @@ std::vector<BoundAddress> BindingTable::list_addresses() const {
   return addresses;
 }
 
+std::optional<BoundAddress> BindingTable::take_displaced_address(const Binding& binding) {
+  const auto node = displaced_addresses_.extract(make_binding_id(binding.device, binding.link));
+  return node ? std::optional(node.mapped().address) : std::nullopt;
+}
+
 ByteView BindingTable::find_certificate(DeviceId device) const {
   const auto entry = devices_.find(device);
   return entry == devices_.end() ? ByteView() : entry->second.certificate;
@@ -139,6 +147,7 @@ void BindingTable::remove_binding(BindingId id) {
   ids.erase(std::ranges::find(ids, id));
   if (ids.empty()) devices_.erase(device);
   bindings_.erase(id);
+  displaced_addresses_.erase(id);
 }
 
 template <typename Predicate>
@@ -152,6 +161,8 @@ void BindingTable::remove_bindings_if(Predicate predicate) {
 
 void BindingTable::remove_expired(TimePoint now) {
   remove_bindings_if([&](const Binding& binding) { return now - binding.proof_time > kLifetime; });
+  absl::erase_if(displaced_addresses_,
+                 [&](const auto& entry) { return now - entry.second.proof_time > kLifetime; });
 }
 
 void BindingTable::remove_revoked(const PoolMap& pool_map) {

@@ -83,6 +83,10 @@ class BindingTable {
   /// Returns every binding, in ascending order of device and link.
   [[nodiscard]] std::vector<BoundAddress> list_addresses() const;
 
+  /// Returns and forgets the address that `binding` had before its current one, if another process
+  /// of the device may still be there.
+  [[nodiscard]] std::optional<BoundAddress> take_displaced_address(const Binding& binding);
+
   /// Returns an empty view if the certificate is unknown.
   [[nodiscard]] ByteView find_certificate(DeviceId device) const;
   /// Precondition: `device` has a binding.
@@ -99,6 +103,11 @@ class BindingTable {
   struct Device {
     absl::InlinedVector<BindingId, 2> bindings;  ///< Never empty. All have the same serial.
     Bytes certificate;
+  };
+
+  struct DisplacedAddress {
+    BoundAddress address;
+    TimePoint proof_time;
   };
 
   /// The table for which a route proof is valid: at `revision`, or else after `update`.
@@ -119,6 +128,8 @@ class BindingTable {
   std::size_t route_count_ = 0;  ///< Outlives the tables in `bindings_`.
   absl::flat_hash_map<BindingId, Binding> bindings_;
   absl::flat_hash_map<DeviceId, Device> devices_;
+  /// Each is kept for `kLifetime` from its last proof.
+  absl::flat_hash_map<BindingId, DisplacedAddress> displaced_addresses_;
 };
 
 }  // namespace roamlink

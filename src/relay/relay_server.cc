@@ -28,6 +28,10 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
          now - binding.proof_time < (needs_recent_proof ? kRecentProofAge : kMediaLeaseDuration);
 }
 
+bool withdraws_certificate(const BindRequest& request) {
+  return std::ranges::equal(request.certificate, kWithdrawnCertificate);
+}
+
 std::int64_t get_report_period_index(TimePoint time) {
   return time.time_since_epoch() / kReportPeriod;
 }
@@ -216,6 +220,11 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   response.timestamp = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   response.status =
       store_certificate(request) ? BindStatus::kProven : BindStatus::kProvenWithoutCertificate;
+  // The process that stops may have run on a copy of an online device's identity.
+  if (withdraws_certificate(request)) {
+    if (const auto address = bindings_.take_displaced_address(binding))
+      send_proof_request(*address, now);
+  }
   response.pool_map_epoch = pool_map_->get_epoch();
   response.covers_routes = binding.route_revision > 0;
   enqueue_datagram(request.serial,
@@ -236,7 +245,7 @@ bool RelayServer::store_certificate(const BindRequest& request) {
       request.certificate.empty() ? std::nullopt : decode_certificate(request.certificate);
   if (certificate && certificate->serial == request.serial) {
     bindings_.store_certificate(request.device, request.certificate);
-  } else if (std::ranges::equal(request.certificate, kWithdrawnCertificate)) {
+  } else if (withdraws_certificate(request)) {
     bindings_.store_certificate(request.device, {});
   }
   return !bindings_.find_certificate(request.device).empty();

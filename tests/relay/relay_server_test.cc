@@ -383,6 +383,22 @@ TEST_F(RelayServerTest, CloneWithTheDevicesKeysGetsNoMediaOfItsRoutes) {
   EXPECT_THAT(get_recipients(bob_.get_binding_id(), other_media_), ElementsAre(clone.address));
 }
 
+TEST_F(RelayServerTest, AsksTheDisplacedAddressForAProofWhenACloneStops) {
+  Member clone = bob_;
+  clone.address = parse_address("198.51.100.99:4000");
+  clone.route_key.reset();
+  clone.route_update.clear();
+  bind_member(bob_);
+  now_ += 1s;
+  bind_member(clone);
+
+  clone.request.certificate = kWithdrawnCertificate;
+  const auto sent = exchange_datagram(clone.address, create_bind_request(clone));
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[0].flow.remote, bob_.address);
+  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+}
+
 TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   bind_member(bob_);
   needs_recent_proof_ = true;
