@@ -38,10 +38,10 @@ TEST(SlowPathTest, NewCallLosesNoFrameOnceItIsConnected) {
 
 TEST(SlowPathTest, RelayedCallWithALongDeadlineKeepsItsLeaseOnAJitteryLink) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    const TestRun run(
-        {"populations.phone.links=['lte']", "links.lte.nat={port_restricted=0, symmetric=1}", "links.lte.delay_ms=25",
-         "links.lte.jitter_ms=70", "voice.deadline_ms=300", "measurement.fault_s=19"},
-        seed);
+    const TestRun run({"populations.phone.links=['lte']",
+                       "links.lte.nat={port_restricted=0, symmetric=1}", "links.lte.delay_ms=25",
+                       "links.lte.jitter_ms=70", "voice.deadline_ms=300", "measurement.fault_s=19"},
+                      seed);
     EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.995) << "seed " << seed;
   }
 }
