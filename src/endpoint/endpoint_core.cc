@@ -220,11 +220,11 @@ Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint no
   });
 }
 
-Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, TimePoint /*now*/) {
+Result<void> EndpointCore::set_call_deadline(CallId call, Duration deadline, TimePoint now) {
   ConnectionTable& connections = implementation_->get_connections();
   return normalize_deadline(deadline).and_then([&](Duration normalized) -> Result<void> {
     if (GroupSession* group = implementation_->get_groups().find_group(call)) {
-      group->set_deadline(normalized);
+      group->set_deadline(normalized, now);
       return {};
     }
     return find_open_call(connections, call).map([&](const OpenCall& open) {

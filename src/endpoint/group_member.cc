@@ -49,37 +49,15 @@ void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_joi
   const std::optional<OpenCall> open = find_call();
   if (!open) return;
   open->call.member->sequence_offset = sequence;
-  if (deadline_change_.revision == 0) return;
-  open->connection.get_calls().restore_deadline(open->call, deadline_change_.revision,
-                                                deadline_change_.deadline);
-  connections_.request_advance(open->connection);
+  apply_deadline();
 }
 
-void GroupMember::record_deadline(const CallEntry& entry) {
-  if (entry.revision > 0) deadline_change_ = {entry.revision, entry.options.deadline};
-}
-
-void GroupMember::set_deadline(Duration deadline) {
+void GroupMember::apply_deadline() {
   const std::optional<OpenCall> open = find_call();
-  if (open) record_deadline(open->call.entry);
-  // Changes that the member cannot have seen count as one, so that their number decides nothing.
-  if (pending_change_ != deadline_change_) ++deadline_change_.revision;
-  deadline_change_.deadline = deadline;
-  if (status_.state != MemberState::kConnected) pending_change_ = deadline_change_;
-  if (!open) return;
-  open->connection.get_calls().set_deadline(open->call, deadline);
-  open->call.entry.revision = deadline_change_.revision;
+  const std::optional<Duration> deadline = deadline_.get_deadline();
+  if (!open || !deadline || (open->call.entry.revision > 0 && open->call.entry.options.deadline == *deadline)) return;
+  open->connection.get_calls().set_deadline(open->call, *deadline);
   connections_.request_advance(open->connection);
-}
-
-void GroupMember::confirm_deadline(const OpenCall& open) {
-  const bool knows_history = std::exchange(has_connected_, true);
-  const std::optional<DeadlineChange> change = std::exchange(pending_change_, std::nullopt);
-  if (!change) return;
-  // The changes that a new pair starts with precede this device's joining or restart.
-  const std::uint32_t revision = knows_history ? change->revision : open.call.entry.revision;
-  open.connection.get_calls().restore_deadline(open.call, revision + 1, change->deadline);
-  connections_.request_advance(open.connection);
 }
 
 void GroupMember::set_state(MemberState state, std::optional<CloseReason> reason) {
@@ -105,7 +83,7 @@ Duration GroupMember::draw_redial_delay() {
   return redial_delay_;
 }
 
-std::optional<GroupUpdate> GroupMember::poll_update() {
+std::optional<GroupUpdate> GroupMember::poll_update(TimePoint now) {
   const std::optional<OpenCall> open = find_call();
   if (!open) return std::nullopt;
   const MemberCall& member = *open->call.member;
@@ -114,6 +92,9 @@ std::optional<GroupUpdate> GroupMember::poll_update() {
   std::optional<GroupUpdate> update = decode_group_update(member.peer_fields.update);
   if (!update) return std::nullopt;
   exchange_.awaits_join = false;
+  if (update->session) deadline_.record_peer_session(*update->session, now);
+  if (update->deadline_change) deadline_.record_peer_change(*update->deadline_change);
+  apply_deadline();
   ++fields.acknowledged_number;
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));
   connections_.request_advance(open->connection);
@@ -139,7 +120,7 @@ bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
   });
 }
 
-void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names) {
+void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names, const MemberSession& session) {
   const std::optional<OpenCall> open = find_call();
   if (!open || exchange_.awaits_join) return;
   MemberCall& member = *open->call.member;
@@ -150,6 +131,10 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
 
   exchange_.awaits_key_acknowledgement = !has_key;
   GroupUpdate update{.sequence_offset = static_cast<std::uint16_t>(member.sequence_offset)};
+  if (fields.update_number == 0) update.session = session;
+  // The change's numbers depend on the member's session, which its first update names.
+  if (fields.acknowledged_number > 0 && exchange_.sent_deadline_change != deadline_.get_own_change())
+    update.deadline_change = exchange_.sent_deadline_change = deadline_.get_own_change();
   // If every listener got its own packets until it has answered, they would fill the uplink.
   if (exchange_.sent_epoch > 0) member.cipher = cipher;
   if (!has_key) {
@@ -158,7 +143,7 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
   }
   update.completes_list = names != nullptr && add_changes(*names, update);
   const bool is_first_list = update.completes_list && !std::exchange(exchange_.has_sent_list, true);
-  if (!update.key && update.changes.empty() && !is_first_list) return;
+  if (!update.key && !update.deadline_change && update.changes.empty() && !is_first_list) return;
   ++fields.update_number;
   fields.update = encode_group_update(update);
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));
@@ -217,9 +202,7 @@ bool GroupMember::update_status() {
     has_new_status_ |= std::exchange(status_.can_hear, can_hear) != can_hear;
     status_.reason.reset();
     redial_delay_ = {};
-    if (state == MemberState::kConnected) confirm_deadline(*open);
   }
-  if (open) record_deadline(open->call.entry);
   return std::exchange(has_new_status_, false);
 }
 

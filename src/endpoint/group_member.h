@@ -7,6 +7,7 @@
 #include <string>
 
 #include "endpoint/connection_table.h"
+#include "endpoint/pair_deadline.h"
 #include "roamlink/group_types.h"
 
 namespace roamlink {
@@ -16,9 +17,8 @@ using NameSet = std::set<std::string, std::less<>>;
 /// Another member of a group call, and the call that connects this device to it.
 class GroupMember {
  public:
-  /// The member's frames are numbered from `first_sequence`.
-  GroupMember(ConnectionTable& connections, std::string name, std::uint64_t first_sequence)
-      : connections_(connections), status_{std::move(name)}, sequence_limit_(first_sequence) {}
+  /// The member's frames are numbered from `first_sequence`. `deadline` must outlive the object.
+  GroupMember(ConnectionTable& connections, std::string name, std::uint64_t first_sequence, PairDeadline& deadline) : connections_(connections), deadline_(deadline), status_{std::move(name)}, sequence_limit_(first_sequence) {}
 
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] std::optional<CallId> get_call_id() const { return call_id_; }
@@ -44,21 +44,19 @@ class GroupMember {
   void attach_call(CallId id, std::uint64_t sequence, bool awaits_join);
   /// Enters kDisconnected, if the member has not answered yet, and keeps the call.
   void handle_connect_timeout();
-  /// Sets the deadline of this and later calls, until the member sets another.
-  void set_deadline(Duration deadline);
-  /// Likewise for a change from before the member joined, which yields to all of the member's.
-  void inherit_deadline(Duration deadline) { deadline_change_ = {1, deadline}; }
+  /// Gives the call the pair's deadline, if either end has changed it.
+  void apply_deadline();
   /// Closes the call if it is still open, and enters `state`.
   void detach_call(MemberState state, std::optional<CloseReason> reason);
   /// Returns the next delay before the call is opened again. Each is longer than the last.
   [[nodiscard]] Duration draw_redial_delay();
 
   /// Acknowledges the member's newest update and returns it, once.
-  [[nodiscard]] std::optional<GroupUpdate> poll_update();
+  [[nodiscard]] std::optional<GroupUpdate> poll_update(TimePoint now);
   /// Sends what the member lacks of `cipher` and of `names`, which is null unless this device is
   /// the owner. Does nothing but withdraw an old key while an update is unacknowledged.
   /// A key that replaces an acknowledged one is used at once: it leaves before the next frame.
-  void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names);
+  void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names, const MemberSession& session);
 
   /// Members with the same `rank_seed` refuse and pair the same talkspurts at the same share.
   /// Returns whether the frame is carried.
@@ -80,37 +78,24 @@ class GroupMember {
     bool awaits_key_acknowledgement = false;
     bool has_sent_list = false;
     std::uint32_t sent_epoch = 0;
+    std::optional<DeadlineChange> sent_deadline_change;
     double on_time_ratio = 1;
     bool is_refused = false;
     CallStats stats;  ///< As last seen, because a call that the peer closes is gone at once.
   };
 
-  struct DeadlineChange {
-    std::uint32_t revision = 0;
-    Duration deadline{};
-
-    friend bool operator==(const DeadlineChange&, const DeadlineChange&) = default;
-  };
-
-  void record_deadline(const CallEntry& entry);
-  /// Issues `pending_change_` again, now that the member's own changes are known.
-  void confirm_deadline(const OpenCall& open);
   void set_state(MemberState state, std::optional<CloseReason> reason);
   /// Adds the changes that fit, and returns whether the member then has all of `names`.
   bool add_changes(const NameSet& names, GroupUpdate& update);
 
   ConnectionTable& connections_;
+  PairDeadline& deadline_;
   MemberStatus status_;
   bool has_new_status_ = true;
   std::optional<CallId> call_id_;
   Exchange exchange_;
   CallStats earlier_stats_;
   Duration redial_delay_{};
-  /// The latest change by either end, which outlives the call. Revision 0 stands for none.
-  DeadlineChange deadline_change_;
-  /// This device's last change, if the member has not been connected since.
-  std::optional<DeadlineChange> pending_change_;
-  bool has_connected_ = false;
   bool has_frames_ = false;
   std::uint64_t sequence_base_ = 0;
   std::uint64_t sequence_limit_;

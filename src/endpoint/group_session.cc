@@ -20,11 +20,11 @@ constexpr std::uint32_t kMaxPacketCountPerKey = 1 << 23;
 
 }  // namespace
 
-GroupSession::GroupSession(GroupContext& context, Definition definition)
+GroupSession::GroupSession(GroupContext& context, Definition definition, TimePoint now)
     : context_(context),
       definition_(std::move(definition)),
       rank_seed_(generate_random<std::uint64_t>(context.connections.paths.random)),
-      has_member_list_(is_owner()),
+      start_time_(now),
       has_connected_(!is_owner()) {
   replace_key();
   if (definition_.owner) insert_member(*definition_.owner);
@@ -77,17 +77,10 @@ void GroupSession::insert_member(std::string_view name) {
   const std::string key(name);
   if (has_member(key)) return;
   const auto limit = sequence_limits_.extract(key);
-  const auto [entry, is_new] = slots_.try_emplace(
-      key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0)});
-  Slot& slot = entry->second;
+  const auto [deadline, is_new] = pair_deadlines_.try_emplace(key);
+  if (is_new && own_deadline_) deadline->second.record_own_change(*own_deadline_, own_deadline_time_);
+  Slot& slot = slots_.try_emplace(key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0, deadline->second)}).first->second;
   detach_call(slot, MemberState::kConnecting, {});
-  if (is_new && own_deadline_) {
-    if (has_member_list_) {
-      slot.member.inherit_deadline(*own_deadline_);
-    } else {
-      slot.member.set_deadline(*own_deadline_);
-    }
-  }
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
   if (cipher_->packet_count > 0) replace_key();
@@ -144,11 +137,14 @@ Result<void> GroupSession::remove_member(std::string_view name) {
   return {};
 }
 
-void GroupSession::set_deadline(Duration deadline) {
+void GroupSession::set_deadline(Duration deadline, TimePoint now) {
   own_deadline_ = deadline;
+  own_deadline_time_ = now;
   // An invitation tells the application its deadline.
   if (is_owner()) definition_.options.deadline = deadline;
-  for (auto& [name, slot] : slots_) slot.member.set_deadline(deadline);
+  for (auto& [name, pair] : pair_deadlines_) pair.record_own_change(deadline, now);
+  for (auto& [name, slot] : slots_) slot.member.apply_deadline();
+  timeout_ = kDistantPast;
 }
 
 Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& options,
@@ -244,7 +240,7 @@ bool GroupSession::accept_call(const OpenCall& open, const std::string& peer) {
     detach_call(entry->second, MemberState::kDisconnected, CloseReason::kPeerClose);
   // The two invitations differ if the owner has changed its deadline in between.
   if (!is_invitation)
-    open.connection.get_calls().restore_deadline(open.call, 0, definition_.options.deadline);
+    open.connection.get_calls().limit_deadline(open.call, definition_.options.deadline);
   attach_call(entry->second, open.call.id, /*awaits_join=*/false);
   if (is_invitation) {
     listed_names_.clear();
@@ -381,7 +377,6 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     }
   }
   if (!update.completes_list) return;
-  has_member_list_ = true;
   for (const MemberStatus& member : list_members()) {
     if (!listed_names_.contains(member.name) && member.name != definition_.owner)
       erase_member(member.name);
@@ -400,14 +395,14 @@ void GroupSession::replace_key() {
   timeout_ = kDistantPast;
 }
 
-void GroupSession::send_updates() {
+void GroupSession::send_updates(TimePoint now) {
   NameSet names;
   for (const auto& [name, slot] : slots_) {
     if (slot.member.get_status().state != MemberState::kLeft) names.insert(name);
   }
   const bool prefers_fan_out = names.size() > 1 && context_.connections.paths.tuning.uses_fan_out;
   for (auto& [name, slot] : slots_) {
-    slot.member.send_update(cipher_, is_owner() ? &names : nullptr);
+    slot.member.send_update(cipher_, is_owner() ? &names : nullptr, {static_cast<std::uint32_t>(rank_seed_), now - start_time_});
     if (const std::optional<OpenCall> open = slot.member.find_call())
       open->call.member->prefers_fan_out = prefers_fan_out;
   }
@@ -437,7 +432,7 @@ void GroupSession::report_call_state(TimePoint now) {
 void GroupSession::advance(TimePoint now) {
   if (is_closed_) return;
   if (definition_.owner) {
-    if (const auto update = slots_.at(*definition_.owner).member.poll_update())
+    if (const auto update = slots_.at(*definition_.owner).member.poll_update(now))
       apply_member_list(*update);
   }
   for (auto& [name, slot] : slots_) {
@@ -448,13 +443,13 @@ void GroupSession::advance(TimePoint now) {
       const std::optional<OpenCall> open = slot.member.find_call();
       if (open && open->connection.get_channel() != nullptr) slot.member.handle_connect_timeout();
     }
-    if (name != definition_.owner) std::ignore = slot.member.poll_update();
+    if (name != definition_.owner) std::ignore = slot.member.poll_update(now);
     report_status(slot.member);
     // The member has not left, so `add_member` had nothing to do.
     if (slot.member.get_status().state == MemberState::kConnected)
       slot.invitation_number = slot.dialed_number;
   }
-  send_updates();
+  send_updates(now);
   if (now >= query_time_) query_owner(now);
   timeout_ = query_time_;
   for (const auto& [name, slot] : slots_)

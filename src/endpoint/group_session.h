@@ -42,7 +42,7 @@ class GroupSession {
     CallOptions options;
   };
 
-  GroupSession(GroupContext& context, Definition definition);
+  GroupSession(GroupContext& context, Definition definition, TimePoint now);
 
   [[nodiscard]] const Definition& get_definition() const { return definition_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
@@ -57,7 +57,7 @@ class GroupSession {
   /// Precondition: `name` is a valid name of another device.
   Result<void> add_member(std::string_view name, TimePoint now);
   Result<void> remove_member(std::string_view name);
-  void set_deadline(Duration deadline);
+  void set_deadline(Duration deadline, TimePoint now);
   Result<void> send_frame(ByteView payload, const FrameOptions& options, TimePoint now);
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame(FramePayload& storage, TimePoint now);
   /// The application has polled the FrameReadyEvent.
@@ -104,7 +104,7 @@ class GroupSession {
   void handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary = false);
   void apply_member_list(const GroupUpdate& update);
   void replace_key();
-  void send_updates();
+  void send_updates(TimePoint now);
   void report_status(GroupMember& member);
   void report_call_state(TimePoint now);
 
@@ -116,6 +116,8 @@ class GroupSession {
   /// Of the members that were erased, so that their frames keep rising if they return.
   std::map<std::string, std::uint64_t, std::less<>> sequence_limits_;
   std::optional<Duration> own_deadline_;  ///< From the last `set_deadline`.
+  TimePoint own_deadline_time_;
+  std::map<std::string, PairDeadline> pair_deadlines_;  ///< Also of erased members.
   /// The last one that the owner has assigned, or that a member has accepted.
   std::uint32_t invitation_number_ = 0;
   std::optional<Departure> departure_;
@@ -131,7 +133,7 @@ class GroupSession {
   bool has_ended_ = false;
   std::optional<CallId> query_call_;
   TimePoint query_time_ = kNever;
-  bool has_member_list_;  ///< A member that is added from now on joins after this device.
+  TimePoint start_time_;
   bool has_connected_ = false;
   bool is_held_ = false;
   bool is_refused_ = false;

@@ -26,11 +26,10 @@ GroupSession* GroupTable::find_group(CallId call) {
   return entry == groups_.end() || entry->second.is_closed() ? nullptr : &entry->second;
 }
 
-GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner,
-                                    const CallOptions& options) {
+GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner, const CallOptions& options, TimePoint now) {
   const CallId call{++last_call_id_};
   const GroupSession::Definition definition{call, group, std::move(owner), options};
-  return groups_.try_emplace(call, context_, definition).first->second;
+  return groups_.try_emplace(call, context_, definition, now).first->second;
 }
 
 Result<CallId> GroupTable::open_group(std::span<const std::string> members,
@@ -43,7 +42,7 @@ Result<CallId> GroupTable::open_group(std::span<const std::string> members,
                     names.size(), kMaxGroupSize));
   }
   GroupSession& session =
-      add_group(generate_random<GroupId>(context_.connections.paths.random), std::nullopt, options);
+      add_group(generate_random<GroupId>(context_.connections.paths.random), std::nullopt, options, now);
   for (const std::string& name : names) std::ignore = session.add_member(name, now);
   return session.get_definition().call;
 }
@@ -97,7 +96,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
     reject_call(*open, departure != nullptr ? *departure : Departure{.is_temporary = true});
     return true;
   }
-  GroupSession& session = add_group(fields.id, incoming.peer, incoming.options);
+  GroupSession& session = add_group(fields.id, incoming.peer, incoming.options, now);
   context_.events.emplace_back(
       IncomingCallEvent{session.get_definition().call, incoming.peer, incoming.options, true});
   return session.accept_call(*open, incoming.peer);

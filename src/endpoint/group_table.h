@@ -46,8 +46,7 @@ class GroupTable {
   void reject_call(const OpenCall& open, const Departure& departure);
   /// Deletes the closed groups, and remembers those that this device has left.
   void erase_closed_groups();
-  GroupSession& add_group(GroupId group, std::optional<std::string> owner,
-                          const CallOptions& options);
+  GroupSession& add_group(GroupId group, std::optional<std::string> owner, const CallOptions& options, TimePoint now);
   void route_event(Event event, TimePoint now);
   /// Returns false if the call must wait for an invitation or a member list.
   bool assign_call(const IncomingCallEvent& incoming);

@@ -17,9 +17,10 @@ constexpr Duration kMaxOfferWait = 1s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
-/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. In a
-/// group the shorter does, because its applications cannot see the deadline of each pair.
+/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. A
+/// group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
 bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
+  if (entry.group) revision = 0;
   const bool wins_tie =
       entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
   if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
@@ -111,8 +112,8 @@ void CallTable::extend_member_timeouts(TimePoint time) {
   }
 }
 
-void CallTable::restore_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
-  has_changed_ |= merge_deadline(call.entry, revision, deadline);
+void CallTable::limit_deadline(CallState& call, Duration deadline) {
+  has_changed_ |= merge_deadline(call.entry, 0, deadline);
 }
 
 void CallTable::set_deadline(CallState& call, Duration deadline) {

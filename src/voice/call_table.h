@@ -84,8 +84,8 @@ class CallTable {
   /// Likewise for the calls of groups only.
   void extend_member_timeouts(TimePoint time);
   void set_deadline(CallState& call, Duration deadline);
-  /// Applies a change of the deadline with the number `revision`, unless a later one is known.
-  void restore_deadline(CallState& call, std::uint32_t revision, Duration deadline);
+  /// Shortens the initial deadline of a group's call to `deadline`.
+  void limit_deadline(CallState& call, Duration deadline);
   void set_group_fields(CallState& call, GroupFields fields);
   /// `is_temporary` asks the owner of a group to repeat the invitation `id`. There, a
   /// GroupMemberEvent with kDisconnected precedes the CallClosedEvent.

@@ -49,6 +49,21 @@ struct MemberChange {
   bool is_removal = false;
 };
 
+/// The sender's participation in the group, which a restart or a hang-up ends.
+struct MemberSession {
+  std::uint32_t id = 0;  ///< Random.
+  Duration age{};
+};
+
+/// The sender's last change of the deadline.
+struct DeadlineChange {
+  std::uint32_t number = 0;  ///< From 1, or 0 if it precedes the receiver's session.
+  std::uint32_t seen_number = 0;  ///< Of the receiver's last change that the sender knew then.
+  Duration deadline{};
+
+  friend bool operator==(const DeadlineChange&, const DeadlineChange&) = default;
+};
+
 struct GroupUpdate {
   std::optional<SenderKey> key;
   /// With `key`: the group's sequence number of the frame that is number 0 in this call, truncated.
@@ -56,6 +71,8 @@ struct GroupUpdate {
   std::vector<MemberChange> changes;  ///< Only from the owner.
   /// The changes on this call so far add up to the whole member list.
   bool completes_list = false;
+  std::optional<MemberSession> session;  ///< In the first update of a call.
+  std::optional<DeadlineChange> deadline_change;
 };
 
 /// Returns an upper bound of the encoded size of `update`.

@@ -130,6 +130,45 @@ TEST_F(GroupOutageTest, ChangeOfAJoinerFollowsEarlierChanges) {
   }
 }
 
+TEST_F(GroupOutageTest, ChangeInAnOutageCountsAgainstAMemberThatJoinedInIt) {
+  disconnect_for(bob, 1s);
+  Phone& zoe = network.add_phone("zoe");
+  ASSERT_TRUE(alice.core->add_member(call, "zoe", network.now));
+  network.run_for(3s);
+  ASSERT_TRUE(zoe.core->set_call_deadline(get_group_call(zoe), 500ms, network.now));
+  ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 100ms, network.now));
+  bob.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_EQ(get_pair_deadline(zoe, bob), 100ms);
+  EXPECT_EQ(get_pair_deadline(bob, zoe), 100ms);
+}
+
+TEST_F(GroupOutageTest, ChangeAppliesToAMemberThatIsRemovedMeanwhile) {
+  const CallId own_call = get_group_call(bob);
+  ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 300ms, network.now));
+  for (const Duration deadline : {500ms, 100ms}) {
+    network.run_for(1s);
+    ASSERT_TRUE(bob.core->remove_member(own_call, "carol", network.now));
+    ASSERT_TRUE(bob.core->set_call_deadline(own_call, deadline, network.now));
+    ASSERT_TRUE(bob.core->add_member(own_call, "carol", network.now));
+    network.run_for(3s);
+    EXPECT_EQ(get_pair_deadline(carol, bob), deadline);
+    EXPECT_EQ(get_pair_deadline(bob, carol), deadline);
+  }
+}
+
+TEST_F(GroupOutageTest, ChangesBeforeTheHoldIsReportedAreConcurrentToo) {
+  bob.set_connectivity(false);
+  for (const Duration deadline : {300ms, 400ms, 500ms})
+    ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), deadline, network.now));
+  network.run_for(8s);
+  ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 100ms, network.now));
+  bob.set_connectivity(true);
+  network.run_for(5s);
+  EXPECT_EQ(get_pair_deadline(carol, bob), 100ms);
+  EXPECT_EQ(get_pair_deadline(bob, carol), 100ms);
+}
+
 TEST_F(GroupOutageTest, ShorterOfTheChangesDuringAHoldWins) {
   disconnect_for(carol, 8s);
   for (const Duration deadline : {300ms, 400ms, 500ms})
