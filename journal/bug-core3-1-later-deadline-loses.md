@@ -7,5 +7,6 @@
 - **Fix:** Each end sends its own last change with the number of the other's that it knew then (`PairDeadline`). A change
   precedes a member only if it is older than that member's session. The state outlives a removal.
 - **Test:** `GroupOutageTest.ChangeInAnOutageCountsAgainstAMemberThatJoinedInIt`,
+  `ChangeCountsAgainstAJoinerWhoseFirstUpdateIsDelayed`,
   `ChangeAppliesToAMemberThatIsRemovedMeanwhile`, `ChangesBeforeTheHoldIsReportedAreConcurrentToo`.
 - **Cost:** 9 bytes in a call's first update, and 12 for a change. A longer deadline reaches a joiner up to one round trip later.

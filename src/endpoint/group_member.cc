@@ -131,7 +131,14 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
 
   exchange_.awaits_key_acknowledgement = !has_key;
   GroupUpdate update{.sequence_offset = static_cast<std::uint16_t>(member.sequence_offset)};
-  if (fields.update_number == 0) update.session = session;
+  // The member takes the age as of its arrival, so one that an outage has delayed is sent again.
+  const std::optional<Duration> sent_age = std::exchange(exchange_.sent_age, std::nullopt);
+  const bool is_age_stale = sent_age && session.age - *sent_age > exchange_.max_age_delay;
+  if (is_age_stale) exchange_.max_age_delay *= 2;
+  if (fields.update_number == 0 || is_age_stale) {
+    update.session = session;
+    exchange_.sent_age = session.age;
+  }
   // The change's numbers depend on the member's session, which its first update names.
   if (fields.acknowledged_number > 0 && exchange_.sent_deadline_change != deadline_.get_own_change())
     update.deadline_change = exchange_.sent_deadline_change = deadline_.get_own_change();
@@ -143,7 +150,7 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
   }
   update.completes_list = names != nullptr && add_changes(*names, update);
   const bool is_first_list = update.completes_list && !std::exchange(exchange_.has_sent_list, true);
-  if (!update.key && !update.deadline_change && update.changes.empty() && !is_first_list) return;
+  if (!update.key && !update.session && !update.deadline_change && update.changes.empty() && !is_first_list) return;
   ++fields.update_number;
   fields.update = encode_group_update(update);
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));

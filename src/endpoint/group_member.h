@@ -79,6 +79,9 @@ class GroupMember {
     bool has_sent_list = false;
     std::uint32_t sent_epoch = 0;
     std::optional<DeadlineChange> sent_deadline_change;
+    std::optional<Duration> sent_age;  ///< Of this device's session, until it is acknowledged.
+    /// The longest wait for that acknowledgement after which the age is not sent again.
+    Duration max_age_delay = 500ms;
     double on_time_ratio = 1;
     bool is_refused = false;
     CallStats stats;  ///< As last seen, because a call that the peer closes is gone at once.

@@ -71,7 +71,7 @@ struct GroupUpdate {
   std::vector<MemberChange> changes;  ///< Only from the owner.
   /// The changes on this call so far add up to the whole member list.
   bool completes_list = false;
-  std::optional<MemberSession> session;  ///< In the first update of a call.
+  std::optional<MemberSession> session;  ///< In the first update, and after a delayed one.
   std::optional<DeadlineChange> deadline_change;
 };
 

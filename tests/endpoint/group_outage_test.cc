@@ -143,6 +143,21 @@ TEST_F(GroupOutageTest, ChangeInAnOutageCountsAgainstAMemberThatJoinedInIt) {
   EXPECT_EQ(get_pair_deadline(bob, zoe), 100ms);
 }
 
+TEST_F(GroupOutageTest, ChangeCountsAgainstAJoinerWhoseFirstUpdateIsDelayed) {
+  Phone& zoe = network.add_phone("zoe");
+  network.connect(alice, zoe);
+  zoe.events.clear();
+  zoe.can_send = false;
+  ASSERT_TRUE(alice.core->add_member(call, "zoe", network.now));
+  network.run_for(1s);
+  ASSERT_TRUE(zoe.core->set_call_deadline(get_group_call(zoe), 500ms, network.now));
+  ASSERT_TRUE(alice.core->set_call_deadline(call, 100ms, network.now));
+  network.run_for(3s);
+  zoe.can_send = true;
+  network.run_for(10s);
+  EXPECT_EQ(get_pair_deadline(zoe, alice), 100ms);
+}
+
 TEST_F(GroupOutageTest, ChangeAppliesToAMemberThatIsRemovedMeanwhile) {
   const CallId own_call = get_group_call(bob);
   ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 300ms, network.now));
