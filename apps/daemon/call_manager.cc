@@ -54,6 +54,18 @@ void CallManager::hang_up(const std::weak_ptr<Conversation>& conversation) {
   remove_finished_conversations();
 }
 
+void CallManager::disconnect_groups() {
+  for (const auto& conversation : conversations_) {
+    conversation->disconnect_groups();
+  }
+  while (const std::optional<Event> event = context_.endpoint.poll_event()) {
+    const auto* incoming = std::get_if<IncomingCallEvent>(&*event);
+    if (incoming != nullptr && incoming->is_group) {
+      (void)context_.endpoint.get_group_call(incoming->call).disconnect();
+    }
+  }
+}
+
 std::shared_ptr<Conversation> CallManager::find_conversation(CallId call) {
   std::weak_ptr<Conversation>& route = routes_[call];
   if (auto cached = route.lock(); cached && cached->has_call(call)) {

@@ -26,6 +26,9 @@ class CallManager {
   std::weak_ptr<Conversation> start_conversation(ConversationOptions options, EventSink emit);
   /// Does nothing if the conversation has ended.
   void hang_up(const std::weak_ptr<Conversation>& conversation);
+  /// Closes the answered and the unanswered group calls without leaving them. It discards the
+  /// Endpoint's events, so only closing the Endpoint may follow.
+  void disconnect_groups();
   /// Ignores events that do not concern calls.
   void handle_event(const Event& event);
 

@@ -276,6 +276,17 @@ void Conversation::hang_up() {
   }
 }
 
+void Conversation::disconnect_groups() {
+  if (is_ending_) {
+    return;
+  }
+  for (const auto& [id, member] : members_) {
+    if (member.is_group && !member.is_outgoing) {
+      (void)context_.endpoint.get_group_call(id).disconnect();  // Fails if the call has ended.
+    }
+  }
+}
+
 void Conversation::schedule_empty_group_close(CallId call) {
   empty_group_timer_.emplace(context_.loop, [this, call] {
     if (has_call(call) && members_.at(call).group_states.empty()) {

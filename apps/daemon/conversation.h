@@ -46,6 +46,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void merge_calls(Conversation& other);
   /// Closes every call. Their CallClosedEvents follow.
   void hang_up();
+  /// Closes the answered group calls so that their owners invite this device again. Does nothing
+  /// after `hang_up`.
+  void disconnect_groups();
 
   void handle_event(const FrameReadyEvent& event);
   void handle_event(const CallConnectedEvent& event);

@@ -123,6 +123,7 @@ void Daemon::close() {
   loop_thread_.reset();
   worker_thread_.reset();
   stop_listening();
+  calls_.disconnect_groups();
   clients_.clear();
   endpoint_.close();
 }

@@ -53,8 +53,9 @@ class RandomSource {
 /// until it reaches the pool, so store it durably and repeat a failed write.
 inline constexpr std::string_view kPoolMapCacheKey = "pool-map";
 
-/// Small values that are worth keeping across restarts: the newest pool map, and the pool key and
-/// peers' certificates, which are safe to lose. Keys consist of lowercase letters, digits and '-'.
+/// Small values that are worth keeping across restarts: the newest pool map, the group calls that
+/// the device has left, and the pool key and peers' certificates, which are safe to lose. Keys
+/// consist of lowercase letters, digits and '-'.
 class StateCache {
  public:
   virtual ~StateCache() = default;

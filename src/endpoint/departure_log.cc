@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/time_util.h"
 #include "wire/byte_io.h"
 
 namespace roamlink {
@@ -9,7 +10,7 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::size_t kMaxDepartureCount = 1024;
-constexpr std::size_t kEntrySize = sizeof(GroupId) + sizeof(std::uint32_t) + 1;
+constexpr std::size_t kEntrySize = sizeof(GroupId) + sizeof(std::uint32_t) + 1 + kSessionAgeSize;
 
 }  // namespace
 
@@ -18,9 +19,11 @@ DepartureLog::DepartureLog(StateCache& cache) : cache_(cache) {
   ByteReader reader(encoded);
   if (reader.read<std::uint8_t>() != kFormatVersion) return;
   while (reader.get_remaining_size() >= kEntrySize && departures_.size() < kMaxDepartureCount) {
-    departures_.push_back({.group = reader.read<GroupId>(),
-                           .invitation_number = reader.read<std::uint32_t>(),
-                           .is_declined = reader.read<std::uint8_t>() != 0});
+    departures_.push_back(
+        {.group = reader.read<GroupId>(),
+         .invitation_number = reader.read<std::uint32_t>(),
+         .is_declined = reader.read<std::uint8_t>() != 0,
+         .owner_age = std::chrono::milliseconds(reader.read<std::uint64_t>(kSessionAgeSize))});
   }
 }
 
@@ -36,14 +39,17 @@ void DepartureLog::add_departure(const Departure& departure) {
     writer.write(each.group);
     writer.write(each.invitation_number);
     writer.write(static_cast<std::uint8_t>(each.is_declined));
+    writer.write(static_cast<std::uint64_t>(each.owner_age.count()), kSessionAgeSize);
   }
   cache_.store_value(kCacheKey, writer.get_written());
 }
 
-const Departure* DepartureLog::find_departure(GroupId group,
-                                              std::uint32_t invitation_number) const {
+const Departure* DepartureLog::find_departure(const GroupFields& invitation) const {
   const auto departure = std::ranges::find_if(departures_, [&](const Departure& each) {
-    return each.group == group && each.invitation_number == invitation_number;
+    const bool follows_addition =
+        invitation.addition_age > 0ms && each.owner_age > invitation.addition_age;
+    return each.group == invitation.id &&
+           (each.invitation_number == invitation.invitation_number || follows_addition);
   });
   return departure == departures_.end() ? nullptr : &*departure;
 }

@@ -14,7 +14,8 @@ struct Departure {
   GroupId group{};
   std::uint32_t invitation_number = 0;
   bool is_declined = false;
-  bool is_temporary = false;  ///< It applies only until this Endpoint closes.
+  bool is_temporary = false;              ///< It applies only until this Endpoint closes.
+  std::chrono::milliseconds owner_age{};  ///< Of the owner's session, at the departure.
 };
 
 /// The group calls that this device has left. The owner may not have learned of a departure, and
@@ -26,9 +27,8 @@ class DepartureLog {
   explicit DepartureLog(StateCache& cache);
 
   void add_departure(const Departure& departure);
-  /// Returns null unless this device has left `group` after that invitation.
-  [[nodiscard]] const Departure* find_departure(GroupId group,
-                                                std::uint32_t invitation_number) const;
+  /// Returns null unless this device has left the group after the addition in `invitation`.
+  [[nodiscard]] const Departure* find_departure(const GroupFields& invitation) const;
 
  private:
   StateCache& cache_;

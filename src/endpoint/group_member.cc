@@ -55,7 +55,9 @@ void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_joi
 void GroupMember::apply_deadline() {
   const std::optional<OpenCall> open = find_call();
   const std::optional<Duration> deadline = deadline_.get_deadline();
-  if (!open || !deadline || (open->call.entry.revision > 0 && open->call.entry.options.deadline == *deadline)) return;
+  if (!open || !deadline ||
+      (open->call.entry.revision > 0 && open->call.entry.options.deadline == *deadline))
+    return;
   open->connection.get_calls().set_deadline(open->call, *deadline);
   connections_.request_advance(open->connection);
 }
@@ -120,7 +122,8 @@ bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
   });
 }
 
-void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names, const MemberSession& session) {
+void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names,
+                              const MemberSession& session) {
   const std::optional<OpenCall> open = find_call();
   if (!open || exchange_.awaits_join) return;
   MemberCall& member = *open->call.member;
@@ -140,7 +143,8 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
     exchange_.sent_age = session.age;
   }
   // The change's numbers depend on the member's session, which its first update names.
-  if (fields.acknowledged_number > 0 && exchange_.sent_deadline_change != deadline_.get_own_change())
+  if (fields.acknowledged_number > 0 &&
+      exchange_.sent_deadline_change != deadline_.get_own_change())
     update.deadline_change = exchange_.sent_deadline_change = deadline_.get_own_change();
   // If every listener got its own packets until it has answered, they would fill the uplink.
   if (exchange_.sent_epoch > 0) member.cipher = cipher;
@@ -150,7 +154,9 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
   }
   update.completes_list = names != nullptr && add_changes(*names, update);
   const bool is_first_list = update.completes_list && !std::exchange(exchange_.has_sent_list, true);
-  if (!update.key && !update.session && !update.deadline_change && update.changes.empty() && !is_first_list) return;
+  if (!update.key && !update.session && !update.deadline_change && update.changes.empty() &&
+      !is_first_list)
+    return;
   ++fields.update_number;
   fields.update = encode_group_update(update);
   open->connection.get_calls().set_group_fields(open->call, std::move(fields));

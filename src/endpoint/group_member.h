@@ -18,7 +18,12 @@ using NameSet = std::set<std::string, std::less<>>;
 class GroupMember {
  public:
   /// The member's frames are numbered from `first_sequence`. `deadline` must outlive the object.
-  GroupMember(ConnectionTable& connections, std::string name, std::uint64_t first_sequence, PairDeadline& deadline) : connections_(connections), deadline_(deadline), status_{std::move(name)}, sequence_limit_(first_sequence) {}
+  GroupMember(ConnectionTable& connections, std::string name, std::uint64_t first_sequence,
+              PairDeadline& deadline)
+      : connections_(connections),
+        deadline_(deadline),
+        status_{std::move(name)},
+        sequence_limit_(first_sequence) {}
 
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] std::optional<CallId> get_call_id() const { return call_id_; }
@@ -56,7 +61,8 @@ class GroupMember {
   /// Sends what the member lacks of `cipher` and of `names`, which is null unless this device is
   /// the owner. Does nothing but withdraw an old key while an update is unacknowledged.
   /// A key that replaces an acknowledged one is used at once: it leaves before the next frame.
-  void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names, const MemberSession& session);
+  void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names,
+                   const MemberSession& session);
 
   /// Members with the same `rank_seed` refuse and pair the same talkspurts at the same share.
   /// Returns whether the frame is carried.

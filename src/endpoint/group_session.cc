@@ -73,13 +73,25 @@ bool GroupSession::opens_call_to(const std::string& name) const {
                         context_.connections.keys.get_identity().certificate.name < name);
 }
 
+std::chrono::milliseconds GroupSession::get_owner_age(TimePoint now) const {
+  const TimePoint start_time =
+      definition_.owner ? pair_deadlines_.at(*definition_.owner).get_peer_start_time().value_or(now)
+                        : start_time_;
+  return std::chrono::floor<std::chrono::milliseconds>(now - start_time);
+}
+
 void GroupSession::insert_member(std::string_view name) {
   const std::string key(name);
   if (has_member(key)) return;
   const auto limit = sequence_limits_.extract(key);
   const auto [deadline, is_new] = pair_deadlines_.try_emplace(key);
-  if (is_new && own_deadline_) deadline->second.record_own_change(*own_deadline_, own_deadline_time_);
-  Slot& slot = slots_.try_emplace(key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0, deadline->second)}).first->second;
+  if (is_new && own_deadline_)
+    deadline->second.record_own_change(*own_deadline_, own_deadline_time_);
+  Slot& slot =
+      slots_
+          .try_emplace(key, Slot{GroupMember(context_.connections.table, key,
+                                             limit ? limit.mapped() : 0, deadline->second)})
+          .first->second;
   detach_call(slot, MemberState::kConnecting, {});
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
@@ -113,11 +125,15 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
                                   kMaxGroupSize, name));
   }
   blocked_names_.erase(std::string(name));
+  const bool was_member = has_member(name);
   insert_member(name);
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && !slot.member.is_present()) slot.invitation_number = ++invitation_number_;
+  if (is_owner() && !slot.member.is_present()) {
+    slot.invitation_number = ++invitation_number_;
+    slot.addition_age = was_member ? get_owner_age(now) : 0ms;
+  }
   timeout_ = kDistantPast;
   return {};
 }
@@ -185,7 +201,8 @@ void GroupSession::close(CloseReason reason, TimePoint now, bool is_temporary) {
   if (std::exchange(is_closed_, true)) return;
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!is_owner() && (is_declined || (reason == CloseReason::kLocalClose && !is_temporary)))
-    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary};
+    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary,
+                  get_owner_age(now)};
   cancel_query();
   for (auto& [name, slot] : slots_) {
     const std::optional<OpenCall> open = slot.member.find_call();
@@ -266,8 +283,9 @@ Result<CallId> GroupSession::dial_peer(std::string_view name, GroupFields fields
 
 void GroupSession::open_call(Slot& slot, TimePoint now) {
   const GroupCallKind kind = is_owner() ? GroupCallKind::kInvitation : GroupCallKind::kMember;
-  const Result<CallId> call = dial_peer(slot.member.get_status().name,
-                                        {definition_.group, kind, slot.invitation_number}, now);
+  const Result<CallId> call =
+      dial_peer(slot.member.get_status().name,
+                {definition_.group, kind, slot.invitation_number, slot.addition_age}, now);
   if (!call) return handle_closure(slot, CloseReason::kPeerUnreachable, now);
   // Only a device that the owner has just added cannot have left.
   const bool is_first_invitation =
@@ -354,8 +372,8 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                         },
                         [&](const GroupMemberEvent& change) {
                           timeout_ = kDistantPast;
-                          if (change.member.state != MemberState::kDisconnected) return;
-                          handle_closure(slot, CloseReason::kDeclined, now, /*is_temporary=*/true);
+                          if (!change.member.reason) return;
+                          handle_closure(slot, *change.member.reason, now, /*is_temporary=*/true);
                         },
                         [&](const auto& /*change of the call*/) { timeout_ = kDistantPast; }},
              event);
@@ -402,7 +420,8 @@ void GroupSession::send_updates(TimePoint now) {
   }
   const bool prefers_fan_out = names.size() > 1 && context_.connections.paths.tuning.uses_fan_out;
   for (auto& [name, slot] : slots_) {
-    slot.member.send_update(cipher_, is_owner() ? &names : nullptr, {static_cast<std::uint32_t>(rank_seed_), now - start_time_});
+    slot.member.send_update(cipher_, is_owner() ? &names : nullptr,
+                            {static_cast<std::uint32_t>(rank_seed_), now - start_time_});
     if (const std::optional<OpenCall> open = slot.member.find_call())
       open->call.member->prefers_fan_out = prefers_fan_out;
   }
@@ -446,8 +465,10 @@ void GroupSession::advance(TimePoint now) {
     if (name != definition_.owner) std::ignore = slot.member.poll_update(now);
     report_status(slot.member);
     // The member has not left, so `add_member` had nothing to do.
-    if (slot.member.get_status().state == MemberState::kConnected)
+    if (slot.member.get_status().state == MemberState::kConnected) {
       slot.invitation_number = slot.dialed_number;
+      slot.addition_age = {};
+    }
   }
   send_updates(now);
   if (now >= query_time_) query_owner(now);

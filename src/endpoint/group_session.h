@@ -86,12 +86,15 @@ class GroupSession {
     /// At the owner: the number from the last `add_member`, and that of the last call.
     std::uint32_t invitation_number = 0;
     std::uint32_t dialed_number = 0;
+    std::chrono::milliseconds addition_age{};  ///< See GroupFields.
   };
 
   [[nodiscard]] bool is_owner() const { return !definition_.owner; }
   [[nodiscard]] bool opens_call_to(const std::string& name) const;
   /// Returns the share of the budgets at which the application should encode.
   [[nodiscard]] float get_share(TimePoint now) const;
+  /// Returns the age of the owner's session, or 0 if it is unknown. A member underestimates it.
+  [[nodiscard]] std::chrono::milliseconds get_owner_age(TimePoint now) const;
   void insert_member(std::string_view name);
   void erase_member(std::string_view name);
   void attach_call(Slot& slot, CallId call, bool awaits_join);

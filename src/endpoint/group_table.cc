@@ -26,7 +26,8 @@ GroupSession* GroupTable::find_group(CallId call) {
   return entry == groups_.end() || entry->second.is_closed() ? nullptr : &entry->second;
 }
 
-GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner, const CallOptions& options, TimePoint now) {
+GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner,
+                                    const CallOptions& options, TimePoint now) {
   const CallId call{++last_call_id_};
   const GroupSession::Definition definition{call, group, std::move(owner), options};
   return groups_.try_emplace(call, context_, definition, now).first->second;
@@ -41,8 +42,8 @@ Result<CallId> GroupTable::open_group(std::span<const std::string> members,
         fmt::format("{} members and this device exceed the limit of {} in a group call",
                     names.size(), kMaxGroupSize));
   }
-  GroupSession& session =
-      add_group(generate_random<GroupId>(context_.connections.paths.random), std::nullopt, options, now);
+  GroupSession& session = add_group(generate_random<GroupId>(context_.connections.paths.random),
+                                    std::nullopt, options, now);
   for (const std::string& name : names) std::ignore = session.add_member(name, now);
   return session.get_definition().call;
 }
@@ -73,7 +74,7 @@ void GroupTable::reject_call(const OpenCall& open, const Departure& departure) {
   context_.connections.table.request_advance(open.connection);
 }
 
-bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
+bool GroupTable::assign_call(const IncomingCallEvent& incoming, TimePoint now) {
   const std::optional<OpenCall> open = context_.connections.table.find_call(incoming.call);
   if (!open) return true;
   const GroupFields& fields = *open->call.entry.group;
@@ -91,7 +92,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
       return true;
   }
   if (fields.kind != GroupCallKind::kInvitation) return false;
-  const Departure* departure = departures_.find_departure(fields.id, fields.invitation_number);
+  const Departure* departure = departures_.find_departure(fields);
   if (departure != nullptr || is_closing_) {
     reject_call(*open, departure != nullptr ? *departure : Departure{.is_temporary = true});
     return true;
@@ -104,7 +105,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming) {
 
 bool GroupTable::assign_pending_calls(TimePoint now) {
   return std::erase_if(pending_calls_, [&](const PendingCall& pending) {
-           if (now < pending.expiry_time) return assign_call(pending.call);
+           if (now < pending.expiry_time) return assign_call(pending.call, now);
            context_.connections.table.close_call(pending.call.call);
            return true;
          }) > 0;
@@ -114,7 +115,7 @@ void GroupTable::route_event(Event event, TimePoint now) {
   if (const auto* incoming = std::get_if<IncomingCallEvent>(&event);
       incoming != nullptr && incoming->is_group) {
     context_.member_calls.try_emplace(incoming->call);
-    if (!assign_call(*incoming)) pending_calls_.push_back({*incoming, now + kConnectTimeout});
+    if (!assign_call(*incoming, now)) pending_calls_.push_back({*incoming, now + kConnectTimeout});
     return;
   }
   const std::optional<CallId> call =

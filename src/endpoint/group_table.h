@@ -46,10 +46,11 @@ class GroupTable {
   void reject_call(const OpenCall& open, const Departure& departure);
   /// Deletes the closed groups, and remembers those that this device has left.
   void erase_closed_groups();
-  GroupSession& add_group(GroupId group, std::optional<std::string> owner, const CallOptions& options, TimePoint now);
+  GroupSession& add_group(GroupId group, std::optional<std::string> owner,
+                          const CallOptions& options, TimePoint now);
   void route_event(Event event, TimePoint now);
   /// Returns false if the call must wait for an invitation or a member list.
-  bool assign_call(const IncomingCallEvent& incoming);
+  bool assign_call(const IncomingCallEvent& incoming, TimePoint now);
   /// Returns whether any call was assigned.
   bool assign_pending_calls(TimePoint now);
 

@@ -76,8 +76,8 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   call.id = CallId{++last_call_id_};
   call.entry = entry;
   if (entry.group) {
-    call.entry.group =
-        GroupFields{entry.group->id, entry.group->kind, entry.group->invitation_number};
+    call.entry.group = GroupFields{entry.group->id, entry.group->kind,
+                                   entry.group->invitation_number, entry.group->addition_age};
     call.member = std::make_unique<MemberCall>();
   }
   return call;
@@ -151,8 +151,7 @@ void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!call->is_outgoing && !call->is_closing() &&
       (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back(
-        {call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
+    closures_.push_back({call->entry.token, is_declined, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -236,11 +235,15 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
       merge_deadline(call.entry, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
-      const auto decline_count = std::ranges::count(list.declined_numbers, call.entry.number);
-      if (decline_count > 1 && call.member && call.is_outgoing)
-        events_.emplace_back(GroupMemberEvent{call.id, {.state = MemberState::kDisconnected}});
-      schedule_peer_close(
-          call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose, now);
+      const CloseReason reason = std::ranges::count(list.declined_numbers, call.entry.number) > 0
+                                     ? CloseReason::kDeclined
+                                     : CloseReason::kPeerClose;
+      if (std::ranges::count(list.redial_numbers, call.entry.number) > 0 && call.member &&
+          call.is_outgoing) {
+        events_.emplace_back(
+            GroupMemberEvent{call.id, {.state = MemberState::kDisconnected, .reason = reason}});
+      }
+      schedule_peer_close(call, reason, now);
     }
   }
   for (const CallEntry& entry : list.calls) {
@@ -261,10 +264,9 @@ std::optional<CallList> CallTable::poll_changed_list() {
   has_changed_ = false;
   CallList list{++own_version_, own_number_limit_, peer_number_limit_};
   for (const Closure& closure : closures_) {
-    if (closure.is_declined && closure.number) {
-      list.declined_numbers.insert(list.declined_numbers.end(), closure.is_temporary ? 2 : 1,
-                                   *closure.number);
-    }
+    if (!closure.number) continue;
+    if (closure.is_declined) list.declined_numbers.push_back(*closure.number);
+    if (closure.is_temporary) list.redial_numbers.push_back(*closure.number);
   }
   for (const CallState& call : get_calls()) {
     if (call.is_closing()) continue;

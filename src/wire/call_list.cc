@@ -35,6 +35,8 @@ void write_offer(const CallEntry& call, ByteWriter& writer) {
   writer.write(call.group->id);
   writer.write_varint(std::uint64_t{call.group->invitation_number} << kKindBits |
                       to_underlying(call.group->kind));
+  if (call.group->kind == GroupCallKind::kInvitation)
+    writer.write_varint(call.group->addition_age.count());
 }
 
 void read_offer(ByteReader& reader, CallEntry& call) {
@@ -50,6 +52,8 @@ void read_offer(ByteReader& reader, CallEntry& call) {
   call.group->invitation_number = number_and_kind >> kKindBits;
   call.group->kind = static_cast<GroupCallKind>(number_and_kind % (1 << kKindBits));
   if (call.group->kind > GroupCallKind::kQuery) reader.invalidate();
+  if (call.group->kind == GroupCallKind::kInvitation)
+    call.group->addition_age = std::chrono::milliseconds(reader.read_varint());
 }
 
 void write_group_update(const GroupFields& group, ByteWriter& writer) {
@@ -79,8 +83,11 @@ Bytes encode_call_list(const CallList& list) {
   writer.write_varint(list.version);
   writer.write_varint(list.own_number_limit);
   writer.write_varint(list.peer_number_limit);
-  writer.write_varint(list.declined_numbers.size());
-  for (const CallNumber number : list.declined_numbers) writer.write_varint(to_underlying(number));
+  writer.write_varint(list.declined_numbers.size() + list.redial_numbers.size());
+  for (const CallNumber number : list.declined_numbers)
+    writer.write_varint(std::uint64_t{to_underlying(number)} << 1);
+  for (const CallNumber number : list.redial_numbers)
+    writer.write_varint(std::uint64_t{to_underlying(number)} << 1 | 1);
   for (const CallEntry& call : list.calls) {
     writer.write_varint(to_underlying(call.number));
     writer.write_varint(std::uint64_t{call.revision} << kFlagBits |
@@ -100,8 +107,11 @@ std::optional<CallList> decode_call_list(ByteView encoded) {
                 .peer_number_limit = read_counter(reader)};
   const std::uint32_t declined_count = read_counter(reader);
   if (declined_count > kMaxEntryCount) return std::nullopt;
-  list.declined_numbers.resize(declined_count);
-  for (CallNumber& number : list.declined_numbers) number = CallNumber{read_counter(reader)};
+  for (std::size_t index = 0; index < declined_count; ++index) {
+    const std::uint32_t number_and_flag = read_counter(reader);
+    (number_and_flag % 2 == 0 ? list.declined_numbers : list.redial_numbers)
+        .push_back(CallNumber{number_and_flag >> 1});
+  }
   while (reader.get_remaining_size() > 0) {
     CallEntry call{.number = CallNumber{read_counter(reader)}};
     const std::uint32_t revision_and_flags = read_counter(reader);

@@ -40,8 +40,9 @@ struct CallList {
   std::uint32_t peer_number_limit = 0;  ///< Above every number of the peer that the sender saw.
   std::vector<CallEntry> calls;
   /// The closed calls that the sender declined and that the peer's newest list still has.
-  /// An invitation that the owner should repeat is listed twice.
   std::vector<CallNumber> declined_numbers;
+  /// Closed or declined invitations that the group's owner should repeat.
+  std::vector<CallNumber> redial_numbers;
 };
 
 /// Returns whether the bitrates of `options` are both 0, or a range within the limits.

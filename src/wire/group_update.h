@@ -16,6 +16,8 @@ enum class GroupId : std::uint64_t {};
 
 /// With it, a call list has room for at least one update.
 inline constexpr std::size_t kMaxGroupUpdateSize = 128;
+/// The encoded size of the age of a MemberSession, in milliseconds.
+inline constexpr std::size_t kSessionAgeSize = 5;
 
 enum class GroupCallKind : std::uint8_t {
   kMember,      ///< Between two members, neither of which is the owner.
@@ -27,11 +29,14 @@ enum class GroupCallKind : std::uint8_t {
 
 /// What a call list says about a call that connects two members of a group call.
 struct GroupFields {
-  /// These three are only in an offer; see CallEntry.
+  /// These four are only in an offer; see CallEntry.
   GroupId id{};
   GroupCallKind kind{};
   /// Of an invitation. It rises when the owner adds the member, and a redial repeats it.
   std::uint32_t invitation_number = 0;
+  /// Of an invitation: the age of the owner's session when it added a member that it did not know
+  /// to have left, or else 0. A later departure of the member overrides that addition.
+  std::chrono::milliseconds addition_age{};
   /// Counts the sender's updates. The next one waits for the acknowledgement of the last.
   std::uint32_t update_number = 0;
   std::uint32_t acknowledged_number = 0;  ///< The peer's last update that the sender has applied.
@@ -57,7 +62,7 @@ struct MemberSession {
 
 /// The sender's last change of the deadline.
 struct DeadlineChange {
-  std::uint32_t number = 0;  ///< From 1, or 0 if it precedes the receiver's session.
+  std::uint32_t number = 0;       ///< From 1, or 0 if it precedes the receiver's session.
   std::uint32_t seen_number = 0;  ///< Of the receiver's last change that the sender knew then.
   Duration deadline{};
 

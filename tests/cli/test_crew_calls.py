@@ -158,6 +158,17 @@ def test_command_between_a_crash_and_the_restart_keeps_the_invitation(alice, bob
     bob.start_up().wait_for_event("incoming_call", timeout_s=60)
 
 
+def test_members_that_are_restarted_with_sigterm_rejoin(alice, bob, carol):
+    ups = [device.start_up() for device in (bob, carol)]
+    call = alice.start_call("bob", "carol", "--silent")
+    wait_until(lambda: len(call.get_events("call_connected")) == 2, "both members")
+    for up in ups:
+        up.terminate()
+    for device in (bob, carol):
+        device.start_up().wait_for_event("incoming_call", timeout_s=20)
+    assert [event["reason"] for event in call.get_events("call_closed")] == ["peer_close"] * 2
+
+
 def test_member_returns_after_the_owner_was_out_of_reach(alice, bob, carol):
     up = bob.start_up()
     carol.start_up()

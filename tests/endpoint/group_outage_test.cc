@@ -204,6 +204,26 @@ TEST_F(GroupOutageTest, AdditionOfAHeldMemberDoesNotUndoItsHangUp) {
   EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
+TEST_F(GroupOutageTest, AdditionOfADisconnectedMemberDoesNotUndoItsLaterHangUp) {
+  disconnect_for(alice, 45s);
+  for (const std::string name : {"bob", "carol"})
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+  network.run_for(200ms);
+  for (Phone* phone : {&bob, &carol}) phone->core->close_call(get_group_call(*phone), network.now);
+  network.run_for(1s);
+  network.restart_phone(carol);
+  alice.set_connectivity(true);
+  network.run_for(30s);
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(alice.core->list_members(call).value(),
+              testing::Each(Field(&MemberStatus::state, MemberState::kLeft)));
+
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  EXPECT_EQ(count_heard_frames(carol, alice), 10);
+}
+
 TEST_F(GroupOutageTest, CallEndsWhenTheOwnerClosedItBeyondTheHold) {
   alice.core->close_call(call, network.now);
   disconnect_for(alice, 45s);
@@ -328,6 +348,14 @@ TEST_F(GroupOutageTest, MemberThatDisconnectsIsInvitedAgain) {
   network.run_for(5s);
   EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
   EXPECT_EQ(count_heard_frames(bob, carol), 10);
+}
+
+TEST_F(GroupOutageTest, MemberThatDisconnectsHasNotDeclined) {
+  ASSERT_TRUE(carol.core->disconnect_call(get_group_call(carol), network.now));
+  network.run_for(100ms);
+  const MemberStatus status = alice.core->list_members(call)->back();
+  EXPECT_EQ(status.state, MemberState::kDisconnected);
+  EXPECT_EQ(status.reason, CloseReason::kPeerClose);
 }
 
 TEST_F(GroupOutageTest, MemberThatIsNotAllowedExchangesNoFrame) {

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "directory/device_pool_map.h"
+#include "endpoint/departure_log.h"
 #include "platform/io/loop_thread.h"
 #include "support/temporary_directory.h"
 
@@ -71,6 +72,14 @@ TEST_F(FileStateCacheTest, PoolMapSurvivesDeletionOfCacheDirectory) {
   finish_writes();
   std::filesystem::remove_all(path_);
   EXPECT_EQ(open_cache().load_value(kPoolMapCacheKey), Bytes{2});
+}
+
+TEST_F(FileStateCacheTest, DeparturesSurviveDeletionOfCacheDirectory) {
+  FileStateCache cache = open_cache();
+  cache.store_value(DepartureLog::kCacheKey, Bytes{1});
+  finish_writes();
+  std::filesystem::remove_all(path_);
+  EXPECT_EQ(open_cache().load_value(DepartureLog::kCacheKey), Bytes{1});
 }
 
 TEST_F(FileStateCacheTest, UnreadableRevocationsAreNotAbsent) {

@@ -5,6 +5,7 @@
 #include "base/time_util.h"
 #include "crypto/pool_map.h"
 #include "directory/device_pool_map.h"
+#include "endpoint/departure_log.h"
 #include "platform/fleet/file_io.h"
 #include "platform/fleet/state_directory.h"
 #include "platform/io/clock.h"
@@ -13,7 +14,7 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kCacheDirectoryName = "cache";
-constexpr std::array kDurableKeys{kRevocationsCacheKey, kPoolMapCacheKey};
+constexpr std::array kDurableKeys{kRevocationsCacheKey, kPoolMapCacheKey, DepartureLog::kCacheKey};
 constexpr Duration kRetryInterval = 500ms;
 // The pool map is the largest value.
 constexpr std::size_t kMaxValueSize = kMaxPoolMapSize;
@@ -124,8 +125,8 @@ void FileStateCache::write_durable_value(const std::string& key, ByteView value)
   retry_timer_.set_deadline(read_clock() + kRetryInterval);
   if (failed_keys_.insert(key).second && failed_keys_.size() == 1) {
     log_(LogLevel::kWarning,
-         result.error().message +
-             "; until this write succeeds, a restart forgets the last revocations");
+         result.error().message + "; until this write succeeds, a restart forgets the last " +
+             (key == DepartureLog::kCacheKey ? "departures from group calls" : "revocations"));
   }
 }
 

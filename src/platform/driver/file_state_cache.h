@@ -13,9 +13,9 @@
 
 namespace roamlink {
 
-/// A StateCache in memory, with one file per key that is written in the background. The pool map
-/// and the revocations are kept outside the cache directory, and a failed write of them is
-/// repeated. Thread-safe.
+/// A StateCache in memory, with one file per key that is written in the background. The pool map,
+/// the revocations and the departures from groups are kept outside the cache directory, and a
+/// failed write of them is repeated. Thread-safe.
 class FileStateCache final : public StateCache {
  public:
   /// Further keys are not cached. It exceeds one certificate per device of a fleet.
@@ -33,8 +33,8 @@ class FileStateCache final : public StateCache {
   /// Blocks until the write of the value of `key` has succeeded or failed, or for `timeout`.
   void wait_for_write(std::string_view key, Duration timeout);
 
-  /// Writes the pool map and the revocations if they are not on disk yet. Call it on `disk_loop`,
-  /// or after that has stopped.
+  /// Writes the values outside the cache directory that are not on disk yet. Call it on
+  /// `disk_loop`, or after that has stopped.
   void flush_pool_map();
 
  private:
