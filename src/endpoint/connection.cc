@@ -72,10 +72,12 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   if (channel_) channel_->prefetch_state();
   frames_.drop_expired_frames(calls_, now);
   return frames_.validate_frame(payload, options).map([&] {
-    const CallRate::Context context{call.id, call.entry.options, context_.events,
+    CallRate::Context context{call.id, call.entry.options, context_.events,
                                     rank_source != nullptr ? *rank_source : context_.paths.random};
-    if (const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr)
+    if (const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr) {
       call.rate.set_links(active->local->generation, active->remote->link);
+      context.congestion_delay = active->get_congestion_delay(now);
+    }
     const float share = get_share(now);
     const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
     if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),

@@ -15,6 +15,12 @@ namespace {
 constexpr Duration kMinPause = 200ms;
 // A talkspurt without pauses is tried again after this long. Earlier retries would keep the queue.
 constexpr Duration kRefusalDuration = 5s;
+// A sender cannot see the calls of higher priority in its queue, whose deadlines may leave far less
+// slack than its own. So a low-priority talkspurt tolerates only a short queue, less by its rank.
+constexpr Duration kMaxLowPriorityQueueDelay = 30ms;
+constexpr Duration kLowPriorityQueueDelayRange = 20ms;
+// One queue refuses many low-priority talkspurts at once, which must not retry at once.
+constexpr Duration kMaxRetryJitter = 3s;
 // A talkspurt that has been carried for this long yields after newer ones.
 constexpr Duration kEstablishedAge = 1s;
 constexpr float kEstablishedFactor = 0.7F;
@@ -40,8 +46,14 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
   if (refusal_end_time_ != kDistantPast) return false;
   const auto [low, high] = kRefusalRanges.at(to_underlying(context.options.priority));
   const float rank = now - talkspurt_time_ < kEstablishedAge ? rank_ : rank_ * kEstablishedFactor;
-  if (get_admission_ratio(share) >= low + rank * (high - low)) return true;
+  const bool is_low_priority = context.options.priority == CallPriority::kLow;
+  const bool exceeds_queue_limit =
+      is_low_priority && is_near_minimum(share) &&
+      context.congestion_delay > kMaxLowPriorityQueueDelay - rank * kLowPriorityQueueDelayRange;
+  if (!exceeds_queue_limit && get_admission_ratio(share) >= low + rank * (high - low)) return true;
   refusal_end_time_ = now + kRefusalDuration;
+  if (is_low_priority)
+    refusal_end_time_ += std::chrono::duration_cast<Duration>(rank_ * kMaxRetryJitter);
   context.events.emplace_back(TalkspurtRefusedEvent{context.call});
   return false;
 }

@@ -20,6 +20,7 @@ class CallRate {
     const CallOptions& options;
     EventQueue& events;
     RandomSource& random;
+    Duration congestion_delay{};  ///< Of the active path; see `Path::get_congestion_delay`.
   };
 
   /// Returns whether the frame that is submitted at `now` is carried. If not, neither is the rest

@@ -27,7 +27,7 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
           .is_full = path.limits_voice(now) && is_near_minimum(path.get_share(now))};
 }
 
-PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
+PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering, CallPriority priority,
                                                TimePoint now) const {
   PathSelector::Paths paths;
   Path* active = selector_.get_active();
@@ -43,14 +43,17 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
       paths.push_back(standby);
   }
   // A frame that a queue will make late only lengthens it. A few still go, to show its end.
-  if (paths.empty() && is_queued && now - send_time_ >= kProbeInterval) paths.push_back(active);
+  // The measurement is a round trip old, so an emergency call does not rely on it.
+  const bool ignores_queue =
+      priority == CallPriority::kEmergency || now - send_time_ >= kProbeInterval;
+  if (paths.empty() && is_queued && ignores_queue) paths.push_back(active);
   return paths;
 }
 
 FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallback_payload,
-                                              bool is_active_suspect, TimePoint now) {
+                                              bool is_active_suspect, CallPriority priority, TimePoint now) {
   const bool is_recovering = selector_.has_failed() || is_active_suspect;
-  Result result{.paths = select_paths(time_left, is_recovering, now)};
+  Result result{.paths = select_paths(time_left, is_recovering, priority, now)};
   PathSelector::Paths& paths = result.paths;
   if (paths.empty()) {
     ++frames_since_request_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "path/path_selector.h"
+#include "roamlink/call_types.h"
 #include "voice/voice_scheduler.h"
 
 namespace roamlink {
@@ -23,7 +24,7 @@ class FramePlanner {
   /// frames over the links of the active path are overdue.
   /// Precondition: there is an active path.
   [[nodiscard]] Result plan_frame(Duration time_left, bool has_fallback_payload,
-                                  bool is_active_suspect, TimePoint now);
+                                  bool is_active_suspect, CallPriority priority, TimePoint now);
 
   /// Returns whether a packet sent on `path` at `now` may arrive within `time_left`.
   [[nodiscard]] static bool can_meet_deadline(const Path& path, Duration time_left, TimePoint now) {
@@ -34,7 +35,7 @@ class FramePlanner {
 
  private:
   /// Returns the primary path and its standbys.
-  [[nodiscard]] PathSelector::Paths select_paths(Duration time_left, bool is_recovering,
+  [[nodiscard]] PathSelector::Paths select_paths(Duration time_left, bool is_recovering, CallPriority priority,
                                                  TimePoint now) const;
 
   const PathSelector& selector_;

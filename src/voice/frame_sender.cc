@@ -174,7 +174,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   if (call == nullptr || active == nullptr) return;
   const auto [paths, plan] =
       planner_.plan_frame(get_time_left(frame, now), !frame.fallback_payload.empty(),
-                          shares_overdue_link(*active, peer), now);
+                          shares_overdue_link(*active, peer), call->entry.options.priority, now);
   if (plan.copies.empty()) {
     if (is_new) report_infeasible_frame(frame, now);
     return;

@@ -33,7 +33,7 @@ struct ElasticFixture {
   }
 
   LocalNetwork network;
-  Phone& alice = network.add_phone("alice");
+  Phone& alice = network.add_phone("alice", {.allows_emergency = true});
   Phone& bob = network.add_phone("bob");
   CallId call{};
 };
@@ -91,6 +91,29 @@ TEST(ElasticCallTest, LastingQueueRefusesTheRestOfTheTalkspurtAndCountsIt) {
   fixture.talk(50);
   fixture.network.run_for(200ms);
   EXPECT_EQ(fixture.bob.deliveries.size(), delivery_count + 50);
+}
+
+TEST(ElasticCallTest, OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates) {
+  for (const CallPriority priority : {CallPriority::kLow, CallPriority::kNormal}) {
+    ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, priority);
+    fixture.talk(50);
+    fixture.talk(20, 2ms);
+    fixture.talk(25);
+    EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(),
+                SizeIs(priority == CallPriority::kLow ? 1 : 0));
+  }
+}
+
+TEST(ElasticCallTest, EmergencyFramesAreSentIntoAQueueThatExceedsTheirDeadline) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kEmergency);
+  fixture.talk(50);
+  for (const Duration step : {4ms, 0ms, -4ms, 0ms}) {
+    for (int index = 0; index < 21; ++index) {
+      fixture.alice.uplink_delay += step;
+      fixture.talk(1);
+    }
+  }
+  EXPECT_EQ(fixture.alice.core->get_call_stats(fixture.call)->unsent_frame_count, 0);
 }
 
 TEST(ElasticCallTest, SpeakerLearnsWhatTheListenerReceives) {
