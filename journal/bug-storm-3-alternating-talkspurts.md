@@ -1,9 +1,12 @@
-# Talkspurts to several peers evaded refusal (partly fixed)
+# Talkspurts to several peers evaded refusal
 
 - **Found by:** the storm tester (a model).
 - **Symptom:** An emergency call delivered 19 to 24% of its frames.
 - **Cause:** Only a path's budget could refuse, and each path timed the queue from the start of its own talkspurt.
-- **Fix:** The local link times a queue that packets to several peers meet, and its budget refuses too. The emergency call now
-  delivers 40%, against about 80% when each phone talks to one peer; the rest was not traced.
-- **Test:** `LinkBudgetTest.RefusesShortTalkspurtsToSeveralPeersBehindOneQueue`.
+- **Fix:** The local link times a queue that packets to several peers meet, and its budget refuses too. That gave 40%, because a
+  refusal still waited until frames had been late for 1.5 s.
+  A low-priority talkspurt at its minimum bitrate is now refused at once at 10 to 30 ms of queue, and
+  retries after 5 to 8 s.
+- **Test:** `LinkBudgetTest.RefusesShortTalkspurtsToSeveralPeersBehindOneQueue`,
+  `ElasticCallTest.OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates`.
 - **Cost:** More talkspurts are refused on a full link.

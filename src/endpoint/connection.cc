@@ -73,8 +73,9 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   frames_.drop_expired_frames(calls_, now);
   return frames_.validate_frame(payload, options).map([&] {
     CallRate::Context context{call.id, call.entry.options, context_.events,
-                                    rank_source != nullptr ? *rank_source : context_.paths.random};
-    if (const Path* active = channel_ ? channel_->get_paths().get_selector().get_active() : nullptr) {
+                              rank_source != nullptr ? *rank_source : context_.paths.random};
+    if (const Path* active =
+            channel_ ? channel_->get_paths().get_selector().get_active() : nullptr) {
       call.rate.set_links(active->local->generation, active->remote->link);
       context.congestion_delay = active->get_congestion_delay(now);
     }

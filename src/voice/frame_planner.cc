@@ -27,8 +27,8 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
           .is_full = path.limits_voice(now) && is_near_minimum(path.get_share(now))};
 }
 
-PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering, CallPriority priority,
-                                               TimePoint now) const {
+PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
+                                               CallPriority priority, TimePoint now) const {
   PathSelector::Paths paths;
   Path* active = selector_.get_active();
   if (can_meet_deadline(*active, time_left, now)) paths.push_back(active);
@@ -51,7 +51,8 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
 }
 
 FramePlanner::Result FramePlanner::plan_frame(Duration time_left, bool has_fallback_payload,
-                                              bool is_active_suspect, CallPriority priority, TimePoint now) {
+                                              bool is_active_suspect, CallPriority priority,
+                                              TimePoint now) {
   const bool is_recovering = selector_.has_failed() || is_active_suspect;
   Result result{.paths = select_paths(time_left, is_recovering, priority, now)};
   PathSelector::Paths& paths = result.paths;

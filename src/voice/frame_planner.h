@@ -35,8 +35,8 @@ class FramePlanner {
 
  private:
   /// Returns the primary path and its standbys.
-  [[nodiscard]] PathSelector::Paths select_paths(Duration time_left, bool is_recovering, CallPriority priority,
-                                                 TimePoint now) const;
+  [[nodiscard]] PathSelector::Paths select_paths(Duration time_left, bool is_recovering,
+                                                 CallPriority priority, TimePoint now) const;
 
   const PathSelector& selector_;
   const Tuning& tuning_;
