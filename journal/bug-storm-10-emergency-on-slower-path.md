@@ -4,10 +4,9 @@
 - **Symptom:** After a move, the emergency call lost more audio than the low-priority calls that filled its link.
 - **Cause:** Each sender yielded only when its own frames were late, so the queue settled where it shut out the slowest path.
   The emergency call also withheld frames for a queue that it had measured a round trip earlier.
-- **Fix:** A low-priority talkspurt at its minimum bitrate is now refused at once at 10 to 30 ms of queue, and
-  retries after 5 to 8 s. An emergency call sends every frame. Its gap was 300 to 320 ms in three runs of
-  prototypes.
-- **Test:** `ElasticCallTest.OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates` and
-  `EmergencyFramesAreSentIntoAQueueThatExceedsTheirDeadline`.
-- **Cost:** The burst of a failover can refuse every low-priority talkspurt for 5 to 8 s, although the link has room for them.
-- **Open:** The queue of the first round trip, before any sender has feedback, keeps the gap at the limit of 300 ms.
+- **Fix:** Low-priority calls yield at a short queue, as for storm-3, and an emergency call sends every frame.
+- **Test:** `ElasticCallTest.EmergencyFramesAreSentIntoAQueueThatExceedsTheirDeadline`, and
+  `tests/known_issues/test_storm_emergency_call_on_slower_path_yields.py`, which is expected to fail.
+- **Open:** The burst of the failover still gives a gap of 740 ms. Refusing low-priority calls for that burst gave 280 to 320 ms, but
+  silenced all eleven for 5 to 8 s on a link that had room for them, so it was dropped
+  (`LowPriorityIsNotRefusedForAQueueThatDrainsAtTheMinimumBitrate`).

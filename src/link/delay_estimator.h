@@ -54,6 +54,8 @@ class DelayEstimator {
   /// Returns the growth of the queue delay per unit of time, which is the share by which a
   /// bottleneck's input exceeds its capacity.
   [[nodiscard]] float get_queue_gradient() const { return queue_gradient_; }
+  [[nodiscard]] bool is_queue_growing() const { return queue_gradient_ > kGradientNoise; }
+  [[nodiscard]] bool is_queue_draining() const { return queue_gradient_ < -kGradientNoise; }
   /// Returns whether several packets in a row met a queue. A radio stall or wake-up is no queue:
   /// it releases its packets together.
   [[nodiscard]] bool has_queue() const {
@@ -107,6 +109,7 @@ class DelayEstimator {
  private:
   static constexpr Duration kDefaultDelay = 60ms;  ///< Assumed until anything is measured.
   static constexpr Duration kStaleAge = 500ms;     ///< Several intervals of feedback.
+  static constexpr float kGradientNoise = 0.04F;   ///< Jitter changes the gradient by less.
 
   void update_base(const DelaySample& sample);
   void update_queue(const DelaySample& sample);

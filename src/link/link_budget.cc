@@ -25,8 +25,6 @@ constexpr float kMaxDecreaseFactor = 0.78F;
 // Other phones decrease about this much later, and a loss ratio needs far longer to show an effect.
 constexpr Duration kDecreaseSpread = 60ms;
 constexpr Duration kLossDecreaseInterval = 600ms;
-// Jitter changes the gradient by less than this.
-constexpr float kGradientNoise = 0.04F;
 // Talkspurts are refused for a queue that has grown, or has made frames late, for this long.
 constexpr Duration kMaxGrowthDuration = 600ms;
 constexpr Duration kMaxLateDuration = 1500ms;
@@ -52,7 +50,7 @@ float to_float_seconds(Duration duration) { return static_cast<float>(to_seconds
 
 /// Returns the factor that stops the queue of `estimate` from growing and drains it.
 float get_decrease_factor(const DelayEstimator& estimate) {
-  if (estimate.get_queue_gradient() < -kGradientNoise) return 1;
+  if (estimate.is_queue_draining()) return 1;
   const float excess = std::max(estimate.get_queue_gradient(), 0.F) +
                        to_float_seconds(estimate.get_queue_delay()) / kDrainSeconds;
   return std::clamp(1 / (1 + excess), kMinDecreaseFactor, kMaxDecreaseFactor);
@@ -66,8 +64,7 @@ bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duratio
       std::min(delay_limit,
                std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
   // A short queue that is full neither grows nor makes frames late, but drops them.
-  const bool is_overfilled =
-      estimate.get_queue_gradient() > kGradientNoise || estimate.has_excess_loss();
+  const bool is_overfilled = estimate.is_queue_growing() || estimate.has_excess_loss();
   return (is_overfilled && duration > kMaxGrowthDuration) ||
          (estimate.get_optimistic_delay(now) > limit && duration > kMaxLateDuration);
 }

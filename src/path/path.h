@@ -166,12 +166,11 @@ struct Path {
            ((local->budget.is_congested(now) || local->overload.is_overloaded(now)) &&
             !estimate.is_local());
   }
-  /// Returns the current queue delay if the path is congested, or else 0.
+  /// Returns the current queue delay if the path is congested and the queue is not draining, or 0.
   [[nodiscard]] Duration get_congestion_delay(TimePoint now) const {
-    const Duration delay = estimate.get_queue_delay();
     const bool is_queued =
-        delay > estimate.get_queue_threshold() && !estimate.is_stalled() && !estimate.is_stale(now);
-    return is_queued && is_congested(now) ? delay : Duration{};
+        estimate.has_queue() && !estimate.is_queue_draining() && !estimate.is_stale(now);
+    return is_queued && is_congested(now) ? estimate.get_queue_delay() : Duration{};
   }
 
   void record_media(TimePoint now, MediaKind kind) {

@@ -19,6 +19,8 @@ constexpr Duration kRefusalDuration = 5s;
 // slack than its own. So a low-priority talkspurt tolerates only a short queue, less by its rank.
 constexpr Duration kMaxLowPriorityQueueDelay = 30ms;
 constexpr Duration kLowPriorityQueueDelayRange = 20ms;
+// The queue that a move or a higher bitrate has left is draining after this long at the minimum.
+constexpr Duration kMinimumBitrateSettlingTime = 600ms;
 // One queue refuses many low-priority talkspurts at once, which must not retry at once.
 constexpr Duration kMaxRetryJitter = 3s;
 // A talkspurt that has been carried for this long yields after newer ones.
@@ -43,12 +45,14 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
     rank_ = static_cast<float>(generate_random<std::uint16_t>(context.random)) / (UINT16_MAX + 1);
   }
   report_bitrate(context, share);
+  settled_time_ =
+      is_near_minimum(share) ? std::min(settled_time_, now + kMinimumBitrateSettlingTime) : kNever;
   if (refusal_end_time_ != kDistantPast) return false;
   const auto [low, high] = kRefusalRanges.at(to_underlying(context.options.priority));
   const float rank = now - talkspurt_time_ < kEstablishedAge ? rank_ : rank_ * kEstablishedFactor;
   const bool is_low_priority = context.options.priority == CallPriority::kLow;
   const bool exceeds_queue_limit =
-      is_low_priority && is_near_minimum(share) &&
+      is_low_priority && now >= settled_time_ &&
       context.congestion_delay > kMaxLowPriorityQueueDelay - rank * kLowPriorityQueueDelayRange;
   if (!exceeds_queue_limit && get_admission_ratio(share) >= low + rank * (high - low)) return true;
   refusal_end_time_ = now + kRefusalDuration;
@@ -60,7 +64,9 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
 
 void CallRate::set_links(std::uint32_t local_generation, LinkId remote_link) {
   const std::pair links(local_generation, remote_link);
-  if (std::exchange(links_, links) != links) refusal_end_time_ = kDistantPast;
+  if (std::exchange(links_, links) == links) return;
+  refusal_end_time_ = kDistantPast;
+  settled_time_ = kNever;
 }
 
 bool CallRate::needs_full_sequence(std::uint64_t sequence) const {

@@ -43,6 +43,8 @@ class CallRate {
   TimePoint frame_time_ = kDistantPast;
   TimePoint talkspurt_time_ = kDistantPast;
   TimePoint refusal_end_time_ = kDistantPast;
+  /// From when a queue is no longer explained by a move or by a share above the minimum.
+  TimePoint settled_time_ = kNever;
   /// Drawn for each talkspurt, from 0 to 1. The higher it is, the sooner the talkspurt yields, so
   /// that senders that cannot see each other do not all yield at once.
   float rank_ = 0;

@@ -11,7 +11,8 @@ using testing::SizeIs;
 struct ElasticFixture {
   explicit ElasticFixture(std::vector<Segment> segments = {{LinkKind::kWifi, 30ms}},
                           CallPriority priority = CallPriority::kNormal)
-      : network(std::move(segments)) {
+      : network(std::move(segments)),
+        alice(network.add_phone("alice", {.allows_emergency = priority == CallPriority::kEmergency})) {
     const CallOptions options{.min_bitrate = 8000, .max_bitrate = 32000, .priority = priority};
     call = alice.core->open_call("bob", options, network.now).value();
     network.run_for(5s);
@@ -33,7 +34,7 @@ struct ElasticFixture {
   }
 
   LocalNetwork network;
-  Phone& alice = network.add_phone("alice", {.allows_emergency = true});
+  Phone& alice;
   Phone& bob = network.add_phone("bob");
   CallId call{};
 };
@@ -98,10 +99,19 @@ TEST(ElasticCallTest, OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates)
     ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, priority);
     fixture.talk(50);
     fixture.talk(20, 2ms);
-    fixture.talk(25);
+    fixture.talk(45);
     EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(),
                 SizeIs(priority == CallPriority::kLow ? 1 : 0));
   }
+}
+
+TEST(ElasticCallTest, LowPriorityIsNotRefusedForAQueueThatDrainsAtTheMinimumBitrate) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  fixture.talk(25, 2ms);
+  EXPECT_LT(fixture.get_bitrate(), 9000);
+  fixture.talk(25, -2ms);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
 }
 
 TEST(ElasticCallTest, EmergencyFramesAreSentIntoAQueueThatExceedsTheirDeadline) {

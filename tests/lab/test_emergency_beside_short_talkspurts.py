@@ -1,5 +1,4 @@
-"""Low-priority talkspurts that alternate among a phone's calls are hardly refused, and silence
-an emergency call.
+"""Low-priority talkspurts that alternate among a phone's calls yield to an emergency call.
 
 16 phones move to a tower of 500 kbit/s, which has room for about ten streams. One talks in an
 emergency call. Each of the others has six low-priority calls, and sends talkspurts of 1.2 s
@@ -13,10 +12,7 @@ most of its frames.
 import random
 import time
 
-import pytest
-from storm_support import Crew, get_delivered_ratio, open_call
-
-pytestmark = pytest.mark.xfail(reason="storm-3")
+from tests.known_issues.storm_support import Crew, get_delivered_ratio, open_call
 
 DURATION_S = 36
 TALKSPURT_S = 1.2

@@ -1,4 +1,4 @@
-"""An emergency call fails when a crew moves onto a full shared link.
+"""An emergency call survives when a crew moves onto a full shared link.
 
 Eight talking phones lose Wi-Fi at once and move to one tower whose backhaul is too small for
 all.
@@ -8,12 +8,9 @@ Expected: low-priority talkspurts are refused until the emergency call is on tim
 
 import time
 
-import pytest
-from history_support import Application, measure_delivery, start_application
+from tests.known_issues.history_support import Application, measure_delivery, start_application
 
 from lab import LinkProfile, Phone
-
-pytestmark = pytest.mark.xfail(reason="known-5")
 
 PHONE_COUNT = 8
 MIN_DELIVERED_RATIO = 0.9

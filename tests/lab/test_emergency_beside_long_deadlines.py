@@ -1,5 +1,4 @@
-"""Low-priority calls with a long deadline keep a queue that silences an emergency call for
-seconds.
+"""Low-priority calls with a long deadline keep no queue that silences an emergency call.
 
 Dispatchers talk to 12 phones, which move to a tower of 450 kbit/s with room for about ten of
 the streams. One call is an emergency call with the default deadline. The others have low
@@ -9,10 +8,7 @@ Expected: low-priority talkspurts are refused, and the emergency call has no gap
 twice the documented 1.5 s until a refusal.
 """
 
-import pytest
-from storm_support import Crew, get_max_gap_ms, open_call
-
-pytestmark = pytest.mark.xfail(reason="storm-4")
+from tests.known_issues.storm_support import Crew, get_max_gap_ms, open_call
 
 DURATION_S = 30
 MAX_EMERGENCY_GAP_MS = 3000
