@@ -12,7 +12,8 @@ struct ElasticFixture {
   explicit ElasticFixture(std::vector<Segment> segments = {{LinkKind::kWifi, 30ms}},
                           CallPriority priority = CallPriority::kNormal)
       : network(std::move(segments)),
-        alice(network.add_phone("alice", {.allows_emergency = priority == CallPriority::kEmergency})) {
+        alice(network.add_phone("alice",
+                                {.allows_emergency = priority == CallPriority::kEmergency})) {
     const CallOptions options{.min_bitrate = 8000, .max_bitrate = 32000, .priority = priority};
     call = alice.core->open_call("bob", options, network.now).value();
     network.run_for(5s);

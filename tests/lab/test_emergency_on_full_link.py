@@ -8,9 +8,8 @@ Expected: low-priority talkspurts are refused until the emergency call is on tim
 
 import time
 
-from tests.known_issues.history_support import Application, measure_delivery, start_application
-
 from lab import LinkProfile, Phone
+from tests.known_issues.history_support import Application, measure_delivery, start_application
 
 PHONE_COUNT = 8
 MIN_DELIVERED_RATIO = 0.9
