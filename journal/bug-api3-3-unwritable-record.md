@@ -2,8 +2,11 @@
 
 - **Found by:** a tester of the libraries (a model).
 - **Symptom:** After a restart, `cancel` reported a delivered file as cancelled.
-- **Cause:** The record still said "never offered", so the sender did not ask the receiver.
-- **Fix:** It asks about every record of an earlier run. That leaves an unreachable receiver: the record then equals that of a file
-  that was never sent. Only refusing to deliver from a read-only or full disk would close that.
-- **Test:** `SenderStorageTest.CancellationFindsADeliveryFromAReadOnlyDisk`; for the remainder, `tests/known_issues/test_files_cancel_after_read_only_disk.py`.
-- **Cost:** With an offline receiver, such a cancellation takes 3 s.
+- **Cause:** The sender released the final digest although it could not save `may_be_delivered`. The stored record then equalled
+  that of a file that was never sent, so no later run could tell them apart while the receiver was offline.
+- **Fix:** The digest is released only if the flag is durable, a marker file beside the record stands in for it (a full
+  copy-on-write disk), or no record exists. Otherwise the transfer fails with `source_unreadable` and the disk's error.
+- **Test:** `SenderStorageTest.UnansweredCancellationAdmitsADeliveryWithoutARecordUpdate`,
+  `QueuedFileOnAReadOnlyDiskIsDeliveredOnlyAfterARestart`, `test_file_cancelled_after_a_read_only_disk_is_not_delivered`.
+- **Cost:** A file that was queued before the disk became read-only is delivered only once the disk is writable. With an offline
+  receiver, cancelling a record of an earlier run takes 3 s.

@@ -1,7 +1,9 @@
-# api3-4: submitting a delivered file whose source is gone fails
+# api3-4: a delivered file whose source is gone never completed
 
 - **Found by:** a tester of the libraries (a model).
-- **Symptom:** A program that submits before it takes the repeated completion gets `source_unreadable`.
+- **Symptom:** A program that submits before it takes the repeated completion got only `source_unreadable`, in every run.
 - **Cause:** A submission withdraws that completion (api2-1), and its source cannot be compared.
-- **Fix:** None, by intent. The source may have been edited before it became unreadable, so a completion could be false.
-  The record stays, and a start without that submission repeats the completion.
+- **Fix:** The submission still fails, but if the source does not exist, the completion follows. It does not for a source that
+  exists and is unreadable, because the program might then delete a newer version.
+- **Test:** `SenderStorageTest.CompletionRepeatsAfterTheSubmissionOfADeletedSource`.
+- **Cost:** None.

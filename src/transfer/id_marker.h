@@ -7,7 +7,8 @@
 #include "roamlink/transfer_types.h"
 
 // An id marker is an empty file that stands in for a sender's record on a full disk. Its name holds
-// the transfer's id, so that the same submission resumes the transfer after a restart.
+// the transfer's id, so that the same submission resumes the transfer after a restart. Beside a
+// record, it stands in for an update that sets TransferRecord::may_be_delivered.
 
 namespace roamlink {
 

@@ -76,6 +76,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       record_file_(std::make_shared<RecordFile>(std::move(loaded.file))),
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
+      is_source_unread_(true),
       was_stored_(true),
       may_have_unsaved_offer_(!record_.is_offered),
       has_waited_(true) {
@@ -332,12 +333,19 @@ void OutgoingTransfer::save_record(TimePoint now) {
   is_saving_ = true;
   tasks_.run_task(
       [file = record_file_, record = record_](FileSystem& file_system) {
-        return std::pair(record, file->save(file_system, record));
+        const Result<void> saved = file->save(file_system, record);
+        const bool needs_marker =
+            !saved && record.may_be_delivered && record.kind != TransferKind::kStream;
+        return std::tuple(record, saved,
+                          needs_marker ? file->store_delivery_marker(file_system, record) : saved);
       },
       [this, token = std::move(token)](auto outcome, TimePoint time) {
+        auto& [record, saved, flag_result] = outcome;
         is_saving_ = false;
         if (has_ended_) return;
-        handle_record_saved(std::move(outcome.first), outcome.second, time);
+        const bool has_flag = record.may_be_delivered;
+        handle_record_saved(std::move(record), saved, time);
+        if (has_flag) release_digest(flag_result, time);
         save_record(time);
       },
       now);
@@ -359,10 +367,6 @@ void OutgoingTransfer::handle_record_saved(TransferRecord saved, const Result<vo
       return fail({TransferFailure::kSourceUnreadable, result.error().message},
                   /*tells_peer=*/true, now);
     }
-  }
-  if (attempt_ && attempt_->final_digest && record_.may_be_delivered && current.may_be_delivered &&
-      !std::exchange(attempt_->is_digest_released, true)) {
-    attempt_->message_time = now;
   }
   if (!previous || record_.phase == RecordPhase::kFailed) return;
   if (!current.is_size_final && previous->size != current.size && is_running_ && is_prepared()) {
@@ -519,7 +523,7 @@ void OutgoingTransfer::complete_stream(const PrefixDigest& delivered, TimePoint 
 }
 
 bool OutgoingTransfer::needs_source_comparison() const {
-  return record_.kind == TransferKind::kFile && is_source_unread_ &&
+  return record_.kind != TransferKind::kStream && is_source_unread_ &&
          record_.acknowledged.hash != ContentHash{};
 }
 
@@ -626,6 +630,23 @@ void OutgoingTransfer::prepare_digest_release(TimePoint now) {
   if (!std::exchange(record_.may_be_delivered, true)) retry_save(now);
 }
 
+void OutgoingTransfer::release_digest(const Result<void>& flag_result, TimePoint now) {
+  if (!attempt_ || !attempt_->final_digest || attempt_->is_digest_released ||
+      !record_.may_be_delivered) {
+    return;
+  }
+  if (!flag_result) {
+    // After a restart, the outdated record would let a cancellation deny the delivery.
+    record_.may_be_delivered = false;
+    return fail(
+        {TransferFailure::kSourceUnreadable,
+         "its record in the state directory is not writable: " + flag_result.error().message},
+        /*tells_peer=*/true, now);
+  }
+  attempt_->is_digest_released = true;
+  attempt_->message_time = now;
+}
+
 void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
   retry_time_ = kDistantPast;
   is_running_ = is_inspection_due_ = false;
@@ -635,6 +656,8 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
     record_.is_offered = record_.may_be_delivered = true;
   } else if (record_.phase == RecordPhase::kCompleted) {
     raise_event(make_failed_event(record_, error));
+    // The submission withdrew that event. A source that still exists may be a newer version.
+    is_completion_due_ = error.is_source_missing && !is_confirmed_;
     // The record prevents a second copy for as long as the source is the one that was delivered.
     return error.reason == TransferFailure::kSourceChanged ? remove(now) : save_record(now);
   }

@@ -124,6 +124,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void start_sending(const TransferAcceptance& acceptance, TimePoint now);
   void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
   void prepare_digest_release(TimePoint now);
+  /// `flag_result` is that of storing TransferRecord::may_be_delivered.
+  void release_digest(const Result<void>& flag_result, TimePoint now);
   void complete_stream(const PrefixDigest& delivered, TimePoint now);
   void complete(const ContentHash& delivered_hash, TimePoint now);
   void end_attempt(TimePoint now);
@@ -165,7 +167,7 @@ class OutgoingTransfer final : public StoredTransfer,
   /// The receiver has reported the delivery since the transfer last started.
   bool is_delivery_reported_ = false;
   bool awaits_abort_confirmation_ = false;
-  /// No attempt has opened the source since the latest submission.
+  /// No attempt has opened the source since the latest submission, or since the record was loaded.
   bool is_source_unread_ = false;
   bool has_submission_ = false;  ///< False while it has only resumed by itself.
   bool is_confirmed_ = false;

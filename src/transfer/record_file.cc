@@ -43,6 +43,15 @@ bool is_outgoing_file(const TransferRecord& record) {
   return record.direction == TransferDirection::kOutgoing && record.kind != TransferKind::kStream;
 }
 
+bool is_absent(FileSystem& file_system, const std::string& path) {
+  const Result<FileInfo> info = file_system.get_info(path);
+  return !info && info.error().code == ErrorCode::kNotFound;
+}
+
+std::string make_marker_path(const TransferStore& store, const TransferRecord& record) {
+  return fmt::format("{}/{}", store.get_record_directory(), make_marker_name(record));
+}
+
 /// Reads a checksum, and returns whether it is that of the part of `bytes` before it.
 bool verify_checksum(ByteView bytes, ByteReader& reader) {
   const ContentHash checksum =
@@ -190,6 +199,10 @@ Result<LoadedRecord> load_record(FileSystem& file_system,
     record.path = is_outgoing_stream(record) ? get_partial_path(directory, record.id) : directory;
   }
   RecordFile record_file(store, slot->record.id, slot->sequence, content->size() / 2);
+  if (is_outgoing_file(record) && !is_absent(file_system, make_marker_path(*store, record))) {
+    record.is_offered = record.may_be_delivered = true;
+    record_file.adopt_marker(record);
+  }
   return LoadedRecord{std::move(slot->record), std::move(record_file), slot->save_uptime};
 }
 
@@ -295,13 +308,23 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   } else if (position) {
     unsynced_ = *position;
   }
-  update_marker(file_system, record, mode);
+  update_marker(file_system, record, mode, position && mode == SyncMode::kImmediate);
   return position.map([](const Position& /*written*/) {});
 }
 
-void RecordFile::update_marker(FileSystem& file_system, const TransferRecord& record,
-                               SyncMode mode) {
-  if (!is_outgoing_file(record)) return;
+Result<void> RecordFile::store_delivery_marker(FileSystem& file_system,
+                                               const TransferRecord& record) {
+  const std::scoped_lock lock(*mutex_);
+  if (is_final_ || is_absent(file_system, path_)) return {};
+  adopt_marker(record);
+  return file_system.open_file(marker_path_, OpenMode::kWrite).and_then([&](const auto& /*file*/) {
+    return file_system.sync_directory(store_->get_record_directory());
+  });
+}
+
+void RecordFile::update_marker(FileSystem& file_system, const TransferRecord& record, SyncMode mode,
+                               bool is_record_durable) {
+  if (!is_outgoing_file(record) || (is_stored() && !is_record_durable)) return;
   bool is_changed = false;
   if (is_stored() || record.phase == RecordPhase::kFailed) {
     is_changed = remove_marker(file_system).value_or(false);
@@ -317,7 +340,7 @@ void RecordFile::update_marker(FileSystem& file_system, const TransferRecord& re
 
 void RecordFile::adopt_marker(const TransferRecord& record) {
   const std::scoped_lock lock(*mutex_);
-  marker_path_ = fmt::format("{}/{}", store_->get_record_directory(), make_marker_name(record));
+  marker_path_ = make_marker_path(*store_, record);
 }
 
 Result<bool> RecordFile::remove_marker(FileSystem& file_system) {
@@ -484,9 +507,7 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
   for (const std::string& name : *names) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (const auto marker = parse_marker_name(name)) {
-      if (file_system.get_info(make_store_path(*store, marker->second, kRecordExtension))) {
-        std::ignore = file_system.remove_file(path);
-      } else {
+      if (!file_system.get_info(make_store_path(*store, marker->second, kRecordExtension))) {
         unread.markers.insert(*marker);
       }
     }

@@ -88,6 +88,9 @@ class RecordFile {
   /// outgoing file cannot be created, leaves an id marker.
   Result<void> save(FileSystem& file_system, const TransferRecord& record,
                     SyncMode mode = SyncMode::kImmediate, bool is_final = false);
+  /// Makes the next start load the stored record, if there is one, with `may_be_delivered` set,
+  /// although `record` could not be saved.
+  Result<void> store_delivery_marker(FileSystem& file_system, const TransferRecord& record);
   /// Reports that the whole file system was synced after a save with SyncMode::kDeferred.
   void mark_synced();
   /// Makes all later saves have no effect.
@@ -110,8 +113,10 @@ class RecordFile {
   /// Replaces the file with one whose slots are large enough for `record`.
   Result<Position> enlarge(FileSystem& file_system, const TransferRecord& record);
 
-  /// Keeps an id marker for as long as `record` is neither stored nor failed.
-  void update_marker(FileSystem& file_system, const TransferRecord& record, SyncMode mode);
+  /// Keeps an id marker for as long as `record` is neither stored nor failed. The marker of a
+  /// stored record remains until a save ends with `is_record_durable`.
+  void update_marker(FileSystem& file_system, const TransferRecord& record, SyncMode mode,
+                     bool is_record_durable);
 
   std::shared_ptr<TransferStore> store_;
   std::string path_;

@@ -31,7 +31,7 @@ TransferResult<void> check_reported_size(File& file, const FileInfo& info,
 TransferError to_source_error(const Error& error) {
   const bool is_truncated = error.code == ErrorCode::kCorruptData;
   return {is_truncated ? TransferFailure::kSourceChanged : TransferFailure::kSourceUnreadable,
-          error.message};
+          error.message, error.code == ErrorCode::kNotFound};
 }
 
 TransferResult<TransferRecord> inspect_source(FileSystem& file_system, TransferRecord record) {

@@ -10,6 +10,7 @@ namespace roamlink {
 struct TransferError {
   TransferFailure reason{};
   std::string detail;  ///< May be empty. May contain unescaped paths.
+  bool is_source_missing = false;
 };
 
 template <typename Value>

@@ -57,7 +57,7 @@ class VirtualFileSystem::OpenFile final : public File {
   }
 
   Result<void> write(std::uint64_t offset, ByteView data) override {
-    const std::uint64_t size = node_->content.get_size();
+    const std::uint64_t size = file_system_.is_copy_on_write_ ? offset : node_->content.get_size();
     if (offset + data.size() > size + file_system_.get_free_bytes({}).value()) {
       return make_error(ErrorCode::kLimitExceeded, "no space left on the virtual disk");
     }

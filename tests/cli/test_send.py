@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from lab.process import wait_until
-from lab.sandbox import find_program
+from lab.sandbox import BUILD_DIRECTORY, find_program
 
 
 def write_random_file(path, size):
@@ -219,7 +219,8 @@ def test_source_changed_after_an_unconfirmed_delivery_is_reported(alice, bob, ph
     assert len(read_tree(bob.receive_directory / "photos")) == 201
 
 
-def test_overlapping_sends_deliver_one_copy(alice, bob, photos):
+@pytest.mark.parametrize("kills_second", [False, True])
+def test_overlapping_sends_deliver_one_copy(alice, bob, photos, kills_second):
     up = bob.start_receiver()
     alice.start_up()
     up.pause()
@@ -228,9 +229,18 @@ def test_overlapping_sends_deliver_one_copy(alice, bob, photos):
     second.pause()
     up.resume()
     alice.run_command("send", "bob", *sorted(photos.iterdir()))
-    second.resume()
-    second.wait_for_success()
-    assert read_tree(bob.receive_directory) == read_tree(photos)
+    if kills_second:
+        second.kill()
+    else:
+        second.resume()
+        second.wait_for_success()
+    expected_tree = read_tree(photos)
+    assert read_tree(bob.receive_directory) == expected_tree
+    assert alice.get_status()["transfers"] == []
+
+    alice.run_command("send", "bob", *sorted(photos.iterdir()))
+    copies = {path.with_stem(f"{path.stem} (1)"): data for path, data in expected_tree.items()}
+    assert read_tree(bob.receive_directory) == expected_tree | copies
     assert alice.get_status()["transfers"] == []
 
 
@@ -445,6 +455,24 @@ def test_cancel_does_not_claim_a_file_that_the_receiver_may_have(alice, bob, til
     time.sleep(0.5)
     up.terminate()
     cancelled_ids = {event["id"] for event in alice.run_command("cancel", "--peer=bob").events}
+    assert cancelled_ids
+    assert not cancelled_ids & {event["id"] for event in up.get_events("file_received")}
+
+
+def test_cancel_does_not_claim_a_file_that_a_slow_disk_delivered(alice, bob, tmp_path):
+    for index in range(500):
+        write_random_file(tmp_path / "photos" / f"{index:05}.jpg", 5000)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests" / "libslow_sync.so"))
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        up = bob.start_receiver()
+    send = alice.start_command("send", "bob", tmp_path / "photos")
+    up.wait_for_event("file_received")
+    send.kill()
+    time.sleep(3)
+    up.terminate()
+    cancel = alice.run_command("cancel", "--peer=bob")
+    cancelled_ids = {event["id"] for event in cancel.get_events("transfer_cancelled")}
     assert cancelled_ids
     assert not cancelled_ids & {event["id"] for event in up.get_events("file_received")}
 

@@ -1,19 +1,13 @@
 """Fixtures and functions that the transfer cases share."""
 
-import contextlib
-import os
 import random
 import subprocess
 from pathlib import Path
-
-import pytest
 
 from lab.process import wait_until
 from lab.sandbox import find_program
 
 MIB = 1 << 20
-
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
 
 def make_random_bytes(size, seed=0):
@@ -40,17 +34,6 @@ def wait_for_progress(send, min_bytes=1):
         return any(event["acknowledged_bytes"] >= min_bytes for event in events)
 
     wait_until(has_progress, f"{min_bytes} acknowledged bytes")
-
-
-@contextlib.contextmanager
-def mount_file_system(mount_point, *arguments):
-    """Run `mount ARGUMENTS MOUNT_POINT`, and unmount at the end of the context."""
-    mount_point.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["mount", *map(str, arguments), mount_point], check=True)
-    try:
-        yield mount_point
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=False)
 
 
 def start_up_with_library(device, tmp_path, source_name, *options):

@@ -1,13 +1,9 @@
 """A sender that cannot create even an empty file starts a file from 0 after a restart."""
 
 import pytest
-from files_support import (
-    MIB,
-    mount_file_system,
-    requires_root,
-    wait_for_progress,
-    write_random_file,
-)
+from files_support import MIB, wait_for_progress, write_random_file
+
+from tests.transfer.loop_disk import mount_file_system, requires_root
 
 pytestmark = pytest.mark.xfail(reason="known-12")
 

@@ -1,5 +1,6 @@
 """Real file systems on loop devices, which can lose power."""
 
+import contextlib
 import fcntl
 import os
 import struct
@@ -16,10 +17,22 @@ EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 MOUNT_TYPES = {"ext4": "ext4", "exfat": "exfat-fuse"}
 
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 requires_loop_devices = pytest.mark.skipif(
     os.geteuid() != 0 or not os.access("/dev/loop-control", os.W_OK),
     reason="loop devices need root",
 )
+
+
+@contextlib.contextmanager
+def mount_file_system(mount_point, *arguments):
+    """Run `mount ARGUMENTS MOUNT_POINT`, and unmount at the end of the context."""
+    mount_point.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", *map(str, arguments), mount_point], check=True)
+    try:
+        yield mount_point
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=False)
 
 
 class LoopDisk:

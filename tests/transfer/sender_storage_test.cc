@@ -32,6 +32,21 @@ class SenderStorageTest : public TransferFixture {
     return result.value();
   }
 
+  /// Queues "map" and delivers it while no write to its record succeeds. Leaves Alice killed.
+  TransferId deliver_without_record_update() {
+    bob.kill();
+    const TransferId id = create_and_send("map", 1000);
+    EXPECT_THAT(sync_transfers(), IsOk());
+    alice.get_disk().set_copy_on_write(true);
+    alice.get_disk().set_capacity(0);
+    bob.start();
+    EXPECT_TRUE(wait_for_completion());
+    alice.kill();
+    alice.get_disk().lose_power(0);
+    alice.get_disk().set_capacity(kFileSize);
+    return id;
+  }
+
   std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
 };
 
@@ -299,6 +314,48 @@ TEST_F(SenderStorageTest, CancelledSubmissionOfAnEditedFileDoesNotComplete) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
 }
 
+TEST_F(SenderStorageTest, CancelledSubmissionOfAnEditWithEqualStampsNeverCompletes) {
+  for (const bool knows_of_delivery : {true, false}) {
+    for (const bool restarts : {true, false}) {
+      for (const Duration delay : {0ms, 100ms, 1000ms}) {
+        SCOPED_TRACE(fmt::format("{} {} {} ms", knows_of_delivery, restarts, delay / 1ms));
+        TransferWorld world;
+        const TransferId id = world.create_and_send("map", 1000);
+        ASSERT_TRUE(knows_of_delivery ? world.wait_for_completion()
+                                      : world.wait_for_events<FileReceivedEvent>(world.bob));
+        world.set_links_down(true);
+        restart_device(world.alice);
+        world.alice.get_disk().invert_byte("/outbox/map", 0);
+        world.send_file("map");
+        world.network.run_for(delay);
+        if (restarts) {
+          world.alice.close();
+          world.alice.get_settings().resumes_stored_transfers = false;
+          world.alice.start();
+        }
+        world.set_links_down(false);
+        ASSERT_THAT(world.alice.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+        world.network.run_for(10s);
+        EXPECT_EQ(world.alice.count_events<TransferCompletedEvent>(), knows_of_delivery ? 1 : 0);
+        EXPECT_THAT(list_failures(world.alice), ElementsAre(TransferFailure::kSourceChanged));
+      }
+    }
+  }
+}
+
+TEST_F(SenderStorageTest, CancelledSubmissionOfAFileThatReplacedADirectoryDoesNotComplete) {
+  create_source("map/entry", 10);
+  const TransferId id = send_file("map");
+  ASSERT_TRUE(wait_for_completion());
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map/entry"), IsOk());
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  create_and_send("map", 1000);
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(10s);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
 TEST_F(SenderStorageTest, MissingSourceIsReportedAfterAShortRun) {
   bob.kill();
   create_and_send("map", 1000);
@@ -311,19 +368,71 @@ TEST_F(SenderStorageTest, MissingSourceIsReportedAfterAShortRun) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
 }
 
-TEST_F(SenderStorageTest, CancellationFindsADeliveryFromAReadOnlyDisk) {
-  bob.kill();
-  const TransferId id = create_and_send("map", 1000);
-  ASSERT_THAT(sync_transfers(), IsOk());
-  alice.get_disk().set_read_only(true);
-  bob.start();
-  ASSERT_TRUE(wait_for_completion());
-  alice.kill();
-  alice.get_disk().set_read_only(false);
+TEST_F(SenderStorageTest, CancellationFindsADeliveryWithoutARecordUpdate) {
+  const TransferId id = deliver_without_record_update();
   alice.start();
   ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
   EXPECT_TRUE(wait_for_completion(2));
   EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(SenderStorageTest, UnansweredCancellationAdmitsADeliveryWithoutARecordUpdate) {
+  const TransferId id = deliver_without_record_update();
+  bob.kill();
+  alice.start();
+  restart_after_power_loss();
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  network.run_for(10s);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kPeerUnreachable));
+}
+
+TEST_F(SenderStorageTest, ConfirmationRemovesTheMarkerOfADelivery) {
+  const std::array ids{deliver_without_record_update()};
+  alice.get_disk().set_capacity(0);
+  alice.start();
+  ASSERT_TRUE(wait_for_completion(2));
+  alice.get_manager().confirm_transfers(ids, get_time());
+  ASSERT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_NE(send_file("map"), ids[0]);
+}
+
+TEST_F(SenderStorageTest, QueuedFileOnAReadOnlyDiskIsDeliveredOnlyAfterARestart) {
+  bob.kill();
+  const TransferId cancelled_id = create_and_send("cancelled", 1000);
+  create_and_send("resumed", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_disk().set_read_only(true);
+  bob.start();
+  create_and_send("unstored", 1000);
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), testing::SizeIs(2));
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+  alice.kill();
+  alice.get_disk().set_read_only(false);
+  alice.start();
+  ASSERT_THAT(alice.get_manager().cancel_transfer(cancelled_id, get_time()), IsOk());
+  network.run_for(1min);
+  EXPECT_EQ(list_failures(alice).back(), TransferFailure::kCancelled);
+  EXPECT_THAT(list_inbox(), ElementsAre("resumed", "unstored"));
+}
+
+TEST_F(SenderStorageTest, CompletionRepeatsAfterTheSubmissionOfADeletedSource) {
+  for (const bool is_deleted : {true, false}) {
+    TransferWorld world;
+    world.create_and_send("map", 1000);
+    ASSERT_TRUE(world.wait_for_completion());
+    if (is_deleted) {
+      ASSERT_THAT(world.alice.get_disk().remove_file("/outbox/map"), IsOk());
+    } else {
+      world.alice.get_disk().set_unreadable_prefix("/outbox");
+    }
+    restart_device(world.alice);
+    world.send_file("map");
+    world.network.run_for(10s);
+    EXPECT_THAT(list_failures(world.alice), ElementsAre(TransferFailure::kSourceUnreadable));
+    EXPECT_EQ(world.alice.count_events<TransferCompletedEvent>(), is_deleted ? 2 : 1);
+  }
 }
 
 TEST_F(SenderStorageTest, UnansweredCancellationKeepsTheRecordOfADelivery) {
@@ -351,14 +460,7 @@ TEST_F(SenderStorageTest, SubmissionWithdrawsTheCompletionOfAnEarlierVersion) {
 }
 
 TEST_F(SenderStorageTest, UnstoredCompletionRepeatsAlthoughTheSourceIsDeleted) {
-  bob.kill();
-  create_and_send("map", 1000);
-  ASSERT_THAT(sync_transfers(), IsOk());
-  alice.get_disk().set_read_only(true);
-  bob.start();
-  ASSERT_TRUE(wait_for_completion());
-  alice.kill();
-  alice.get_disk().set_read_only(false);
+  deliver_without_record_update();
   ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
   alice.start();
   EXPECT_TRUE(wait_for_completion(2));

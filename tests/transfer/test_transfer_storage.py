@@ -4,12 +4,13 @@ import contextlib
 import os
 import random
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from loop_disk import LoopDisk, requires_loop_devices
+from loop_disk import LoopDisk, mount_file_system, requires_loop_devices, requires_root
 
 from lab import wait_until
 
@@ -178,6 +179,48 @@ def test_up_resumes_a_file_that_was_sent_from_a_full_disk(alice, bob, create_dis
     receiver = bob.start_receiver()
     alice.start_up()
     receiver.wait_for_event("file_received", timeout_s=TIMEOUT_S)
+
+
+def fill_file_system(path):
+    """Write to the file `path` until its file system has no free block."""
+    with path.open("wb", buffering=0) as file:
+        for block_size in (1 << 20, 1024):
+            with contextlib.suppress(OSError):
+                while True:
+                    file.write(bytes(block_size))
+
+
+@requires_root
+def test_sender_with_a_full_disk_resumes(alice, bob, outbox):
+    bob.start_receiver()
+    source = write_source(outbox / "map.bin", 200 << 20)
+    directory = alice.state_directory / "transfers"
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=1m,mode=700", "tmpfs"):
+        fill_file_system(directory / "filler")
+        send = alice.start_command("send", "bob", source)
+        wait_until(lambda: any(e.get("acknowledged_bytes") for e in send.events), "progress")
+        send.kill()
+        send = alice.run_command("send", "bob", source)
+    assert send.wait_for_event("transfer_started")["offset_bytes"] > 0
+    (bob.receive_directory / "map.bin").unlink()
+
+
+@requires_root
+def test_file_cancelled_after_a_read_only_disk_is_not_delivered(alice, bob, outbox):
+    source = write_source(outbox / "map.bin", 10)
+    bob.start_receiver().terminate()
+    directory = alice.state_directory / "transfers"
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "mode=700", "tmpfs"):
+        alice.run_command("send", "bob", source, "--timeout=0.2", expected_status=1)
+        subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+        receiver = bob.start_receiver()
+        sender = alice.start_up()
+        assert "Read-only" in sender.wait_for_event("transfer_failed")["message"]
+        sender.terminate()
+        receiver.terminate()
+        subprocess.run(["mount", "-o", "remount,rw", directory], check=True)
+        assert alice.run_command("cancel", "--peer=bob").get_events("transfer_cancelled")
+    assert not (bob.receive_directory / "map.bin").exists()
 
 
 @requires_loop_devices
