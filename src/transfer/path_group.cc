@@ -145,9 +145,8 @@ PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   if (*slot) (*slot)->abandon_packets(now);
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
-  *slot =
-      std::make_unique<PathSender>(path, space, get_extra_queue_delay(context_.tuning), channel_,
-                                   recovery_windows_[path.local_link], lost_segments_, now);
+  *slot = std::make_unique<PathSender>(path, space, get_extra_queue_delay(context_.tuning),
+                                       channel_, lost_segments_, now);
   return slot->get();
 }
 

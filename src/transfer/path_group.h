@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bitset>
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -59,7 +58,6 @@ class PathGroup {
   TransferContext& context_;
   PeerChannel& channel_;
   std::vector<LostSegment> lost_segments_;
-  std::map<LinkId, RecoveryWindow> recovery_windows_;  ///< By local link.
   /// Indexed by packet space. A sender outlives its selection until its space is needed, and
   /// awaits its packets: a queue of 300 ms suspends the lease again and again, but loses nothing.
   std::array<std::unique_ptr<PathSender>, kFileSpaceCount> senders_;

@@ -27,12 +27,10 @@ constexpr Duration kBlackHoleTime = 500ms;
 }  // namespace
 
 PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
-                       PeerChannel& channel, RecoveryWindow& recovery_window,
-                       std::vector<LostSegment>& lost_segments, TimePoint now)
+                       PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now)
     : path_(path),
       space_(space),
       channel_(channel),
-      recovery_window_(recovery_window),
       lost_segments_(lost_segments),
       controller_(path.rtt, extra_queue_delay),
       mtu_(path.max_payload_size + path.overhead_size),
@@ -49,7 +47,7 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 bool PathSender::is_blocked() const {
   const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_.get_window() &&
                               size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
-  return is_window_full || recovery_window_.is_full() || !is_usable();
+  return is_window_full || !is_usable();
 }
 
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
@@ -93,7 +91,6 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
     return false;
   }
   if (packet.is_mtu_probe) mtu_.handle_probe_sent();
-  recovery_window_.handle_packet_sent();
   data_time_ = now;
   pacing_time_ =
       std::max(pacing_time_, now - kMaxPacingCredit) + get_packet_interval(packets_.back());
@@ -148,7 +145,6 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
   packet.is_resolved = true;
   size_in_flight_ -= packet.size;
   if (packet.segment.handle == kProbeHandle) return;
-  recovery_window_.handle_packet_result(is_lost);
   if (is_lost) {
     lost_segments_.push_back(packet.segment);
   } else {
@@ -234,10 +230,6 @@ TimePoint PathSender::get_silence_time() const {
 void PathSender::handle_timeout(TimePoint now, bool is_selected) {
   detect_losses(now);
   if (now < get_silence_time()) return;
-  for (const SentPacket& packet : packets_) {
-    if (packet.is_resolved || packet.segment.handle == kProbeHandle) continue;
-    recovery_window_.handle_timeout(packet.send_time, now);
-  }
   if (is_selected) return handle_silence(now);
   abandon_packets(now);
 }

@@ -6,7 +6,6 @@
 #include "link/file_rate_controller.h"
 #include "transfer/mtu_search.h"
 #include "transfer/peer_channel.h"
-#include "transfer/recovery_window.h"
 #include "transfer/transit_meter.h"
 #include "wire/transfer_messages.h"
 
@@ -23,8 +22,7 @@ class PathSender {
  public:
   /// The references must outlive this object. For `extra_queue_delay`, see FileRateController.
   PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
-             PeerChannel& channel, RecoveryWindow& recovery_window,
-             std::vector<LostSegment>& lost_segments, TimePoint now);
+             PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now);
 
   [[nodiscard]] const FilePath& get_path() const { return path_; }
   [[nodiscard]] Duration get_rtt() const { return estimate_.get_rtt(); }
@@ -99,7 +97,6 @@ class PathSender {
   FilePath path_;
   PacketSpace space_;
   PeerChannel& channel_;
-  RecoveryWindow& recovery_window_;
   std::vector<LostSegment>& lost_segments_;
   FileRateController controller_;
   DelayEstimator estimate_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "transfer/path_sender.h"
 #include "transfer/testbed/congestion_cases.h"
 
 namespace roamlink::test {
@@ -63,47 +62,6 @@ TEST(PolicerTest, LossThatFollowsTheRateStaysLow) {
     EXPECT_GE(result.utilization, 0.8) << name;
     EXPECT_LE(result.voice_loss_ratio, 0.01) << name;
   }
-}
-
-/// Accepts every packet and delivers none.
-class DiscardingChannel final : public PeerChannel {
- public:
-  [[nodiscard]] std::string_view get_peer_name() const override { return "bob"; }
-  std::span<const FilePath> get_file_paths(TimePoint /*now*/) override { return {}; }
-  std::optional<std::uint64_t> send_file_packet(PathId /*path*/, PacketSpace /*space*/,
-                                                ByteView /*header*/, ByteView /*data*/,
-                                                TimePoint /*now*/) override {
-    return packet_count_++;
-  }
-  void send_transfer_control(std::optional<PathId> /*path*/, ByteView /*payload*/,
-                             TimePoint /*now*/) override {}
-  void record_file_acknowledgement(PathId /*path*/, TimePoint /*send_time*/,
-                                   TimePoint /*now*/) override {}
-  void report_path_timeout(PathId /*path*/, TimePoint /*now*/) override {}
-
- private:
-  std::uint64_t packet_count_ = 0;
-};
-
-TEST(RecoveryWindowTest, NewPathSendsOnePacketAfterTwoTimeoutsOnItsLink) {
-  DiscardingChannel channel;
-  RecoveryWindow window;
-  std::vector<LostSegment> lost_segments;
-  std::vector<std::size_t> flight_sizes;
-  TimePoint now{1000s};
-  for (int index = 0; index < 4; ++index) {
-    PathSender sender({.rtt = 200ms, .overhead_size = 60, .max_payload_size = 1400},
-                      PacketSpace::kFirstFile, {}, channel, window, lost_segments, now);
-    for (int step = 0; step < 2000; ++step, now += 1ms) {
-      if (const std::size_t size = sender.get_segment_size(now); size > 0) {
-        sender.send_segment(TransferHandle{1}, 0, Bytes(size), now);
-      }
-      sender.handle_timeout(now, /*is_selected=*/true);
-    }
-    flight_sizes.push_back(lost_segments.size());
-    lost_segments.clear();
-  }
-  EXPECT_EQ(flight_sizes, (std::vector<std::size_t>{4, 4, 1, 1}));
 }
 
 }  // namespace
