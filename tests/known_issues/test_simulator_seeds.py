@@ -11,7 +11,7 @@ pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, sim-9")
 @pytest.mark.parametrize(
     ("seed", "check"),
     [
-        pytest.param(3000047, "transfer_stuck", id="sim-4"),
+        pytest.param(3300427, "transfer_stuck", id="sim-4"),
         pytest.param(3000015, "unexplained_loss", id="sim-9"),
         pytest.param(3000057, "slow_resume", id="sim-10"),
     ],
