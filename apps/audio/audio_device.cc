@@ -234,7 +234,10 @@ class Speaker final : public AudioSink {
       // Dates the block by its position in the buffer, so that times stay evenly spaced when
       // several blocks are written at once.
       const Duration lag = std::max(free_duration - to_duration(kPlaybackBlockSampleCount), {});
-      return PlaybackBlock{std::chrono::steady_clock::now() - lag, kPlaybackBlockSampleCount};
+      // The capture of a frame, the default deadline and the playback buffer take all 150 ms from
+      // mouth to ear, so the codec's delay counts toward the deadline.
+      return PlaybackBlock{std::chrono::steady_clock::now() - lag, kPlaybackBlockSampleCount,
+                           kCodecDelay};
     });
   }
 

@@ -150,7 +150,7 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
       return tl::unexpected(block.error());
     }
     samples.assign(block->sample_count, 0);
-    has_audio = mix_calls(block->start_time, samples);
+    has_audio = mix_calls(*block, samples);
     if (Result<void> result = sink_.stream->write_block(samples); !result) {
       return result;
     }
@@ -158,10 +158,10 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
   return {};
 }
 
-bool AudioEngine::mix_calls(TimePoint start_time, std::span<float> output) {
+bool AudioEngine::mix_calls(const PlaybackBlock& block, std::span<float> output) {
   const std::scoped_lock lock(mutex_);
   for (auto& [call, buffer] : buffers_) {
-    buffer.mix_samples(start_time, output);
+    buffer.mix_samples(block.start_time, output, block.deadline_margin);
   }
   for (float& sample : output) {
     sample = std::clamp(sample, -1.0F, 1.0F);

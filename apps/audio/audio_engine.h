@@ -63,7 +63,7 @@ class AudioEngine {
   Result<void> run_playback(const std::stop_token& stop_token);
   Result<void> play_blocks(const std::stop_token& stop_token);
   /// Returns false if every call is idle.
-  bool mix_calls(TimePoint start_time, std::span<float> output);
+  bool mix_calls(const PlaybackBlock& block, std::span<float> output);
 
   AudioChannel<AudioSource> source_;
   AudioChannel<AudioSink> sink_;

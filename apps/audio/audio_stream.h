@@ -17,6 +17,8 @@ inline constexpr int kSampleRate = 48000;
 using SampleCount = std::chrono::duration<std::int64_t, std::ratio<1, kSampleRate>>;
 
 inline constexpr std::chrono::milliseconds kFrameDuration{20};
+/// Decoded audio lags the encoder's input by this lookahead of Opus.
+inline constexpr std::chrono::microseconds kCodecDelay{6500};
 inline constexpr std::size_t kFrameSampleCount = SampleCount(kFrameDuration).count();
 
 [[nodiscard]] constexpr Duration to_duration(std::size_t sample_count) {
@@ -39,6 +41,7 @@ class AudioSource {
 struct PlaybackBlock {
   TimePoint start_time;  ///< Never in the future.
   std::size_t sample_count = 0;
+  Duration deadline_margin{};  ///< No frame starts later than this before its deadline.
 };
 
 /// A speaker or a file that is recorded in real time. Used by one thread.

@@ -47,10 +47,13 @@ void PlayoutBuffer::remove_copy(const EncodedFrame& frame) {
   std::erase_if(frames_, [&](const EncodedFrame& other) { return is_copy(frame, other); });
 }
 
-void PlayoutBuffer::mix_samples(TimePoint start_time, std::span<float> output) {
+void PlayoutBuffer::mix_samples(TimePoint start_time, std::span<float> output,
+                                Duration deadline_margin) {
   for (std::size_t index = 0; index < output.size(); ++index) {
     if (samples_.empty()) {
-      produce_samples(start_time + to_duration(index), output.size() - index);
+      const TimePoint time = start_time + to_duration(index);
+      drop_overdue_frames(time, deadline_margin);
+      produce_samples(time, output.size() - index);
     }
     output[index] += samples_.front();
     samples_.pop_front();
@@ -61,16 +64,15 @@ TimePoint PlayoutBuffer::get_target_time(const EncodedFrame& frame) const {
   return frame.submit_time + std::max(deadline_ - kDeadlineMargin, deadline_ / 2);
 }
 
-void PlayoutBuffer::drop_overdue_frames(TimePoint time) {
+void PlayoutBuffer::drop_overdue_frames(TimePoint time, Duration deadline_margin) {
   // Skipping to a successor that is due too removes the delay that a slow period added.
-  while (!frames_.empty() && (time > frames_[0].submit_time + deadline_ ||
+  while (!frames_.empty() && (time + deadline_margin > frames_[0].submit_time + deadline_ ||
                               (frames_.size() > 1 && get_target_time(frames_[1]) <= time))) {
     frames_.pop_front();
   }
 }
 
 void PlayoutBuffer::produce_samples(TimePoint time, std::size_t max_silence_count) {
-  drop_overdue_frames(time);
   std::size_t silence_count = max_silence_count;
   if (!frames_.empty()) {
     const EncodedFrame& frame = frames_.front();

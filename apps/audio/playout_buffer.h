@@ -31,8 +31,9 @@ class PlayoutBuffer {
   [[nodiscard]] bool has_copy(const EncodedFrame& frame) const;
   /// Removes such a frame if it still waits.
   void remove_copy(const EncodedFrame& frame);
-  /// Adds the audio from `start_time` onward to `output`.
-  void mix_samples(TimePoint start_time, std::span<float> output);
+  /// Adds the audio from `start_time` onward to `output`. Drops a frame that would start less than
+  /// `deadline_margin` before its deadline.
+  void mix_samples(TimePoint start_time, std::span<float> output, Duration deadline_margin = {});
   /// Returns true if no received or concealed audio remains to be played.
   [[nodiscard]] bool is_idle() const {
     return frames_.empty() && samples_.empty() && remaining_concealment_count_ == 0;
@@ -40,7 +41,7 @@ class PlayoutBuffer {
 
  private:
   [[nodiscard]] TimePoint get_target_time(const EncodedFrame& frame) const;
-  void drop_overdue_frames(TimePoint time);
+  void drop_overdue_frames(TimePoint time, Duration deadline_margin);
   /// Appends decoded, concealed or silent samples that start at `time`. Silence ends where the next
   /// frame is due, or after `max_silence_count` samples.
   void produce_samples(TimePoint time, std::size_t max_silence_count);

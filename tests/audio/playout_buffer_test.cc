@@ -24,7 +24,8 @@ struct FrameTiming {
 };
 
 /// Plays `frame_count` frames of a 1 kHz tone in 5 ms blocks. Returns each millisecond's peak.
-std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(int)>& get_timing) {
+std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(int)>& get_timing,
+                             Duration deadline_margin = {}) {
   std::vector<float> tone(kFrameSampleCount);
   for (std::size_t index = 0; index < tone.size(); ++index) {
     tone[index] = 0.5F * std::sin(2 * std::numbers::pi_v<float> * static_cast<float>(index) /
@@ -48,7 +49,7 @@ std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(in
       }
     }
     std::vector<float> block(5 * kSamplesPerMillisecond);
-    buffer.mix_samples(now, block);
+    buffer.mix_samples(now, block, deadline_margin);
     for (auto start = block.begin(); start != block.end(); start += kSamplesPerMillisecond) {
       peaks.push_back(*std::max_element(start, start + kSamplesPerMillisecond));
     }
@@ -91,6 +92,19 @@ TEST(PlayoutBufferTest, PlaysAPathThatNeedsMostOfTheDeadline) {
 TEST(PlayoutBufferTest, NeverPlaysAFramePastItsDeadline) {
   const auto peaks = play_tone(20, [](int) { return FrameTiming{.delay = 115ms}; });
   EXPECT_EQ(std::ranges::max(peaks), 0);
+}
+
+TEST(PlayoutBufferTest, WithTheCodecDelayAsMarginNoAudioIsOlderThanTheDeadline) {
+  for (Duration delay = 80ms; delay <= 110ms; delay += 5ms) {
+    const auto peaks = play_tone(
+        20, [&](int) { return FrameTiming{.delay = delay}; }, kCodecDelay);
+    if (delay <= 100ms) {
+      EXPECT_LE(find_onset_ms(peaks), 110);
+      EXPECT_GT(*std::min_element(peaks.begin() + 150, peaks.begin() + 480), kAudibleLevel);
+    } else {
+      EXPECT_EQ(std::ranges::max(peaks), 0);
+    }
+  }
 }
 
 TEST(SpeechDecoderTest, TreatsAMalformedPacketAsLost) {
