@@ -71,13 +71,14 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
 }
 
 Result<void> verify_revocations(const std::string& fleet_directory) {
-  const Result<UnverifiedRevocations> revocations = load_unverified_revocations(fleet_directory);
-  if (!revocations) return tl::unexpected(revocations.error());
-  if (revocations->empty()) return {};
   Result<IssuedCertificates> issued = load_certificates(fleet_directory);
   if (!issued) return tl::unexpected(issued.error());
   const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
   if (!authority) return tl::unexpected(authority.error());
+  const Result<UnverifiedRevocations> revocations =
+      load_unverified_revocations(fleet_directory, *issued, *authority->get_pool_map());
+  if (!revocations) return tl::unexpected(revocations.error());
+  if (revocations->empty()) return {};
   const Result<PoolSnapshot> pool = distribute_map(*authority, kReplyTimeout);
   if (!pool) return tl::unexpected(pool.error());
   const auto keys = std::views::keys(*revocations);

@@ -131,7 +131,10 @@ TEST_F(FleetDirectoryTest, FailedReplacementRevokesNothing) {
   }
   const FleetDirectory fleet = FleetDirectory::open(path).value();
   EXPECT_FALSE(fleet.get_authority().get_pool_map()->is_revoked(certificate));
-  EXPECT_THAT(load_unverified_revocations(path).value(), testing::IsEmpty());
+  EXPECT_THAT(load_unverified_revocations(path, load_certificates(path).value(),
+                                          *fleet.get_authority().get_pool_map())
+                  .value(),
+              testing::IsEmpty());
   EXPECT_EQ(load_device("alice").certificate, certificate);
 }
 
@@ -148,7 +151,10 @@ TEST_F(FleetDirectoryTest, OpenCompletesCommittedReplacement) {
   }
   const FleetDirectory fleet = FleetDirectory::open(path).value();
   EXPECT_TRUE(fleet.get_authority().get_pool_map()->is_revoked(certificate));
-  EXPECT_THAT(load_unverified_revocations(path).value(), ElementsAre(testing::Key("alice")));
+  EXPECT_THAT(load_unverified_revocations(path, load_certificates(path).value(),
+                                          *fleet.get_authority().get_pool_map())
+                  .value(),
+              ElementsAre(testing::Key("alice")));
   EXPECT_GT(load_device("alice").certificate.serial, certificate.serial);
 }
 

@@ -115,6 +115,21 @@ def test_key_that_was_revoked_after_the_backup_is_not_enrolled_again(
     assert "already belongs" in result.stderr
 
 
+def test_first_publication_stores_the_revocations_of_an_earlier_release(
+    loopback_pool, backup, run_operator
+):
+    directory = loopback_pool.fleet_directory
+    loopback_pool.add_device("carol")
+    key = list_devices(run_operator, directory)["carol"]["public_key"]
+    run_operator(directory, "fleet", "revoke", "--no-publish", "carol")
+    (directory / "unverified-revocations").unlink()  # Earlier releases wrote none.
+    run_operator(directory, "pool", "publish")
+
+    run_operator(backup, "pool", "sync")
+    result = run_operator(backup, "fleet", "enroll", "eve", "--public-key", key, expected_status=1)
+    assert "already belongs" in result.stderr
+
+
 def test_registered_name_is_not_certified_twice(loopback_pool, backup, run_operator):
     loopback_pool.add_device("carol").start_up().terminate()
     result = run_operator(backup, "fleet", "enroll", "carol", expected_status=1)

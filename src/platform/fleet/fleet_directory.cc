@@ -127,6 +127,7 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
   return check_holds_no_fleet(directory)
       .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
       .and_then([&] { return store_certificates(directory, {}); })
+      .and_then([&] { return store_unverified_revocations(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
       .map([&] { return std::move(fleet); });
 }
@@ -146,7 +147,8 @@ Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
       .and_then([&] { return load_fleet_authority(directory); })
       .and_then([&](FleetAuthority installed_authority) {
         fleet.authority_ = std::move(installed_authority);
-        return load_unverified_revocations(directory);
+        return load_unverified_revocations(directory, fleet.certificates_,
+                                           *fleet.authority_.get_pool_map());
       })
       .map([&](UnverifiedRevocations revocations) {
         fleet.unverified_revocations_ = std::move(revocations);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "crypto/pool_map.h"
 #include "platform/fleet/enrollment.h"
 #include "platform/fleet/file_io.h"
 #include "platform/fleet/tagged_file.h"
@@ -16,6 +15,20 @@ constexpr TaggedFormat kCertificatesFormat{
 constexpr std::size_t kMaxRevocationEntrySize = sizeof(std::uint32_t) + 1 + kMaxNameSize;
 constexpr TaggedFormat kUnverifiedRevocationsFormat{
     kUnverifiedRevocationsFileName, 1, kMaxRevokedSerialCount* kMaxRevocationEntrySize};
+
+UnverifiedRevocations list_revocations(const IssuedCertificates& certificates,
+                                       const PoolMap& pool_map) {
+  UnverifiedRevocations revocations;
+  for (const auto& [name, certificate] : certificates.newest) {
+    if (pool_map.is_revoked(certificate)) revocations.emplace(name, 0);
+  }
+  for (const Certificate& certificate : certificates.earlier) {
+    if (pool_map.is_revoked(certificate)) {
+      revocations.emplace(certificate.name, certificates.newest.at(certificate.name).serial);
+    }
+  }
+  return revocations;
+}
 
 }  // namespace
 
@@ -62,12 +75,15 @@ Result<void> store_certificates(const std::filesystem::path& directory,
                                encode_tagged_file(kCertificatesFormat, writer.get_written()));
 }
 
-Result<UnverifiedRevocations> load_unverified_revocations(const std::filesystem::path& directory) {
+Result<UnverifiedRevocations> load_unverified_revocations(const std::filesystem::path& directory,
+                                                          const IssuedCertificates& certificates,
+                                                          const PoolMap& pool_map) {
   const std::filesystem::path path = directory / kUnverifiedRevocationsFileName;
   const Result<Bytes> body = read_tagged_file(path, kUnverifiedRevocationsFormat);
-  UnverifiedRevocations revocations;
-  if (!body && body.error().code == ErrorCode::kNotFound) return revocations;
+  if (!body && body.error().code == ErrorCode::kNotFound)
+    return list_revocations(certificates, pool_map);
   if (!body) return tl::unexpected(body.error());
+  UnverifiedRevocations revocations;
   for (ByteReader reader(*body); !reader.is_complete();) {
     const auto serial = reader.read<std::uint32_t>();
     const ByteView name = reader.read_sized_bytes(kMaxNameSize);

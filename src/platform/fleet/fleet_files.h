@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "crypto/certificate.h"
+#include "crypto/pool_map.h"
 
 // The files that only a fleet directory has. Change them only through `FleetDirectory`.
 
@@ -34,9 +35,11 @@ using UnverifiedRevocations = std::map<std::string, std::uint32_t>;
 [[nodiscard]] Result<void> store_certificates(const std::filesystem::path& directory,
                                               const IssuedCertificates& certificates);
 
-/// A missing file has no entries.
+/// Releases before 0.3.0 wrote no such file and verified nothing, so without it the result has each
+/// name of `certificates` that `pool_map` revokes.
 [[nodiscard]] Result<UnverifiedRevocations> load_unverified_revocations(
-    const std::filesystem::path& directory);
+    const std::filesystem::path& directory, const IssuedCertificates& certificates,
+    const PoolMap& pool_map);
 [[nodiscard]] Result<void> store_unverified_revocations(const std::filesystem::path& directory,
                                                         const UnverifiedRevocations& revocations);
 
