@@ -6,4 +6,4 @@
 - **Fix:** One connection's packets to one address are timed together.
 - **Test:** `test_stray_media_is_timed_across_the_relays_that_forward_it`.
 - **Cost and remainder:** The check also has group calls, elastic calls and streams, each rule with a planted bug. Still open: it and
-  the simulator have exemptions that the promises lack.
+  the simulator have exemptions that the promises lack (`tests/known_issues/test_promise_check_exemptions.py`).
