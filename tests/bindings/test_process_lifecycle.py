@@ -227,6 +227,32 @@ def test_forked_child_finds_the_endpoint_closed(stopped_pool):
     assert application.wait_for_exit() == 0
 
 
+def test_forked_child_takes_no_interrupted_event(stopped_pool):
+    application = start_application(
+        stopped_pool.add_device("alice"),
+        """
+        import contextlib, select
+        from unittest import mock
+        endpoint = roamlink.Endpoint(discovers_links=False)
+        call = endpoint.open_call("bob")
+        call.close()
+        with mock.patch("roamlink.endpoint.convert_event", side_effect=KeyboardInterrupt):
+            with contextlib.suppress(KeyboardInterrupt):
+                endpoint.wait_event(10)
+        if os.fork() == 0:
+            try:
+                endpoint.poll_event()
+            except roamlink.RoamlinkError as error:
+                os._exit(error.status != roamlink.Status.CLOSED)
+            os._exit(1)
+        assert os.wait()[1] == 0
+        assert select.select([endpoint], [], [], 0)[0]
+        assert endpoint.poll_event().call == call.id
+        """,
+    )
+    assert application.wait_for_exit() == 0
+
+
 def test_listing_after_close_fails(endpoint):
     endpoint.send_file("bob", sys.executable)
     endpoint.close()

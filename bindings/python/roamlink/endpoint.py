@@ -96,6 +96,7 @@ class _EventReceiver:
 
     def __init__(self, handle: ctypes.c_void_p) -> None:
         self._handle = handle
+        self._process_id = os.getpid()
         self._lock = threading.RLock()
         self._interrupted_events: list[_PendingEvent] = []
         # The pipe holds one byte for each of `_interrupted_events`.
@@ -120,7 +121,7 @@ class _EventReceiver:
                 pending.event = convert_event(pending.pointer.contents)
                 library.roamlink_free_event(pending.pointer)
         except BaseException:
-            if pending.pointer:
+            if pending.pointer and os.getpid() == self._process_id:
                 with self._lock:
                     self._interrupted_events[:0] = [pending]
                     os.write(self._pipe_writer, b"1")
@@ -128,7 +129,8 @@ class _EventReceiver:
         return pending.event
 
     def _take_event(self, pending: _PendingEvent, timeout_us: int) -> bool:
-        if self._interrupted_events:
+        # A child of `fork` shares the pipe, and the events are its parent's.
+        if self._interrupted_events and os.getpid() == self._process_id:
             with self._lock:
                 for interrupted in self._interrupted_events:
                     pending.pointer, pending.event = interrupted.pointer, interrupted.event
