@@ -72,7 +72,7 @@ Result<std::pair<std::uint32_t, std::uint32_t>> select_bitrates(const CallComman
 /// Prints events until the conversation ends. Fails if any call ended other than by a hang-up.
 Result<void> follow_conversation(DeviceSession& session, const std::vector<std::string>& peers,
                                  bool is_json) {
-  std::vector<std::string> failures;
+  std::vector<Json> failures;
   Json call_id = 0;  // Of the latest event.
   std::set<std::string> open_peers(peers.begin(), peers.end());
   while (true) {
@@ -95,13 +95,19 @@ Result<void> follow_conversation(DeviceSession& session, const std::vector<std::
     } else if (name == "call_connected" || name == "incoming_call") {
       open_peers.insert(event->at("peer").get<std::string>());
     }
+    if (name == "call_connected") {
+      // A member joins after a decline only if another command had its Endpoint then.
+      std::erase_if(failures, [&](const Json& failure) {
+        return failure.at("peer") == event->at("peer") && failure.at("reason") == "declined";
+      });
+    }
     call_id = event->value("call", call_id);
     if (name == "interrupted") {
       session.send_request({{"command", "hang_up"}});
     } else if (name == "conversation_ended") {
       break;
     } else if (name == "call_closed" && event->at("is_failure")) {
-      failures.push_back(event->at("message"));
+      failures.push_back(*event);
       if (is_json || !event->at("is_last")) {
         print_event(is_json, *event);
       }
@@ -110,7 +116,10 @@ Result<void> follow_conversation(DeviceSession& session, const std::vector<std::
     }
   }
   if (!failures.empty()) {
-    return make_error(ErrorCode::kUnavailable, absl::StrJoin(failures, "; "));
+    return make_error(ErrorCode::kUnavailable,
+                      absl::StrJoin(failures, "; ", [](std::string* text, const Json& failure) {
+                        *text += failure.at("message").get<std::string>();
+                      }));
   }
   return {};
 }

@@ -213,3 +213,18 @@ def test_loopback_bridge_to_another_host_is_refused(alice, near):
     option = f"--udp-bridge=127.0.0.1:{near.listen_port}=192.0.2.1:5006"
     call = alice.run_command("call", "nobody", option, expected_status=2)
     assert "another host" in call.read_stderr()
+
+
+def test_equal_keepalives_of_two_group_calls_are_both_forwarded(
+    loopback_pool, alice, bob, near, far
+):
+    bridges = [near, loopback_pool.create_bridge()]
+    bob.start_up(far.option)
+    alice.start_up()
+    for bridge in bridges:
+        alice.start_call("bob", "nobody", bridge.option, "--deadline=1000")
+        bridge.wait_for_delivery(far, b"probe")
+    far.receive_frames(0.3)
+    for bridge in bridges:
+        bridge.send_frame(b"keepalive")
+    assert far.receive_frames(1) == [b"keepalive"] * 2

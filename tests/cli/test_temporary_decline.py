@@ -1,0 +1,39 @@
+"""A member whose Endpoint belongs to another command declines a group call only until its `up`."""
+
+import pytest
+
+from lab.process import wait_until
+
+
+@pytest.fixture
+def other_calls(loopback_pool, bob, carol):
+    loopback_pool.add_device("dave").start_up()
+    return [device.start_call("dave", "--silent") for device in (bob, carol)]
+
+
+def start_declined_call(alice):
+    call = alice.start_command("call", "bob", "carol", "--silent")
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    assert {event["reason"] for event in call.get_events("call_closed")} == {"declined"}
+    return call
+
+
+def test_call_succeeds_once_the_members_have_joined(alice, bob, carol, other_calls):
+    call = start_declined_call(alice)
+    earlier_count = len(call.get_events("call_connected"))
+    for device, other_call in zip((bob, carol), other_calls, strict=True):
+        other_call.terminate()
+        device.start_up()
+    wait_until(lambda: len(call.get_events("call_connected")) == earlier_count + 2, "both members")
+    assert call.terminate() == 0
+
+
+def test_member_that_never_joins_is_a_failure(alice, bob, other_calls):
+    call = start_declined_call(alice)
+    earlier_count = len(call.get_events("call_connected"))
+    other_calls[0].terminate()
+    bob.start_up()
+    wait_until(lambda: len(call.get_events("call_connected")) > earlier_count, "bob")
+    assert call.terminate() == 1
+    assert "'carol' declined" in call.read_stderr()
+    assert "'bob'" not in call.read_stderr()

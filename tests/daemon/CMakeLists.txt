@@ -1,0 +1,1 @@
+roamlink_add_test(daemon roamlink_daemon)
