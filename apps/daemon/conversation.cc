@@ -327,7 +327,9 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
       frame->speaker = member.peer;
     }
     // The audio mixer removes copies itself, because it can choose among them until their playout.
-    if (member.is_group && !options_.media.udp_bridge.empty() &&
+    // A caller's bridge feeds no other call.
+    const bool is_caller_bridge = member.label == kBridgeLabel && frame->speaker == member.peer;
+    if (member.is_group && !options_.media.udp_bridge.empty() && !is_caller_bridge &&
         !copy_filter_.admit_frame(event.call, *frame, take_time)) {
       continue;
     }
@@ -398,6 +400,9 @@ void Conversation::handle_event(const ReceptionReportEvent& event) {
 void Conversation::handle_event(const GroupMemberEvent& event) {
   Member& group = members_.at(event.call);
   const auto& [peer, state, reason, can_hear] = event.member;
+  if (reason) {
+    copy_filter_.remove_speaker(event.call, peer);
+  }
   if (!group.is_outgoing && peer != group.peer && state == MemberState::kLeft &&
       reason == CloseReason::kDeclined) {
     report_event(make_call_event("call_declined", event.call, kExcludedMemberMessage, peer));
@@ -412,13 +417,14 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     return;
   }
   if (reason) {
-    // The group invites a member again after a restart or an outage, so the call waits for it.
+    // The group invites a member again after a restart, an outage or a decline by another
+    // command's Endpoint, so the call waits for it.
     const auto entry = group.group_states.find(peer);
     const bool is_reported = entry == group.group_states.end();
     if (state == MemberState::kLeft) {
       group.lost_peers.erase(peer);
-    } else if (group.is_outgoing && !is_reported && entry->second != MemberState::kConnecting &&
-               reason != CloseReason::kDeclined) {
+    } else if (group.is_outgoing && (reason == CloseReason::kDeclined ||
+                                     (!is_reported && entry->second != MemberState::kConnecting))) {
       group.lost_peers.insert(peer);
     }
     group.group_states.erase(peer);
@@ -471,6 +477,7 @@ void Conversation::handle_event(const CallClosedEvent& event) {
     report_closure(event.call, member.peer, reason, is_last);
   }
   members_.erase(event.call);
+  copy_filter_.remove_call(event.call);
 }
 
 void Conversation::report_closure(CallId call, const std::string& peer, CloseReason reason,
@@ -528,10 +535,13 @@ void Conversation::update_bitrate() {
 }
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
+  // Every call gets the same submit time, also if this thread is descheduled between two.
+  const TimePoint submit_time = read_clock() - options.age;
   for (const auto& [id, member] : members_) {
     if (!sends_to(id, member)) {
       continue;
     }
+    options.age = read_clock() - submit_time;
     const Result<void> result = context_.endpoint.get_call(id).send_frame(payload, options);
     // It also fails once the call is closed.
     if (!result && result.error().code == ErrorCode::kLimitExceeded &&

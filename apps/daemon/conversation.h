@@ -79,7 +79,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     bool is_group = false;
     /// Of a group call: the devices whose `call_closed` is still to come, with their last state.
     std::map<std::string, MemberState> group_states;
-    /// Of an outgoing group call: the devices that were connected, and that it invites again.
+    /// Of an outgoing group call: the devices that have answered, and that it invites again.
     std::set<std::string> lost_peers;
   };
 
