@@ -46,6 +46,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void merge_calls(Conversation& other);
   /// Closes every call. Their CallClosedEvents follow.
   void hang_up();
+  /// Closes the answered group calls so that their owners invite this device again. Does nothing
+  /// after `hang_up`.
+  void disconnect_groups();
 
   void handle_event(const FrameReadyEvent& event);
   void handle_event(const CallConnectedEvent& event);
@@ -76,7 +79,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     bool is_group = false;
     /// Of a group call: the devices whose `call_closed` is still to come, with their last state.
     std::map<std::string, MemberState> group_states;
-    /// Of an outgoing group call: the devices that were connected, and that it invites again.
+    /// Of an outgoing group call: the devices that have answered, and that it invites again.
     std::set<std::string> lost_peers;
   };
 

@@ -20,11 +20,11 @@ constexpr std::uint32_t kMaxPacketCountPerKey = 1 << 23;
 
 }  // namespace
 
-GroupSession::GroupSession(GroupContext& context, Definition definition)
+GroupSession::GroupSession(GroupContext& context, Definition definition, TimePoint now)
     : context_(context),
       definition_(std::move(definition)),
       rank_seed_(generate_random<std::uint64_t>(context.connections.paths.random)),
-      has_member_list_(is_owner()),
+      start_time_(now),
       has_connected_(!is_owner()) {
   replace_key();
   if (definition_.owner) insert_member(*definition_.owner);
@@ -73,21 +73,26 @@ bool GroupSession::opens_call_to(const std::string& name) const {
                         context_.connections.keys.get_identity().certificate.name < name);
 }
 
+std::chrono::milliseconds GroupSession::get_owner_age(TimePoint now) const {
+  const TimePoint start_time =
+      definition_.owner ? pair_deadlines_.at(*definition_.owner).get_peer_start_time().value_or(now)
+                        : start_time_;
+  return std::chrono::floor<std::chrono::milliseconds>(now - start_time);
+}
+
 void GroupSession::insert_member(std::string_view name) {
   const std::string key(name);
   if (has_member(key)) return;
   const auto limit = sequence_limits_.extract(key);
-  const auto [entry, is_new] = slots_.try_emplace(
-      key, Slot{GroupMember(context_.connections.table, key, limit ? limit.mapped() : 0)});
-  Slot& slot = entry->second;
+  const auto [deadline, is_new] = pair_deadlines_.try_emplace(key);
+  if (is_new && own_deadline_)
+    deadline->second.record_own_change(*own_deadline_, own_deadline_time_);
+  Slot& slot =
+      slots_
+          .try_emplace(key, Slot{GroupMember(context_.connections.table, key,
+                                             limit ? limit.mapped() : 0, deadline->second)})
+          .first->second;
   detach_call(slot, MemberState::kConnecting, {});
-  if (is_new && own_deadline_) {
-    if (has_member_list_) {
-      slot.member.inherit_deadline(*own_deadline_);
-    } else {
-      slot.member.set_deadline(*own_deadline_);
-    }
-  }
   if (opens_call_to(key)) slot.dial_time = kDistantPast;
   // The new member must not decrypt what was said before it joined.
   if (cipher_->packet_count > 0) replace_key();
@@ -120,11 +125,15 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
                                   kMaxGroupSize, name));
   }
   blocked_names_.erase(std::string(name));
+  const bool was_member = has_member(name);
   insert_member(name);
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && !slot.member.is_present()) slot.invitation_number = ++invitation_number_;
+  if (is_owner() && !slot.member.is_present()) {
+    slot.invitation_number = ++invitation_number_;
+    slot.addition_age = was_member ? get_owner_age(now) : 0ms;
+  }
   timeout_ = kDistantPast;
   return {};
 }
@@ -144,11 +153,14 @@ Result<void> GroupSession::remove_member(std::string_view name) {
   return {};
 }
 
-void GroupSession::set_deadline(Duration deadline) {
+void GroupSession::set_deadline(Duration deadline, TimePoint now) {
   own_deadline_ = deadline;
+  own_deadline_time_ = now;
   // An invitation tells the application its deadline.
   if (is_owner()) definition_.options.deadline = deadline;
-  for (auto& [name, slot] : slots_) slot.member.set_deadline(deadline);
+  for (auto& [name, pair] : pair_deadlines_) pair.record_own_change(deadline, now);
+  for (auto& [name, slot] : slots_) slot.member.apply_deadline();
+  timeout_ = kDistantPast;
 }
 
 Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& options,
@@ -189,7 +201,8 @@ void GroupSession::close(CloseReason reason, TimePoint now, bool is_temporary) {
   if (std::exchange(is_closed_, true)) return;
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!is_owner() && (is_declined || (reason == CloseReason::kLocalClose && !is_temporary)))
-    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary};
+    departure_ = {definition_.group, invitation_number_, is_declined, is_temporary,
+                  get_owner_age(now)};
   cancel_query();
   for (auto& [name, slot] : slots_) {
     const std::optional<OpenCall> open = slot.member.find_call();
@@ -244,7 +257,7 @@ bool GroupSession::accept_call(const OpenCall& open, const std::string& peer) {
     detach_call(entry->second, MemberState::kDisconnected, CloseReason::kPeerClose);
   // The two invitations differ if the owner has changed its deadline in between.
   if (!is_invitation)
-    open.connection.get_calls().restore_deadline(open.call, 0, definition_.options.deadline);
+    open.connection.get_calls().limit_deadline(open.call, definition_.options.deadline);
   attach_call(entry->second, open.call.id, /*awaits_join=*/false);
   if (is_invitation) {
     listed_names_.clear();
@@ -270,8 +283,9 @@ Result<CallId> GroupSession::dial_peer(std::string_view name, GroupFields fields
 
 void GroupSession::open_call(Slot& slot, TimePoint now) {
   const GroupCallKind kind = is_owner() ? GroupCallKind::kInvitation : GroupCallKind::kMember;
-  const Result<CallId> call = dial_peer(slot.member.get_status().name,
-                                        {definition_.group, kind, slot.invitation_number}, now);
+  const Result<CallId> call =
+      dial_peer(slot.member.get_status().name,
+                {definition_.group, kind, slot.invitation_number, slot.addition_age}, now);
   if (!call) return handle_closure(slot, CloseReason::kPeerUnreachable, now);
   // Only a device that the owner has just added cannot have left.
   const bool is_first_invitation =
@@ -358,8 +372,8 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                         },
                         [&](const GroupMemberEvent& change) {
                           timeout_ = kDistantPast;
-                          if (change.member.state != MemberState::kDisconnected) return;
-                          handle_closure(slot, CloseReason::kDeclined, now, /*is_temporary=*/true);
+                          if (!change.member.reason) return;
+                          handle_closure(slot, *change.member.reason, now, /*is_temporary=*/true);
                         },
                         [&](const auto& /*change of the call*/) { timeout_ = kDistantPast; }},
              event);
@@ -381,7 +395,6 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     }
   }
   if (!update.completes_list) return;
-  has_member_list_ = true;
   for (const MemberStatus& member : list_members()) {
     if (!listed_names_.contains(member.name) && member.name != definition_.owner)
       erase_member(member.name);
@@ -400,14 +413,15 @@ void GroupSession::replace_key() {
   timeout_ = kDistantPast;
 }
 
-void GroupSession::send_updates() {
+void GroupSession::send_updates(TimePoint now) {
   NameSet names;
   for (const auto& [name, slot] : slots_) {
     if (slot.member.get_status().state != MemberState::kLeft) names.insert(name);
   }
   const bool prefers_fan_out = names.size() > 1 && context_.connections.paths.tuning.uses_fan_out;
   for (auto& [name, slot] : slots_) {
-    slot.member.send_update(cipher_, is_owner() ? &names : nullptr);
+    slot.member.send_update(cipher_, is_owner() ? &names : nullptr,
+                            {static_cast<std::uint32_t>(rank_seed_), now - start_time_});
     if (const std::optional<OpenCall> open = slot.member.find_call())
       open->call.member->prefers_fan_out = prefers_fan_out;
   }
@@ -437,7 +451,7 @@ void GroupSession::report_call_state(TimePoint now) {
 void GroupSession::advance(TimePoint now) {
   if (is_closed_) return;
   if (definition_.owner) {
-    if (const auto update = slots_.at(*definition_.owner).member.poll_update())
+    if (const auto update = slots_.at(*definition_.owner).member.poll_update(now))
       apply_member_list(*update);
   }
   for (auto& [name, slot] : slots_) {
@@ -448,13 +462,15 @@ void GroupSession::advance(TimePoint now) {
       const std::optional<OpenCall> open = slot.member.find_call();
       if (open && open->connection.get_channel() != nullptr) slot.member.handle_connect_timeout();
     }
-    if (name != definition_.owner) std::ignore = slot.member.poll_update();
+    if (name != definition_.owner) std::ignore = slot.member.poll_update(now);
     report_status(slot.member);
     // The member has not left, so `add_member` had nothing to do.
-    if (slot.member.get_status().state == MemberState::kConnected)
+    if (slot.member.get_status().state == MemberState::kConnected) {
       slot.invitation_number = slot.dialed_number;
+      slot.addition_age = {};
+    }
   }
-  send_updates();
+  send_updates(now);
   if (now >= query_time_) query_owner(now);
   timeout_ = query_time_;
   for (const auto& [name, slot] : slots_)

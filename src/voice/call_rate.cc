@@ -15,6 +15,14 @@ namespace {
 constexpr Duration kMinPause = 200ms;
 // A talkspurt without pauses is tried again after this long. Earlier retries would keep the queue.
 constexpr Duration kRefusalDuration = 5s;
+// A sender cannot see the calls of higher priority in its queue, whose deadlines may leave far less
+// slack than its own. So a low-priority talkspurt tolerates only a short queue, less by its rank.
+constexpr Duration kMaxLowPriorityQueueDelay = 30ms;
+constexpr Duration kLowPriorityQueueDelayRange = 20ms;
+// The queue that a move or a higher bitrate has left is draining after this long at the minimum.
+constexpr Duration kMinimumBitrateSettlingTime = 600ms;
+// One queue refuses many low-priority talkspurts at once, which must not retry at once.
+constexpr Duration kMaxRetryJitter = 3s;
 // A talkspurt that has been carried for this long yields after newer ones.
 constexpr Duration kEstablishedAge = 1s;
 constexpr float kEstablishedFactor = 0.7F;
@@ -37,18 +45,28 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
     rank_ = static_cast<float>(generate_random<std::uint16_t>(context.random)) / (UINT16_MAX + 1);
   }
   report_bitrate(context, share);
+  settled_time_ =
+      is_near_minimum(share) ? std::min(settled_time_, now + kMinimumBitrateSettlingTime) : kNever;
   if (refusal_end_time_ != kDistantPast) return false;
   const auto [low, high] = kRefusalRanges.at(to_underlying(context.options.priority));
   const float rank = now - talkspurt_time_ < kEstablishedAge ? rank_ : rank_ * kEstablishedFactor;
-  if (get_admission_ratio(share) >= low + rank * (high - low)) return true;
+  const bool is_low_priority = context.options.priority == CallPriority::kLow;
+  const bool exceeds_queue_limit =
+      is_low_priority && now >= settled_time_ &&
+      context.congestion_delay > kMaxLowPriorityQueueDelay - rank * kLowPriorityQueueDelayRange;
+  if (!exceeds_queue_limit && get_admission_ratio(share) >= low + rank * (high - low)) return true;
   refusal_end_time_ = now + kRefusalDuration;
+  if (is_low_priority)
+    refusal_end_time_ += std::chrono::duration_cast<Duration>(rank_ * kMaxRetryJitter);
   context.events.emplace_back(TalkspurtRefusedEvent{context.call});
   return false;
 }
 
 void CallRate::set_links(std::uint32_t local_generation, LinkId remote_link) {
   const std::pair links(local_generation, remote_link);
-  if (std::exchange(links_, links) != links) refusal_end_time_ = kDistantPast;
+  if (std::exchange(links_, links) == links) return;
+  refusal_end_time_ = kDistantPast;
+  settled_time_ = kNever;
 }
 
 bool CallRate::needs_full_sequence(std::uint64_t sequence) const {

@@ -17,9 +17,10 @@ constexpr Duration kMaxOfferWait = 1s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
-/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. In a
-/// group the shorter does, because its applications cannot see the deadline of each pair.
+/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. A
+/// group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
 bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
+  if (entry.group) revision = 0;
   const bool wins_tie =
       entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
   if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
@@ -75,8 +76,8 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   call.id = CallId{++last_call_id_};
   call.entry = entry;
   if (entry.group) {
-    call.entry.group =
-        GroupFields{entry.group->id, entry.group->kind, entry.group->invitation_number};
+    call.entry.group = GroupFields{entry.group->id, entry.group->kind,
+                                   entry.group->invitation_number, entry.group->addition_age};
     call.member = std::make_unique<MemberCall>();
   }
   return call;
@@ -111,8 +112,8 @@ void CallTable::extend_member_timeouts(TimePoint time) {
   }
 }
 
-void CallTable::restore_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
-  has_changed_ |= merge_deadline(call.entry, revision, deadline);
+void CallTable::limit_deadline(CallState& call, Duration deadline) {
+  has_changed_ |= merge_deadline(call.entry, 0, deadline);
 }
 
 void CallTable::set_deadline(CallState& call, Duration deadline) {
@@ -150,8 +151,7 @@ void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const bool is_declined = reason == CloseReason::kDeclined;
   if (!call->is_outgoing && !call->is_closing() &&
       (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back(
-        {call->entry.token, is_declined || is_temporary, is_temporary, call->entry.number});
+    closures_.push_back({call->entry.token, is_declined, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -235,11 +235,15 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
       merge_deadline(call.entry, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
-      const auto decline_count = std::ranges::count(list.declined_numbers, call.entry.number);
-      if (decline_count > 1 && call.member && call.is_outgoing)
-        events_.emplace_back(GroupMemberEvent{call.id, {.state = MemberState::kDisconnected}});
-      schedule_peer_close(
-          call, decline_count > 0 ? CloseReason::kDeclined : CloseReason::kPeerClose, now);
+      const CloseReason reason = std::ranges::count(list.declined_numbers, call.entry.number) > 0
+                                     ? CloseReason::kDeclined
+                                     : CloseReason::kPeerClose;
+      if (std::ranges::count(list.redial_numbers, call.entry.number) > 0 && call.member &&
+          call.is_outgoing) {
+        events_.emplace_back(
+            GroupMemberEvent{call.id, {.state = MemberState::kDisconnected, .reason = reason}});
+      }
+      schedule_peer_close(call, reason, now);
     }
   }
   for (const CallEntry& entry : list.calls) {
@@ -260,10 +264,9 @@ std::optional<CallList> CallTable::poll_changed_list() {
   has_changed_ = false;
   CallList list{++own_version_, own_number_limit_, peer_number_limit_};
   for (const Closure& closure : closures_) {
-    if (closure.is_declined && closure.number) {
-      list.declined_numbers.insert(list.declined_numbers.end(), closure.is_temporary ? 2 : 1,
-                                   *closure.number);
-    }
+    if (!closure.number) continue;
+    if (closure.is_declined) list.declined_numbers.push_back(*closure.number);
+    if (closure.is_temporary) list.redial_numbers.push_back(*closure.number);
   }
   for (const CallState& call : get_calls()) {
     if (call.is_closing()) continue;

@@ -130,6 +130,60 @@ TEST_F(GroupOutageTest, ChangeOfAJoinerFollowsEarlierChanges) {
   }
 }
 
+TEST_F(GroupOutageTest, ChangeInAnOutageCountsAgainstAMemberThatJoinedInIt) {
+  disconnect_for(bob, 1s);
+  Phone& zoe = network.add_phone("zoe");
+  ASSERT_TRUE(alice.core->add_member(call, "zoe", network.now));
+  network.run_for(3s);
+  ASSERT_TRUE(zoe.core->set_call_deadline(get_group_call(zoe), 500ms, network.now));
+  ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 100ms, network.now));
+  bob.set_connectivity(true);
+  network.run_for(20s);
+  EXPECT_EQ(get_pair_deadline(zoe, bob), 100ms);
+  EXPECT_EQ(get_pair_deadline(bob, zoe), 100ms);
+}
+
+TEST_F(GroupOutageTest, ChangeCountsAgainstAJoinerWhoseFirstUpdateIsDelayed) {
+  Phone& zoe = network.add_phone("zoe");
+  network.connect(alice, zoe);
+  zoe.events.clear();
+  zoe.can_send = false;
+  ASSERT_TRUE(alice.core->add_member(call, "zoe", network.now));
+  network.run_for(1s);
+  ASSERT_TRUE(zoe.core->set_call_deadline(get_group_call(zoe), 500ms, network.now));
+  ASSERT_TRUE(alice.core->set_call_deadline(call, 100ms, network.now));
+  network.run_for(3s);
+  zoe.can_send = true;
+  network.run_for(10s);
+  EXPECT_EQ(get_pair_deadline(zoe, alice), 100ms);
+}
+
+TEST_F(GroupOutageTest, ChangeAppliesToAMemberThatIsRemovedMeanwhile) {
+  const CallId own_call = get_group_call(bob);
+  ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), 300ms, network.now));
+  for (const Duration deadline : {500ms, 100ms}) {
+    network.run_for(1s);
+    ASSERT_TRUE(bob.core->remove_member(own_call, "carol", network.now));
+    ASSERT_TRUE(bob.core->set_call_deadline(own_call, deadline, network.now));
+    ASSERT_TRUE(bob.core->add_member(own_call, "carol", network.now));
+    network.run_for(3s);
+    EXPECT_EQ(get_pair_deadline(carol, bob), deadline);
+    EXPECT_EQ(get_pair_deadline(bob, carol), deadline);
+  }
+}
+
+TEST_F(GroupOutageTest, ChangesBeforeTheHoldIsReportedAreConcurrentToo) {
+  bob.set_connectivity(false);
+  for (const Duration deadline : {300ms, 400ms, 500ms})
+    ASSERT_TRUE(carol.core->set_call_deadline(get_group_call(carol), deadline, network.now));
+  network.run_for(8s);
+  ASSERT_TRUE(bob.core->set_call_deadline(get_group_call(bob), 100ms, network.now));
+  bob.set_connectivity(true);
+  network.run_for(5s);
+  EXPECT_EQ(get_pair_deadline(carol, bob), 100ms);
+  EXPECT_EQ(get_pair_deadline(bob, carol), 100ms);
+}
+
 TEST_F(GroupOutageTest, ShorterOfTheChangesDuringAHoldWins) {
   disconnect_for(carol, 8s);
   for (const Duration deadline : {300ms, 400ms, 500ms})
@@ -148,6 +202,26 @@ TEST_F(GroupOutageTest, AdditionOfAHeldMemberDoesNotUndoItsHangUp) {
   carol.set_connectivity(true);
   network.run_for(20s);
   EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+}
+
+TEST_F(GroupOutageTest, AdditionOfADisconnectedMemberDoesNotUndoItsLaterHangUp) {
+  disconnect_for(alice, 45s);
+  for (const std::string name : {"bob", "carol"})
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+  network.run_for(200ms);
+  for (Phone* phone : {&bob, &carol}) phone->core->close_call(get_group_call(*phone), network.now);
+  network.run_for(1s);
+  network.restart_phone(carol);
+  alice.set_connectivity(true);
+  network.run_for(30s);
+  EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+  EXPECT_THAT(alice.core->list_members(call).value(),
+              testing::Each(Field(&MemberStatus::state, MemberState::kLeft)));
+
+  ASSERT_TRUE(alice.core->add_member(call, "carol", network.now));
+  network.run_for(2s);
+  EXPECT_EQ(count_heard_frames(carol, alice), 10);
 }
 
 TEST_F(GroupOutageTest, CallEndsWhenTheOwnerClosedItBeyondTheHold) {
@@ -274,6 +348,14 @@ TEST_F(GroupOutageTest, MemberThatDisconnectsIsInvitedAgain) {
   network.run_for(5s);
   EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
   EXPECT_EQ(count_heard_frames(bob, carol), 10);
+}
+
+TEST_F(GroupOutageTest, MemberThatDisconnectsHasNotDeclined) {
+  ASSERT_TRUE(carol.core->disconnect_call(get_group_call(carol), network.now));
+  network.run_for(100ms);
+  const MemberStatus status = alice.core->list_members(call)->back();
+  EXPECT_EQ(status.state, MemberState::kDisconnected);
+  EXPECT_EQ(status.reason, CloseReason::kPeerClose);
 }
 
 TEST_F(GroupOutageTest, MemberThatIsNotAllowedExchangesNoFrame) {
