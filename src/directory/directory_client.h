@@ -35,7 +35,8 @@ struct LinkReachability {
   absl::InlinedVector<RelayBinding, 3> bindings;
   /// The smoothed RTT to the nearest home server; absent until one has answered on this link.
   std::optional<Duration> server_rtt;
-  Duration min_server_rtt{};  ///< Its lowest sample, or zero.
+  Duration min_server_rtt{};        ///< Its lowest sample, or zero.
+  Duration sustained_server_rtt{};  ///< See SustainedRtt. Zero until a server has answered.
   /// False if servers answered on this link before and the last proofs all went unanswered.
   bool is_responsive = true;
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.

@@ -36,6 +36,9 @@ constexpr Duration kIsolatedBurstInterval = 60s;
 constexpr double kRefreshesPerSecond = 5;
 constexpr double kRefreshBurstCount = 3;
 
+// A smaller change of the sustained RTT is jitter, and is not reported.
+constexpr Duration kSustainedRttTolerance = 10ms;
+
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
 constexpr std::size_t kIpv6PaddingSize = 4;
 
@@ -179,7 +182,8 @@ void LinkBindings::restart_bindings(TimePoint now) {
   probed_address_.reset();
   probe_count_ = 0;
   reachability_.server_rtt.reset();
-  reachability_.min_server_rtt = {};
+  reachability_.min_server_rtt = reachability_.sustained_server_rtt = {};
+  sustained_rtt_ = {};
   reachability_.delay_excess = {};
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
@@ -380,6 +384,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   const Duration idle_time = request->send_time - std::exchange(slot.answer_time, now);
   if (!was_unreachable) mapping_lifetime_.record_proof(idle_time, has_new_mapping, now);
   refresh_other_slots(slot, has_new_mapping, was_unreachable, rtt, now);
+  update_sustained_rtt(rtt, now);
   update_delays();
   update_reachability();
   // With fewer relays, the first burst would be too late to show the other family and the NAT.
@@ -426,6 +431,14 @@ void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& respons
     probed_address_ = response.observed_address;
   }
   update_reachability();
+}
+
+void LinkBindings::update_sustained_rtt(Duration rtt, TimePoint now) {
+  sustained_rtt_.add_sample(rtt, now);
+  Duration& reported_rtt = reachability_.sustained_server_rtt;
+  if (std::chrono::abs(sustained_rtt_.get_rtt() - reported_rtt) <= kSustainedRttTolerance) return;
+  reported_rtt = sustained_rtt_.get_rtt();
+  context_.raise_event(directory_event::ReachabilityChanged{link_});
 }
 
 void LinkBindings::update_delays() {
@@ -485,6 +498,7 @@ LinkReachability LinkBindings::compute_reachability() const {
   LinkReachability updated{.has_symmetric_nat = reachability_.has_symmetric_nat,
                            .server_rtt = reachability_.server_rtt,
                            .min_server_rtt = reachability_.min_server_rtt,
+                           .sustained_server_rtt = reachability_.sustained_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
                            .delay_excess = reachability_.delay_excess,
                            .rebind_time = reachability_.rebind_time};

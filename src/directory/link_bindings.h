@@ -9,6 +9,7 @@
 #include "directory/directory_context.h"
 #include "directory/mapping_lifetime.h"
 #include "directory/route_registration.h"
+#include "directory/sustained_rtt.h"
 
 namespace roamlink {
 
@@ -118,6 +119,7 @@ class LinkBindings {
   void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
                            Duration rtt, TimePoint now);
   void handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now);
+  void update_sustained_rtt(Duration rtt, TimePoint now);
   void update_delays();
   void update_reachability();
 
@@ -135,6 +137,7 @@ class LinkBindings {
   unsigned probe_count_ = 0;
 
   MappingLifetime mapping_lifetime_;
+  SustainedRtt sustained_rtt_;
   TimePoint burst_time_;
   TokenBucket refresh_budget_;
   LinkReachability reachability_;

@@ -206,10 +206,33 @@ void Channel::review_clock_margin(TimePoint now) {
     paths_.request_check(*active, now);
 }
 
+bool Channel::has_timely_standby(TimePoint now) const {
+  const Duration delay_limit = get_demand(now).delay_limit;
+  return std::ranges::any_of(paths_.get_selector().get_standbys(), [&](const Path* path) {
+    return path->estimate.get_base_delay() <= delay_limit;
+  });
+}
+
+bool Channel::lacks_usable_path(TimePoint now) const {
+  // A gateway forwards no file bytes on a metered link.
+  const auto carries_files = [now](const Path& path) {
+    const bool is_refused =
+        (is_gateway_link(path.local->get_id()) && path.local->config.is_metered) ||
+        (is_gateway_link(path.remote->link) && path.remote->is_metered);
+    return path.is_healthy(now) && !is_refused;
+  };
+  const PathTable& table = paths_.get_table();
+  const bool is_too_slow = paths_.get_selector().is_active_too_slow() && !has_timely_standby(now);
+  const bool blocks_files = has_transfers_ && has_confirmed_path() &&
+                            std::ranges::none_of(table.get_paths(), carries_files);
+  return (is_too_slow || blocks_files) &&
+         std::ranges::count(table.get_remote_set().links, LinkKind::kMesh, &LinkCandidates::kind) >
+             0;
+}
+
 bool Channel::has_lost_mesh_path(TimePoint now) const {
   const PathSelector& selector = paths_.get_selector();
-  if (has_confirmed_path() || now >= voice_end_time_ || !selector.get_standbys().empty())
-    return false;
+  if (has_confirmed_path() || now >= voice_end_time_ || has_timely_standby(now)) return false;
   const TimePoint recovery_time = selector.get_recovery_time();
   return std::ranges::any_of(paths_.get_table().get_paths(), [&](const Path& path) {
     return path.local->config.kind == LinkKind::kMesh && !path.is_relayed() &&

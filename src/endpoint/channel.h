@@ -45,8 +45,11 @@ class Channel {
   [[nodiscard]] FileChannel& get_file_channel() { return file_channel_; }
   /// Returns false until a path is confirmed, and while one is being recovered.
   [[nodiscard]] bool has_confirmed_path() const { return !paths_.get_selector().is_recovering(); }
-  /// Returns whether voice is recovering from the failure of a mesh path, with no standby.
+  /// Returns whether voice is recovering from the failure of a mesh path, with no timely standby.
   [[nodiscard]] bool has_lost_mesh_path(TimePoint now) const;
+  /// Returns whether the peer has a mesh link, and every path is too slow for the frames or carries
+  /// no file bytes of the transfers.
+  [[nodiscard]] bool lacks_usable_path(TimePoint now) const;
   /// Returns when the current recovery counts as a hold, or `kNever`.
   [[nodiscard]] TimePoint get_hold_time() const;
 
@@ -71,6 +74,7 @@ class Channel {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  [[nodiscard]] bool has_timely_standby(TimePoint now) const;
   [[nodiscard]] PathDemand get_demand(TimePoint now) const;
   [[nodiscard]] bool is_talking() const;
   void announce_calls(TimePoint now);

@@ -45,10 +45,12 @@ class Connection final : private FileChannel::Owner {
   /// Returns null until a handshake has completed.
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
   [[nodiscard]] bool has_transfers() const { return is_retained_; }
+  [[nodiscard]] bool has_calls() const { return !calls_.is_empty(); }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
-  /// Returns whether a session is connecting or held, or has lost its mesh path.
+  /// Returns whether a session is connecting or held, or needs a path over the mesh.
   [[nodiscard]] bool needs_path(TimePoint now) const {
-    return has_sessions() && (!channel_ || now >= hold_time_ || channel_->has_lost_mesh_path(now));
+    return has_sessions() && (!channel_ || now >= hold_time_ || channel_->has_lost_mesh_path(now) ||
+                              channel_->lacks_usable_path(now));
   }
   [[nodiscard]] bool is_in_use() const { return channel_ || initiator_ || has_sessions(); }
   /// Returns whether the connection has no state left, so that it can be deleted.

@@ -83,6 +83,9 @@ void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   session_connection_count_ -= entry.has_sessions ? 1 : 0;
   entry.has_sessions = connection.has_sessions();
   session_connection_count_ += entry.has_sessions ? 1 : 0;
+  call_connection_count_ -= entry.has_calls ? 1 : 0;
+  entry.has_calls = connection.has_calls();
+  call_connection_count_ += entry.has_calls ? 1 : 0;
   transfer_connection_count_ -= entry.has_transfers ? 1 : 0;
   entry.has_transfers = connection.has_transfers();
   transfer_connection_count_ += entry.has_transfers ? 1 : 0;

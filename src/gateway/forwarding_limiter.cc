@@ -17,6 +17,10 @@ constexpr Duration kMaxQueueAge = 150ms;
 
 // Above the 20 ms that transfers cause, and the jitter of a radio link.
 constexpr Duration kMaxQueueingDelay = 35ms;
+// The samples of a slower route differ by no more than this. A longer delay makes frames late
+// whatever its cause, and is probably a full queue.
+constexpr Duration kLevelDelayTolerance = 10ms;
+constexpr Duration kMaxRouteDelay = 100ms;
 constexpr double kDecreaseFactor = 0.6;
 constexpr double kIncreaseFactor = 1.05;
 // Keeps the neighbors' checks and bindings alive.
@@ -79,12 +83,27 @@ TimePoint ForwardingLimiter::get_queued_send_time(TimePoint now) const {
 
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
   const double recent_rate = admitted_byte_count_ / to_seconds(now - measurement_time_ + 1ms);
-  set_rate(queueing_delay > kMaxQueueingDelay ? std::min(rate_, recent_rate) * kDecreaseFactor
-                                              : rate_ * kIncreaseFactor,
-           now);
+  route_delay_ = std::min(route_delay_, queueing_delay);
+  if (queueing_delay - route_delay_ <= kMaxQueueingDelay) {
+    decreases_.reset();
+    set_rate(rate_ * kIncreaseFactor, now);
+    return;
+  }
+  if (!decreases_ || std::chrono::abs(queueing_delay - decreases_->delay) > kLevelDelayTolerance)
+    decreases_ = {rate_, queueing_delay};
+  if (rate_ > kMinRate || decreases_->initial_rate <= kMinRate || queueing_delay > kMaxRouteDelay) {
+    set_rate(std::min(rate_, recent_rate) * kDecreaseFactor, now);
+    return;
+  }
+  route_delay_ = queueing_delay;
+  set_rate(decreases_->initial_rate, now);
+  decreases_.reset();
 }
 
-void ForwardingLimiter::restore_rate(TimePoint now) { set_rate(max_rate_, now); }
+void ForwardingLimiter::restore_rate(TimePoint now) {
+  decreases_.reset();
+  set_rate(max_rate_, now);
+}
 
 void ForwardingLimiter::set_rate(double bytes_per_second, TimePoint now) {
   rate_ = std::clamp(bytes_per_second, kMinRate, max_rate_);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <optional>
 
 #include "base/token_bucket.h"
 #include "roamlink/environment.h"
@@ -29,6 +30,7 @@ class ForwardingLimiter {
     return queue_.empty() ? kNever : get_queued_send_time(now);
   }
   /// Lowers the limit below the recent rate if the uplink has a queue, and else raises it a little.
+  /// A short delay that stays level down to the lowest limit is a slower route, and no queue.
   void adapt_rate(Duration queueing_delay, TimePoint now);
   void restore_rate(TimePoint now);
 
@@ -37,6 +39,12 @@ class ForwardingLimiter {
     Bytes datagram;
     SendFunction send;
     TimePoint expiry_time;
+  };
+
+  /// Consecutive decreases of the limit that have not changed the delay.
+  struct Decreases {
+    double initial_rate = 0;
+    Duration delay{};
   };
 
   /// Returns when `size` bytes can be sent while `reserve`, a share of the burst, remains.
@@ -49,6 +57,8 @@ class ForwardingLimiter {
 
   double max_rate_;
   double rate_;
+  std::optional<Decreases> decreases_;
+  Duration route_delay_{};  ///< The part of the queueing delay that belongs to a slower route.
   TokenBucket bucket_;
   std::list<QueuedDatagram> queue_;
   std::size_t queued_byte_count_ = 0;

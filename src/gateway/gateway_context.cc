@@ -25,7 +25,7 @@ Uplinks list_uplinks(const GatewayContext& context) {
     }
     uplinks.push_back({link->get_id(), offer, reachability.server_rtt.has_value(),
                        link->config.is_tunnel || link->config.is_relay_only,
-                       reachability.min_server_rtt});
+                       std::max(reachability.min_server_rtt, reachability.sustained_server_rtt)});
   }
   return uplinks;
 }

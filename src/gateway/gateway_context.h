@@ -15,7 +15,7 @@ class GatewayHost {
   /// Adds a virtual link or replaces its configuration.
   virtual void add_link(LinkId id, const LinkConfig& config, TimePoint now) = 0;
   virtual void remove_link(LinkId id, TimePoint now) = 0;
-  /// Returns whether a session with `peer` is connecting or held, or has lost its mesh path.
+  /// Returns whether a session with `peer` is connecting or held, or needs a path over the mesh.
   [[nodiscard]] virtual bool needs_path(DeviceId peer, TimePoint now) const = 0;
   /// Reports a verified certificate, and the route to its device if there is one.
   virtual void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
@@ -35,6 +35,11 @@ struct GatewayContext {
   GatewayHost& host;
 };
 
+/// With the mesh and the peer's access link, a slower uplink misses the default deadline.
+inline constexpr Duration kMaxVoiceUplinkRtt = 100ms;
+/// A client leaves a slow uplink only for one that is faster by this much.
+inline constexpr Duration kMinUplinkRttGain = 40ms;
+
 /// A physical link that has a route to the pool, as far as the device knows.
 struct Uplink {
   LinkId id{};
@@ -43,7 +48,7 @@ struct Uplink {
   bool is_confirmed = false;
   /// It runs over another link.
   bool is_dependent = false;
-  Duration server_rtt{};  ///< Without queues. 0 until it is confirmed.
+  Duration server_rtt{};  ///< With any lasting queue. 0 until it is confirmed.
 };
 using Uplinks = absl::InlinedVector<Uplink, 4>;
 

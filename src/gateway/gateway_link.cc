@@ -44,7 +44,13 @@ GatewayLink::GatewayLink(const GatewayContext& context, TunnelTable& tunnels, Li
       id_(id),
       tunnel_(tunnel.id),
       neighbor_(tunnel.peer),
-      uplink_(offer) {}
+      uplink_(offer) {
+  uplink_.is_slow = false;
+}
+
+bool GatewayLink::is_slow() const {
+  return context_.directory.get_reachability(id_).sustained_server_rtt > kMaxVoiceLinkRtt;
+}
 
 bool GatewayLink::has_failed() const {
   if (is_refused_ || tunnels_.find_tunnel(tunnel_) == nullptr) return true;

@@ -6,6 +6,9 @@
 
 namespace roamlink {
 
+/// Of a link through a neighbor, with the local hop.
+inline constexpr Duration kMaxVoiceLinkRtt = kMaxVoiceUplinkRtt + kMinUplinkRttGain;
+
 /// One virtual link to the pool: asks a neighbor for forwarding, and carries the link's datagrams
 /// through the tunnel to it. The link exists from the neighbor's consent until `close`.
 class GatewayLink {
@@ -21,6 +24,8 @@ class GatewayLink {
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   /// Returns whether it is confirmed, and the neighbor forwards file bytes on it.
   [[nodiscard]] bool carries_files() const { return is_confirmed_ && !uplink_.is_metered; }
+  /// Returns whether the route through the neighbor has become too slow for voice.
+  [[nodiscard]] bool is_slow() const;
   /// Returns when it last sent a frame, feedback or a call's state.
   [[nodiscard]] TimePoint get_voice_time() const { return voice_time_; }
   /// Returns whether the neighbor has refused, or it or the servers have stopped answering.

@@ -57,7 +57,10 @@ void MemberForwarder::forward_datagram(const Tunnel& source, const tunnel::Membe
     ++context_.drops.unauthenticated_count;
     return;
   }
-  const LocalLink* link = context_.links.find_link(destination->route.link);
+  const auto carries_files = [this](const Tunnel& tunnel) {
+    const LocalLink* link = context_.links.find_link(tunnel.route.link);
+    return link != nullptr && !link->config.is_metered;
+  };
   const auto send = [this, id = destination->id, sender = source.peer,
                      traffic_class = carried.traffic_class](ByteView datagram,
                                                             TimePoint send_time) {
@@ -66,7 +69,7 @@ void MemberForwarder::forward_datagram(const Tunnel& source, const tunnel::Membe
         send_time);
   };
   if (is_file_packet(carried.datagram)) {
-    if (link != nullptr && !link->config.is_metered &&
+    if (carries_files(source) && carries_files(*destination) &&
         limiter_.queue_file_datagram(carried.datagram, send, now))
       return;
   } else if (limiter_.admit_datagram(carried.traffic_class, carried.datagram.size(), now)) {

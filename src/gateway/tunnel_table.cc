@@ -80,6 +80,15 @@ std::uint64_t TunnelTable::compute_fleet_tag(TunnelHello hello) const {
   return compute_short_mac(context_.identity.beacon_key, writer.get_written());
 }
 
+std::optional<SocketAddress> TunnelTable::find_local_address(const Route& route) const {
+  const LocalLink* link = context_.links.find_link(route.link);
+  if (link == nullptr) return std::nullopt;
+  const auto& addresses = link->config.addresses;
+  const auto address =
+      std::ranges::find(addresses, route.remote.get_family(), &SocketAddress::get_family);
+  return address == addresses.end() ? std::nullopt : std::optional(*address);
+}
+
 TunnelTable::Importance TunnelTable::rate_entry(const Entry& entry, TimePoint now) const {
   const Duration silence = now - entry.receive_time;
   if (!entry.is_established) {
@@ -121,6 +130,7 @@ TunnelTable::Entry* TunnelTable::add_entry(const Certificate& peer, const Route&
                                  .peer = compute_device_id(peer.name),
                                  .receive_time = now,
                                  .is_for_uplink = is_for_uplink};
+  entry.local_address = find_local_address(route);
   entry.pair_key = pair_key;
   next_timeout_ = std::min(next_timeout_, now + kLifetime);
   return &entry;
@@ -185,6 +195,7 @@ TunnelTable::Entry* TunnelTable::find_entry(const Route& route, std::uint16_t tu
 void TunnelTable::remove_invalid_tunnels() {
   entries_.remove_if([&](const Entry& entry) {
     return context_.links.find_link(entry.route.link) == nullptr ||
+           find_local_address(entry.route) != entry.local_address ||
            context_.directory.get_pool_map().is_revoked(entry.peer_certificate);
   });
 }

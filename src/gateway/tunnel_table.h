@@ -54,7 +54,7 @@ class TunnelTable {
   [[nodiscard]] const Tunnel* find_tunnel(TunnelId id) const;
   /// Returns the established tunnel on which `peer` was heard last, or null.
   [[nodiscard]] const Tunnel* find_tunnel(DeviceId peer) const;
-  /// Removes the tunnels of revoked neighbors and of links that no longer exist.
+  /// Removes the tunnels of revoked neighbors and of links or local addresses that no longer exist.
   void remove_invalid_tunnels();
 
   /// Drops a message that carries media unless the neighbor was heard at its address within 5 s.
@@ -70,6 +70,8 @@ class TunnelTable {
   enum class Importance : std::uint8_t { kUnused, kOpening, kMember, kOpeningUplink, kUplink };
 
   struct Entry : Tunnel {
+    /// The neighbor accepts packets only from this address of the link.
+    std::optional<SocketAddress> local_address;
     bool is_initiator = false;
     std::uint64_t initiator_nonce = 0;
     std::uint64_t responder_nonce = 0;
@@ -87,6 +89,7 @@ class TunnelTable {
   /// Returns the pair key of a tunnel to that certificate, which saves a key agreement.
   [[nodiscard]] std::optional<SymmetricKey> find_pair_key(ByteView encoded_certificate) const;
   [[nodiscard]] std::uint64_t compute_fleet_tag(TunnelHello hello) const;
+  [[nodiscard]] std::optional<SocketAddress> find_local_address(const Route& route) const;
   [[nodiscard]] Importance rate_entry(const Entry& entry, TimePoint now) const;
   /// Returns null if the table is full of tunnels that are more important.
   Entry* add_entry(const Certificate& peer, const Route& route, const SymmetricKey& pair_key,

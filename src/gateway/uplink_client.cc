@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 #include <tuple>
 
 #include "base/random.h"
@@ -26,8 +27,8 @@ constexpr Duration kMaxSolicitationInterval = 60s;
 // route must find it in the time that the hold leaves for recovery.
 constexpr Duration kMaxSessionSolicitationInterval = 2s;
 // Nor does it announce that it has come into range.
-constexpr Duration kMaxFileSolicitationInterval = 8s;
-// A neighbor whose unmetered offer does not work costs the device its standby this rarely.
+constexpr Duration kMaxReplacementSolicitationInterval = 8s;
+// A neighbor whose better offer does not work costs the device its standby this rarely.
 constexpr Duration kMinReplacementInterval = 30s;
 constexpr std::uint8_t kMaxSolicitationCount = 10;
 // The offers of one local link arrive within this time of each other.
@@ -35,7 +36,8 @@ constexpr Duration kSelectionDelay = 25ms;
 constexpr std::size_t kMaxFailedNeighborCount = 4;
 
 // Costs of an offer. The random part spreads clients over equal gateways.
-constexpr unsigned kFailedCost = 1U << 12;
+constexpr unsigned kFailedCost = 1U << 13;
+constexpr unsigned kSlowCost = 1U << 12;
 constexpr unsigned kNoFilesCost = 1U << 11;
 constexpr unsigned kSameNetworkCost = 1U << 10;
 constexpr unsigned kSameKindCost = 1U << 9;
@@ -43,7 +45,12 @@ constexpr unsigned kMeteredCost = 1U << 8;
 
 bool is_open(const std::optional<GatewayLink>& link) { return link.has_value(); }
 bool is_confirmed(const std::optional<GatewayLink>& link) { return link && link->is_confirmed(); }
+bool is_slow(const std::optional<GatewayLink>& link) { return link && link->is_slow(); }
 bool carries_files(const std::optional<GatewayLink>& link) { return link && link->carries_files(); }
+
+LinkId get_link_id(std::size_t index) {
+  return static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + index);
+}
 
 }  // namespace
 
@@ -78,13 +85,29 @@ bool UplinkClient::lacks_file_route() const {
   return demand_.has_transfers && std::ranges::none_of(links_, carries_files);
 }
 
+bool UplinkClient::is_file_route(const std::optional<GatewayLink>& link) const {
+  return demand_.has_transfers && &link == &links_.at(primary_index_) && carries_files(link);
+}
+
+bool UplinkClient::is_improvement(const UplinkOffer& offer) const {
+  return (lacks_file_route() && !offer.is_metered) || (lacks_voice_route_ && !offer.is_slow);
+}
+
 UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
   const std::ptrdiff_t required_count = count_required_links(uplinks);
   if (std::ranges::count_if(links_, is_confirmed) >= required_count) {
-    return required_count > 0 && lacks_file_route() ? Need::kFiles : Need::kNone;
+    return required_count > 0 && (lacks_file_route() || lacks_voice_route_) ? Need::kReplacement
+                                                                            : Need::kNone;
   }
-  if (uplinks.empty() && routes_.empty()) {
-    return demand_.has_sessions ? Need::kUrgentWithSessions : Need::kUrgent;
+  // Unlike a slow route, a queue may be that of a whole crew's recovery, which must not be rushed.
+  const auto is_route = [this](std::size_t index) {
+    const LinkReachability& reachability = context_.directory.get_reachability(get_link_id(index));
+    return is_confirmed(links_.at(index)) &&
+           !(demand_.has_calls && reachability.min_server_rtt > kMaxVoiceLinkRtt);
+  };
+  if (uplinks.empty() &&
+      std::ranges::none_of(std::views::iota(std::size_t{0}, links_.size()), is_route)) {
+    return demand_.has_sessions && routes_.empty() ? Need::kUrgentWithSessions : Need::kUrgent;
   }
   return demand_.has_sessions ? Need::kStandby : Need::kSpare;
 }
@@ -122,7 +145,7 @@ void UplinkClient::close_failed_links(TimePoint now) {
 
 void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand, TimePoint now) {
   const bool lacked_file_route = lacks_file_route();
-  demand_ = {demand.has_sessions, demand.has_transfers && uplinks.empty()};
+  demand_ = {demand.has_sessions, demand.has_transfers && uplinks.empty(), demand.has_calls};
   close_failed_links(now);
   UplinkOffers routes;
   for (const Uplink& uplink : uplinks) {
@@ -135,15 +158,20 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   }
   if (routes.size() < routes_.size()) loss_time_ = now;
   routes_ = std::move(routes);
-  if (std::ranges::any_of(links_, carries_files)) replacement_time_ = kDistantPast;
   assign_purposes(now);
+  const auto is_useful = [this](const std::optional<GatewayLink>& link) {
+    return is_confirmed(link) && (!is_slow(link) || is_file_route(link));
+  };
+  lacks_voice_route_ = demand_.has_calls && std::ranges::any_of(links_, is_slow) &&
+                       std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
 
   // A link that never worked leaves the need and its backoff as they are, so that a broken neighbor
   // causes no loop.
   const Need need = compute_need(uplinks);
   if (std::exchange(need_, need) != need) plan_solicitations(now);
+  if (need == Need::kNone) replacement_time_ = kDistantPast;
   if (lacks_file_route() && !lacked_file_route) {
-    solicitation_time_ = std::min(solicitation_time_, now + kMaxFileSolicitationInterval);
+    solicitation_time_ = std::min(solicitation_time_, now + kMaxReplacementSolicitationInterval);
   }
   release_time_ = std::ranges::count_if(links_, is_open) > count_required_links(uplinks)
                       ? std::min(release_time_, now + kReleaseDelay)
@@ -170,7 +198,9 @@ void UplinkClient::send_solicitation(TimePoint now) {
   const Duration first_interval =
       need_ >= Need::kUrgent ? kFirstUrgentInterval : kFirstStandbyInterval;
   Duration max_interval =
-      lacks_file_route() ? kMaxFileSolicitationInterval : kMaxSolicitationInterval;
+      lacks_file_route() || lacks_voice_route_ || (demand_.has_calls && need_ == Need::kUrgent)
+          ? kMaxReplacementSolicitationInterval
+          : kMaxSolicitationInterval;
   if (need_ == Need::kUrgentWithSessions) max_interval = kMaxSessionSolicitationInterval;
   solicitation_time_ = now + std::min(first_interval * (1 << solicitation_count_), max_interval);
   // An idle device that has a route lets its radio sleep, and waits for announcements.
@@ -185,6 +215,7 @@ unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) c
     cost += kSameNetworkCost;
   }
   if (std::ranges::count(routes_, offer.kind, &UplinkOffer::kind) > 0) cost += kSameKindCost;
+  if (offer.is_slow && demand_.has_calls) cost += kSlowCost;
   if (offer.is_metered && lacks_file_route()) cost += kNoFilesCost;
   return offer.is_metered ? cost + kMeteredCost : cost;
 }
@@ -204,7 +235,7 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
   }
   if (!is_seeking() || solicitation_count_ == 0) return;
   for (const UplinkOffer& offer : beacon.uplinks) {
-    if (need_ == Need::kFiles && offer.is_metered) continue;
+    if (need_ == Need::kReplacement && !is_improvement(offer)) continue;
     const unsigned cost = rate_offer(neighbor, offer);
     if (best_candidate_ && best_candidate_->cost <= cost) continue;
     best_candidate_ = Candidate{beacon.certificate, *beacon.local_route, offer, cost};
@@ -214,31 +245,36 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
 
 void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   if (!is_seeking() || context_.links.find_link(candidate.route.link) == nullptr) return;
-  // A free slot, or else that of the link which calls have used less recently.
-  auto* const slot = std::ranges::min_element(links_, {}, [](const auto& link) {
-    return link ? link->get_voice_time() : TimePoint::min();
+  // A free slot, or else that of a slow link, or of the one which calls have used less recently.
+  auto* const slot = std::ranges::min_element(links_, {}, [this](const auto& link) {
+    return std::tuple(is_open(link), is_file_route(link), !is_slow(link),
+                      link ? link->get_voice_time() : kDistantPast);
   });
   std::optional<GatewayLink>& link = *slot;
-  if (link && (candidate.offer.is_metered || now - replacement_time_ < kMinReplacementInterval)) {
+  if (link &&
+      (!is_improvement(candidate.offer) || now - replacement_time_ < kMinReplacementInterval)) {
     return;
   }
   const auto tunnel =
       tunnels_.open_tunnel(candidate.certificate, candidate.route, now, /*is_for_uplink=*/true);
   if (!tunnel) return;
   if (link) {
+    // This is no loss of a route, so it postpones no later solicitation.
+    const auto route = std::ranges::find(routes_, link->get_uplink());
+    if (route != routes_.end()) routes_.erase(route);
     link->close(now);
     replacement_time_ = now;
   }
-  link.emplace(context_, tunnels_,
-               static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + (slot - links_.begin())),
+  link.emplace(context_, tunnels_, get_link_id(static_cast<std::size_t>(slot - links_.begin())),
                *tunnels_.find_tunnel(*tunnel), candidate.offer);
   assign_purposes(now);
 }
 
 void UplinkClient::release_link(TimePoint now) {
-  // An unconfirmed link goes first.
-  std::optional<GatewayLink>& link = *std::ranges::max_element(
-      links_, {}, [](const auto& each) { return std::pair(is_open(each), !is_confirmed(each)); });
+  // An unconfirmed link goes first, and then a slow one.
+  std::optional<GatewayLink>& link = *std::ranges::max_element(links_, {}, [](const auto& each) {
+    return std::tuple(is_open(each), !is_confirmed(each), is_slow(each));
+  });
   release_time_ = kNever;
   if (link) link->close(now);
   link.reset();

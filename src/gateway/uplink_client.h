@@ -12,6 +12,7 @@ namespace roamlink {
 struct RouteDemand {
   bool has_sessions = false;
   bool has_transfers = false;
+  bool has_calls = false;
 
   friend bool operator==(const RouteDemand&, const RouteDemand&) = default;
 };
@@ -39,9 +40,10 @@ class UplinkClient {
  private:
   enum class Need : std::uint8_t {
     kNone,
-    kSpare,    ///< The second link of an idle device.
-    kFiles,    ///< Both links exist, and neither carries the device's transfers.
-    kStandby,  ///< The second route of a device with sessions.
+    kSpare,        ///< The second link of an idle device.
+    kReplacement,  ///< All links exist, but one is too slow for calls or none carries the
+                   ///< transfers.
+    kStandby,      ///< The second route of a device with sessions.
     kUrgent,
     kUrgentWithSessions,
   };
@@ -57,6 +59,10 @@ class UplinkClient {
   [[nodiscard]] Need compute_need(const Uplinks& uplinks) const;
   /// Returns whether transfers wait for a gateway with an unmetered uplink.
   [[nodiscard]] bool lacks_file_route() const;
+  /// Returns whether transfers depend on `link`.
+  [[nodiscard]] bool is_file_route(const std::optional<GatewayLink>& link) const;
+  /// Returns whether `offer` serves calls or transfers that the existing links do not.
+  [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;
   [[nodiscard]] unsigned rate_offer(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether a link is needed and none is being set up.
   [[nodiscard]] bool is_seeking() const;
@@ -75,11 +81,12 @@ class UplinkClient {
   /// The link that is asked to carry files, and that is not the spare of an idle device.
   std::size_t primary_index_ = 0;
   Need need_ = Need::kNone;
+  bool lacks_voice_route_ = false;  ///< Calls rely on a link that is too slow for them.
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;
   TimePoint loss_time_ = kDistantPast;  ///< When `routes_` last became shorter.
   TimePoint release_time_ = kNever;
-  /// When a link was last closed for a neighbor that has not carried files since.
+  /// When a link was last closed for a neighbor that has not ended the need since.
   TimePoint replacement_time_ = kDistantPast;
 
   TimePoint solicitation_time_ = kNever;

@@ -19,10 +19,10 @@ constexpr Duration kBindRetryDelay = 110ms;
 constexpr Duration kAdaptationInterval = 400ms;
 // Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
 constexpr Duration kOwnVoiceMemory = 5s;
-// With the mesh and the peer's access link, a slower uplink misses the default deadline. A client
-// leaves it for one that is clearly faster.
-constexpr Duration kMaxVoiceRtt = 100ms;
-constexpr Duration kMinRttGain = 40ms;
+// While a client has voice and a choice of uplinks, each is measured at most this often.
+constexpr Duration kMeasurementInterval = 1500ms;
+// An uplink that has failed must work for this long before files move a client with voice onto it.
+constexpr Duration kProbationDuration = 10s;
 // Bridges the pauses of a client's conversation, so that its uplink does not change with each.
 constexpr Duration kClientVoiceMemory = 10s;
 
@@ -59,7 +59,9 @@ std::uint16_t UplinkForwarder::generate_channel() const {
 Uplinks UplinkForwarder::list_usable_uplinks(LinkId link) const {
   Uplinks usable;
   if (!context_.settings.forwards_for_neighbors) return usable;
-  for (const Uplink& uplink : uplinks_) {
+  const LocalLink* carrier = context_.links.find_link(link);
+  for (Uplink uplink : uplinks_) {
+    uplink.offer.is_metered |= carrier != nullptr && carrier->config.is_metered;
     if (uplink.is_confirmed && uplink.id != link) usable.push_back(uplink);
   }
   // A dependent uplink may run over `link` itself.
@@ -71,12 +73,20 @@ Uplinks UplinkForwarder::list_usable_uplinks(LinkId link) const {
 }
 
 void UplinkForwarder::set_uplinks(const Uplinks& uplinks, TimePoint now) {
+  for (const Uplink& uplink : uplinks_) {
+    if (uplink.is_confirmed && std::ranges::count(uplinks, uplink.id, &Uplink::id) == 0)
+      probation_end_times_[uplink.id] = kNever;
+  }
   uplinks_ = uplinks;
+  for (auto& [id, end_time] : probation_end_times_) {
+    if (end_time == kNever && std::ranges::count(uplinks, id, &Uplink::id) > 0)
+      end_time = now + kProbationDuration;
+  }
   std::erase_if(clients_, [&](const Client& client) {
     return tunnels_.find_tunnel(client.tunnel) == nullptr;
   });
   for (Client& client : clients_) {
-    if (assign_uplink(client, *tunnels_.find_tunnel(client.tunnel))) send_status(client, now);
+    if (assign_uplink(client, *tunnels_.find_tunnel(client.tunnel), now)) send_status(client, now);
   }
   publish_offers(now);
 }
@@ -94,13 +104,14 @@ void UplinkForwarder::publish_offers(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
     UplinkOffers offers;
     for (const Uplink& uplink : list_usable_uplinks(link->get_id())) {
-      if (offers.size() < kMaxUplinkOfferCount && has_slot) offers.push_back(uplink.offer);
+      if (offers.size() == kMaxUplinkOfferCount || !has_slot) break;
+      offers.emplace_back(uplink.offer).is_slow = uplink.server_rtt > kMaxVoiceUplinkRtt;
     }
     context_.directory.set_offered_uplinks(link->get_id(), offers, now);
   }
 }
 
-bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
+bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel, TimePoint now) {
   const Uplinks usable = list_usable_uplinks(tunnel.route.link);
   const std::optional<Uplink> previous = std::exchange(client.uplink, std::nullopt);
   if (usable.empty()) return previous.has_value();
@@ -108,13 +119,18 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel) {
   const auto is_slow = [&](const Uplink& uplink) {
     return std::ranges::any_of(usable, [&](const Uplink& other) {
       return (client.has_voice || uplink.offer.is_metered || !other.offer.is_metered) &&
-             uplink.server_rtt > std::max(kMaxVoiceRtt, other.server_rtt + kMinRttGain);
+             uplink.server_rtt > std::max(kMaxVoiceUplinkRtt, other.server_rtt + kMinUplinkRttGain);
     });
   };
   const bool keeps_previous = previous && (client.has_voice || !client.is_metered_for_voice);
   const bool has_files = client.purpose == tunnel::UplinkPurpose::kFiles;
+  const auto may_flap = [&](const Uplink& uplink) {
+    const auto probation = probation_end_times_.find(uplink.id);
+    return client.has_voice && previous && previous->id != uplink.id &&
+           probation != probation_end_times_.end() && now < probation->second;
+  };
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    return std::tuple(is_slow(uplink), has_files && uplink.offer.is_metered,
+    return std::tuple(is_slow(uplink), may_flap(uplink), has_files && uplink.offer.is_metered,
                       !keeps_previous || previous->id != uplink.id,
                       uplink.offer != client.preferred, uplink.is_dependent,
                       uplink.offer.is_metered);
@@ -160,7 +176,7 @@ void UplinkForwarder::handle_request(const Tunnel& tunnel, const tunnel::UplinkR
                                            .inbound_limiter = limiter});
   }
   client->purpose = request.purpose;
-  assign_uplink(*client, tunnel);
+  assign_uplink(*client, tunnel, now);
   publish_offers(now);
   send_status(*client, now);
 }
@@ -190,10 +206,19 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
     outbound_limiter_.restore_rate(now);
     return;
   }
-  outbound_limiter_.adapt_rate(
-      has_recent_sample ? context_.directory.get_reachability(uplink).queueing_delay : Duration{},
-      now);
+  const LinkReachability& reachability = context_.directory.get_reachability(uplink);
+  // A lower outbound rate cannot shorten the downlink's part of the delay.
+  const Duration delay = reachability.queueing_delay - reachability.delay_excess.downlink.min;
+  outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{}, now);
   context_.directory.refresh_bindings(uplink, now);
+}
+
+void UplinkForwarder::measure_uplinks(const Tunnel& tunnel, TimePoint now) {
+  if (now - measurement_time_ < kMeasurementInterval) return;
+  const Uplinks usable = list_usable_uplinks(tunnel.route.link);
+  if (usable.size() < 2) return;
+  measurement_time_ = now;
+  for (const Uplink& uplink : usable) context_.directory.refresh_bindings(uplink.id, now);
 }
 
 void UplinkForwarder::watch_bind_request(Client& client, LinkId uplink, TimePoint now) {
@@ -214,8 +239,10 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
       client->voice_time = now;
     }
     const bool has_voice = now - client->voice_time < kClientVoiceMemory;
-    if (std::exchange(client->has_voice, has_voice) != has_voice && assign_uplink(*client, tunnel))
+    if (std::exchange(client->has_voice, has_voice) != has_voice &&
+        assign_uplink(*client, tunnel, now))
       send_status(*client, now);
+    if (has_voice) measure_uplinks(tunnel, now);
   }
   if (client == nullptr || !client->uplink) {
     tunnels_.send_message(tunnel.id, tunnel::UplinkStatus{}, now);

@@ -66,9 +66,11 @@ class UplinkForwarder {
   void evict_spare_client(TimePoint now);
   void publish_offers(TimePoint now);
   /// Returns whether the client's status changed.
-  bool assign_uplink(Client& client, const Tunnel& tunnel);
+  bool assign_uplink(Client& client, const Tunnel& tunnel, TimePoint now);
   void send_status(const Client& client, TimePoint now);
   void protect_own_voice(LinkId uplink, TimePoint now);
+  /// An idle gateway would otherwise notice a slower or failed uplink only at its next bursts.
+  void measure_uplinks(const Tunnel& tunnel, TimePoint now);
   void watch_bind_request(Client& client, LinkId uplink, TimePoint now);
   void send_to_relay(const Route& route, TrafficClass traffic_class,
                      const GatewayEnvelope& envelope);
@@ -77,12 +79,15 @@ class UplinkForwarder {
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   Uplinks uplinks_;
+  /// Of the uplinks that have failed. `kNever` until one returns.
+  std::map<LinkId, TimePoint> probation_end_times_;
   std::vector<Client> clients_;
   ForwardingLimiter outbound_limiter_;
   ForwardingLimiter inbound_limiter_;
   TimePoint own_voice_time_ = kDistantPast;
   TimePoint own_registration_time_ = kDistantPast;
   TimePoint adaptation_time_ = kDistantPast;
+  TimePoint measurement_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -11,6 +11,7 @@ namespace {
 
 enum MessageType : std::uint8_t { kBeacon = 0x48, kPoolMapRequest = 0x49, kPoolMapResponse = 0x4a };
 constexpr unsigned kMeteredBit = 0x80;
+constexpr unsigned kSlowBit = 0x40;
 
 void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   writer.write(beacon.kind);
@@ -88,7 +89,9 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
 void encode_uplink_offers(const UplinkOffers& offers, ByteWriter& writer) {
   writer.write(offers.size(), 1);
   for (const UplinkOffer& offer : offers) {
-    writer.write(to_underlying(offer.kind) | (offer.is_metered ? kMeteredBit : 0), 1);
+    writer.write(to_underlying(offer.kind) | (offer.is_metered ? kMeteredBit : 0) |
+                     (offer.is_slow ? kSlowBit : 0),
+                 1);
     writer.write(offer.network_hash);
   }
 }
@@ -99,8 +102,9 @@ UplinkOffers decode_uplink_offers(ByteReader& reader) {
   if (count > kMaxUplinkOfferCount) reader.invalidate();
   while (reader.is_valid() && offers.size() < count) {
     const auto flags = reader.read<std::uint8_t>();
-    offers.push_back({static_cast<LinkKind>(flags & ~kMeteredBit), (flags & kMeteredBit) != 0,
-                      reader.read<std::uint16_t>()});
+    offers.push_back({static_cast<LinkKind>(flags & ~(kMeteredBit | kSlowBit)),
+                      (flags & kMeteredBit) != 0, reader.read<std::uint16_t>(),
+                      (flags & kSlowBit) != 0});
     if (offers.back().kind > LinkKind::kWired) reader.invalidate();
   }
   return offers;

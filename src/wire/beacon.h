@@ -24,6 +24,7 @@ struct UplinkOffer {
   bool is_metered = false;
   /// A hash of the link's public IP address. Links with the same value probably fail together.
   std::uint16_t network_hash = 0;
+  bool is_slow = false;  ///< For voice. Only beacons set it.
 
   friend bool operator==(const UplinkOffer&, const UplinkOffer&) = default;
 };
