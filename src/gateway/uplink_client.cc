@@ -36,10 +36,11 @@ constexpr Duration kSelectionDelay = 25ms;
 constexpr std::size_t kMaxFailedNeighborCount = 4;
 
 // Costs of an offer. The random part spreads clients over equal gateways.
-constexpr unsigned kFailedCost = 1U << 13;
-constexpr unsigned kSlowCost = 1U << 12;
-constexpr unsigned kNoFilesCost = 1U << 11;
-constexpr unsigned kSameNetworkCost = 1U << 10;
+constexpr unsigned kFailedCost = 1U << 14;
+constexpr unsigned kSlowCost = 1U << 13;
+constexpr unsigned kNoFilesCost = 1U << 12;
+constexpr unsigned kSameNetworkCost = 1U << 11;
+constexpr unsigned kSameCarrierCost = 1U << 10;
 constexpr unsigned kSameKindCost = 1U << 9;
 constexpr unsigned kMeteredCost = 1U << 8;
 
@@ -208,6 +209,16 @@ void UplinkClient::send_solicitation(TimePoint now) {
   if (solicitation_count_ < kMaxSolicitationCount) ++solicitation_count_;
 }
 
+bool UplinkClient::carries_route(LinkId id) const {
+  const auto uses_carrier = [&](const std::optional<GatewayLink>& link) {
+    const Tunnel* tunnel = link ? tunnels_.find_tunnel(link->get_tunnel()) : nullptr;
+    return tunnel != nullptr && tunnel->route.link == id;
+  };
+  const LinkReachability& reachability = context_.directory.get_reachability(id);
+  return (reachability.server_rtt && reachability.is_responsive) ||
+         std::ranges::any_of(links_, uses_carrier);
+}
+
 unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) const {
   unsigned cost = generate_random<std::uint8_t>(context_.random);
   if (std::ranges::count(failed_neighbors_, neighbor) > 0) cost += kFailedCost;
@@ -234,9 +245,10 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
     return;
   }
   if (!is_seeking() || solicitation_count_ == 0) return;
+  const unsigned carrier_cost = carries_route(beacon.local_route->link) ? kSameCarrierCost : 0;
   for (const UplinkOffer& offer : beacon.uplinks) {
     if (need_ == Need::kReplacement && !is_improvement(offer)) continue;
-    const unsigned cost = rate_offer(neighbor, offer);
+    const unsigned cost = rate_offer(neighbor, offer) + carrier_cost;
     if (best_candidate_ && best_candidate_->cost <= cost) continue;
     best_candidate_ = Candidate{beacon.certificate, *beacon.local_route, offer, cost};
     selection_time_ = std::min(selection_time_, now + kSelectionDelay);

@@ -63,6 +63,8 @@ class UplinkClient {
   [[nodiscard]] bool is_file_route(const std::optional<GatewayLink>& link) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;
+  /// Returns whether the local link `id` is an uplink, or carries the tunnel to a gateway.
+  [[nodiscard]] bool carries_route(LinkId id) const;
   [[nodiscard]] unsigned rate_offer(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether a link is needed and none is being set up.
   [[nodiscard]] bool is_seeking() const;

@@ -21,7 +21,7 @@ constexpr Duration kAdaptationInterval = 400ms;
 constexpr Duration kOwnVoiceMemory = 5s;
 // While a client has voice and a choice of uplinks, each is measured at most this often.
 constexpr Duration kMeasurementInterval = 1500ms;
-// An uplink that has failed must work for this long before files move a client with voice onto it.
+// An uplink that has failed must work for this long before a client moves back by choice.
 constexpr Duration kProbationDuration = 10s;
 // Bridges the pauses of a client's conversation, so that its uplink does not change with each.
 constexpr Duration kClientVoiceMemory = 10s;
@@ -126,14 +126,17 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel, TimePo
   const bool has_files = client.purpose == tunnel::UplinkPurpose::kFiles;
   const auto may_flap = [&](const Uplink& uplink) {
     const auto probation = probation_end_times_.find(uplink.id);
-    return client.has_voice && previous && previous->id != uplink.id &&
-           probation != probation_end_times_.end() && now < probation->second;
+    return previous && previous->id != uplink.id && probation != probation_end_times_.end() &&
+           now < probation->second;
   };
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
-    return std::tuple(is_slow(uplink), may_flap(uplink), has_files && uplink.offer.is_metered,
-                      !keeps_previous || previous->id != uplink.id,
-                      uplink.offer != client.preferred, uplink.is_dependent,
-                      uplink.offer.is_metered);
+    // The client chose an uplink that does not fail with its other route.
+    const bool returns_to_choice =
+        !client.has_voice && uplink.offer.kind == client.preferred.kind && !may_flap(uplink);
+    return std::tuple(
+        is_slow(uplink), client.has_voice && may_flap(uplink), has_files && uplink.offer.is_metered,
+        !returns_to_choice, !keeps_previous || previous->id != uplink.id,
+        uplink.offer != client.preferred, uplink.is_dependent, uplink.offer.is_metered);
   });
   client.is_metered_for_voice =
       best.offer.is_metered && std::ranges::any_of(usable, [&](const Uplink& uplink) {
@@ -239,7 +242,9 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
       client->voice_time = now;
     }
     const bool has_voice = now - client->voice_time < kClientVoiceMemory;
-    if (std::exchange(client->has_voice, has_voice) != has_voice &&
+    // The client's periodic checks apply the end of a probation.
+    if ((std::exchange(client->has_voice, has_voice) != has_voice ||
+         carried.traffic_class == TrafficClass::kCheck) &&
         assign_uplink(*client, tunnel, now))
       send_status(*client, now);
     if (has_voice) measure_uplinks(tunnel, now);

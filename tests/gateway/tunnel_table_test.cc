@@ -203,6 +203,16 @@ TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfter
   EXPECT_THAT(send_packet(false, 60s), IsEmpty());
 }
 
+TEST_F(TunnelTableTest, RemovesATunnelWhoseLocalAddressHasChanged) {
+  const TunnelId id = exchange_hellos(alice_);
+  alice_.tunnels.remove_invalid_tunnels();
+  ASSERT_NE(alice_.tunnels.find_tunnel(id), nullptr);
+  alice_.links.update_link(
+      kLink, {.kind = LinkKind::kMesh, .addresses = {parse_address("10.0.0.99:4000")}}, now_);
+  alice_.tunnels.remove_invalid_tunnels();
+  EXPECT_EQ(alice_.tunnels.find_tunnel(id), nullptr);
+}
+
 class UplinkForwarderTest : public TunnelTableTest {
  protected:
   static Uplink make_uplink(std::uint8_t id, Duration rtt) {
@@ -262,6 +272,14 @@ TEST_F(UplinkForwarderTest, StatusOfAGatewayDoesNotReleaseTheClientsOwnTunnel) {
     ASSERT_TRUE(alice_.tunnels.open_tunnel(gateway_.identity->certificate, gateway_.route, now_));
   }
   EXPECT_NE(alice_.tunnels.find_tunnel(id), nullptr);
+}
+
+TEST_F(UplinkForwarderTest, CarriesNoFilesForANeighborOnAMeteredLink) {
+  gateway_.links.update_link(
+      kLink, {.kind = LinkKind::kMesh, .addresses = {gateway_.route.remote}, .is_metered = true},
+      now_);
+  forwarder_.set_uplinks({make_uplink(1, 40ms)}, now_);
+  EXPECT_TRUE(request_uplink(alice_).value().is_metered);
 }
 
 TEST_F(UplinkForwarderTest, LeavesAnUplinkOnlyIfItIsTooSlowForVoice) {

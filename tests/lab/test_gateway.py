@@ -188,6 +188,29 @@ def test_call_continues_through_a_third_when_two_phones_move_apart(lab):
     assert_call_and_files_continue(call)
 
 
+def test_file_crosses_a_third_phone_whose_uplink_carries_no_files(lab, fleet):
+    mesh = lab.add_mesh()
+    fleet.add_phone("carol", mesh=mesh, lte=lab.add_lte())
+    alice, bob = (fleet.add_phone(name, mesh=mesh, start=False) for name in ("alice", "bob"))
+    isolate_on_mesh(alice, bob)
+    for phone in (alice, bob):
+        phone.start()
+    assert_file_arrives(alice, bob, FILE_SIZE)
+
+
+def test_call_continues_through_a_third_phone_whose_uplink_is_too_slow(lab, fleet):
+    mesh = lab.add_mesh()
+    slow_lte = lab.add_lte(profile=dataclasses.replace(LTE, delay_ms=50))
+    fleet.add_phone("carol", mesh=mesh, lte=slow_lte)
+    alice, bob = (fleet.add_phone(name, mesh=mesh) for name in ("alice", "bob"))
+    call = alice.start_call(bob)
+    alice.wait_for_path(bob, link="via-carol", role="standby")
+
+    isolate_on_mesh(alice, bob)
+    alice.wait_for_path(bob, link="via-crew", role="active")
+    call.wait_for_audio()
+
+
 @pytest.mark.parametrize("options", [[], ["--metered=lte0", ALLOW_FILES]])
 def test_metered_gateway_carries_voice_but_no_file(lab, fleet, source_path, options):
     mesh = lab.add_mesh()

@@ -212,6 +212,92 @@ TEST(GatewayTest, CallContinuesWhileItsGatewaysChangeForAFile) {
   }
 }
 
+/// Returns the longest gap in `interval` of the call of phone 0, with any violations allowed.
+Duration measure_gap(std::size_t count, Overrides further, const Interval& interval,
+                     std::uint64_t seed = 1) {
+  further.insert(further.begin(), {"calls.pair.enabled=true", "duration_s=50",
+                                   "links.satellite={like='wifi', delay_ms=120}"});
+  const TestRun run(make_mesh_only_overrides(count, further), seed);
+  Duration longest{};
+  for (const Gap& gap : StreamHistory(run.world, run.record, 0).list_gaps(interval))
+    longest = std::max(longest, gap.get_length());
+  return longest;
+}
+
+/// Phone 1 joins the mesh at 10 s, so that phones 2 and 3 are the first gateways.
+const std::string kLateCrewmate =
+    make_fault("late", "link_failure",
+               "indexes=[1], links=['mesh'], start_s=0, duration_s=10, signal_delay_s=0");
+
+TEST(GatewayTest, CallLeavesGatewaysThatHaveBecomeTooSlow) {
+  const Overrides faults = {
+      kLateCrewmate, "links.slow={like='lte', delay_ms=120}",
+      make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=20")};
+  EXPECT_EQ(measure_gap(4, faults, {32s, 49s}), 0ms);
+}
+
+TEST(GatewayTest, CallRegainsAFastStandbyAfterAFileUsedASlowGateway) {
+  for (const int index : {2, 3}) {
+    const Overrides faults = {
+        kLateCrewmate,
+        make_fault("slow", "link_change", "links=['wifi'], profile='satellite', start_s=0"),
+        make_fault("no_second_lte", "link_failure",
+                   "indexes=[1], links=['lte'], start_s=0, signal_delay_s=0"),
+        "transfers.a={from='phone', to='dispatcher', pairing='in_order', size_mb=0.3, start_s=12}",
+        make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=40", index))};
+    EXPECT_LE(measure_gap(4, faults, {39s, 49s}), kMaxGap) << "phone " << index;
+  }
+}
+
+TEST(GatewayTest, FileDoesNotMoveACallOntoAFlappingUplink) {
+  const Overrides faults = {
+      "transfers.a={from='phone', to='dispatcher', pairing='in_order', size_mb=50, start_s=5}",
+      make_fault(
+          "a", "link_failure",
+          "indexes=[1], links=['wifi'], start_s=10, duration_s=3, period_s=6, repeat_count=6")};
+  EXPECT_LE(measure_gap(2, faults, {15s, 44s}), kMaxGap);
+}
+
+TEST(GatewayTest, MovesItsClientOffAnUplinkThatBecomesSlow) {
+  const Overrides faults = {
+      make_fault("a", "link_change", "links=['wifi'], profile='satellite', start_s=10")};
+  EXPECT_EQ(measure_gap(2, faults, {18s, 49s}), 0ms);
+}
+
+TEST(GatewayTest, TalkingGatewayDoesNotTakeASlowerRouteForAQueue) {
+  for (const std::string delay : {"delay_ms=47", "uplink_extra_delay_ms=40"}) {
+    const TestRun run(make_single_gateway_overrides(
+        2, {"duration_s=30", "links.slow={like='lte', " + delay + "}",
+            make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
+    EXPECT_THAT(StreamHistory(run.world, run.record, 2).list_gaps({14s}), IsEmpty()) << delay;
+  }
+}
+
+/// Two phones share a Wi-Fi and a mesh, and only phone 1 has LTE. The Wi-Fi fails at 30 s.
+Overrides make_shared_wifi_overrides(const Overrides& further) {
+  Overrides overrides = {
+      "duration_s=40", "measurement.fault_s=30", "links.wifi.crew_lan_share=1",
+      "calls.pair.enabled=true",
+      make_fault("no_wifi", "link_failure", "indexes=[0, 1], links=['wifi'], start_s=30")};
+  overrides.insert(overrides.end(), further.begin(), further.end());
+  return make_mesh_only_overrides(2, overrides);
+}
+
+TEST(GatewayTest, StandbyDoesNotRunOverTheUplinkThatItBacksUp) {
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const TestRun run(make_shared_wifi_overrides({}), seed);
+    EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap) << "seed " << seed;
+  }
+}
+
+TEST(GatewayTest, StandbyReturnsToItsIndependentUplinkAfterAnOutage) {
+  const TestRun run(make_shared_wifi_overrides(
+      {"links.wifi.isolation_share=1",
+       make_fault("a", "link_failure",
+                  "indexes=[1], links=['lte'], start_s=8, duration_s=1, signal_delay_s=0")}));
+  EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap);
+}
+
 TEST(GatewayTest, IdlePhoneIsReachableAfterItsGatewayVanishes) {
   for (int index = 1; index < 4; ++index) {
     for (const std::string fault : {"", ", links=['mesh']", ", links=['wifi', 'lte']"}) {
