@@ -276,9 +276,12 @@ TEST(GatewayTest, TalkingGatewayDoesNotTakeASlowerRouteForAQueue) {
 /// Two phones share a Wi-Fi and a mesh, and only phone 1 has LTE. The Wi-Fi fails at 30 s.
 Overrides make_shared_wifi_overrides(const Overrides& further) {
   Overrides overrides = {
-      "duration_s=40", "measurement.fault_s=30", "links.wifi.crew_lan_share=1",
+      "duration_s=40",
+      "measurement.fault_s=30",
+      "links.wifi.crew_lan_share=1",
       "calls.pair.enabled=true",
-      make_fault("no_wifi", "link_failure", "indexes=[0, 1], links=['wifi'], start_s=30")};
+      "faults.no_wifi.enabled=false",
+      make_fault("wifi", "link_failure", "indexes=[0, 1], links=['wifi'], start_s=30")};
   overrides.insert(overrides.end(), further.begin(), further.end());
   return make_mesh_only_overrides(2, overrides);
 }
