@@ -38,6 +38,24 @@ def test_request_is_repeated_after_the_router_did_not_answer(lab, fleet):
     wait_for_direct_path(call)
 
 
+def test_mapping_is_requested_again_after_the_router_restarts(lab, fleet):
+    network = lab.add_wifi(Nat.SYMMETRIC)
+    start_port_mapping(network, nat_pmp=True, upnp=False)
+    bob = add_remote_peer(fleet)
+    call = fleet.add_phone("alice", wifi=network).start_call(bob)
+    wait_for_direct_path(call)
+    chain = "chain inet filter prerouting_miniupnpd"
+    network.fail()
+    network.router.run_script(f"nft flush {chain}; conntrack --flush")
+    time.sleep(5)
+    network.restore()
+    wait_until(
+        lambda: "dnat" in network.router.run_script(f"nft list {chain}"),
+        "a new mapping",
+        timeout_s=30,
+    )
+
+
 def test_phone_whose_port_another_has_mapped_by_upnp_gets_a_direct_path(lab, fleet):
     network = lab.add_wifi(Nat.SYMMETRIC)
     start_port_mapping(network, nat_pmp=False, upnp=True)

@@ -137,7 +137,7 @@ void DeviceNetwork::handle_server_datagram(const Route& route, ByteView datagram
   if (is_server_response(datagram)) traversal.fallback->handle_udp_response(read_clock());
   const auto response = find_relay_message<BindResponse>(datagram);
   if (response && traversal.port_mapper) {
-    traversal.port_mapper->handle_observed_address(response->observed_address);
+    traversal.port_mapper->handle_observed_address(route.remote, response->observed_address);
   }
 }
 

@@ -178,13 +178,21 @@ bool PortMapper::serves_link(const OpenLink& link) const {
   return link.find_address(AddressFamily::kIpv4) == local_address_ && find_router(link) == gateway_;
 }
 
-void PortMapper::handle_observed_address(const SocketAddress& address) {
+void PortMapper::handle_observed_address(const SocketAddress& server,
+                                         const SocketAddress& address) {
   if (!local_address_ || !gateway_ || address.get_family() != AddressFamily::kIpv4 ||
       address.has_same_ip(*local_address_)) {
     return;
   }
+  std::uint16_t& port = observed_ports_.try_emplace(server, address.get_port()).first->second;
+  const bool has_new_port = std::exchange(port, address.get_port()) != address.get_port();
   if (observed_address_ && observed_address_->has_same_ip(address)) {
-    if (read_clock() >= retry_time_) start_request();
+    if (read_clock() >= retry_time_) {
+      start_request();
+    } else if (has_new_port && mapped_address_) {
+      // A router that has lost the state of its NAT, as in a restart, may have lost the mapping.
+      timer_.set_deadline(std::max(read_clock(), request_time_ + kMinRetryInterval));
+    }
     return;
   }
   observed_address_ = address;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "base/time_util.h"
@@ -18,11 +19,11 @@ class PortMapper {
 
   PortMapper(EventLoop& loop, const OpenLink& link, Listener listener);
 
-  /// Requests a mapping whenever servers observe a new address that is not the link's, and reports
-  /// it only while it has that IP address. A link that has no
+  /// Requests a mapping whenever `server` observes a new address or port that is not the link's,
+  /// and reports it only while it has that IP address. A link that has no
   /// NAT, is not Wi-Fi or wired, or has no IPv4 gateway never sends any. A request that failed is
   /// repeated only from here, so that it wakes no idle radio.
-  void handle_observed_address(const SocketAddress& address);
+  void handle_observed_address(const SocketAddress& server, const SocketAddress& address);
   /// Returns whether `link` has the IPv4 address and the router of this mapping.
   [[nodiscard]] bool serves_link(const OpenLink& link) const;
 
@@ -37,6 +38,8 @@ class PortMapper {
   TimePoint retry_time_ = kNever;
   Duration retry_interval_{};  ///< 0 unless the last request failed.
   std::optional<SocketAddress> observed_address_;
+  /// By server, because a symmetric NAT has another port for each.
+  std::map<SocketAddress, std::uint16_t> observed_ports_;
   std::optional<SocketAddress> mapped_address_;
   std::optional<SocketAddress> reported_address_;
   BackgroundRunner runner_;
