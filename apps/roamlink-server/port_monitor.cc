@@ -20,6 +20,16 @@ constexpr Duration kProbeTimeout = 150ms;
 constexpr std::uint64_t kBlockedIntervalCount = 4;
 constexpr std::size_t kProbedServerCount = 2;
 
+/// Returns `target` with only its first address of a family that `prober` has, if there is one. A
+/// server counts the probes of all its addresses together, so a second would hide a block of that.
+ServerInfo select_probed_addresses(const ServerInfo& prober, ServerInfo target) {
+  const auto address =
+      std::ranges::find_first_of(target.addresses, prober.addresses, {}, &SocketAddress::get_family,
+                                 &SocketAddress::get_family);
+  if (address != target.addresses.end()) target.addresses = {*address};
+  return target;
+}
+
 }  // namespace
 
 void PortMonitor::PortState::record_interval(std::uint64_t response_count, bool is_probed) {
@@ -71,7 +81,11 @@ void PortMonitor::run_interval() {
   }
   registry_port_.record_interval(snapshot.registry.counters.stun_response_count, is_probed);
   relay_port_.record_interval(relay_response_count, is_probed);
-  std::ignore = find_silent_ports(*snapshot.pool_map, others.first(count), kProbeTimeout);
+  std::vector<ServerInfo> targets;
+  for (const ServerInfo* server : others.first(count)) {
+    targets.push_back(select_probed_addresses(*ring.front(), *server));
+  }
+  std::ignore = find_silent_ports(targets, kProbeTimeout);
 }
 
 }  // namespace roamlink

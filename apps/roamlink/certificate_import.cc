@@ -39,14 +39,85 @@ std::vector<Certificate> select_certificates(const UnverifiedRevocations& revoca
   return certificates;
 }
 
-Result<void> record_verification(const std::string& fleet_directory,
+/// A read-only copy can publish, and repeats the verification each time.
+bool is_writable(const std::string& fleet_directory) {
+  return access(fleet_directory.c_str(), W_OK) == 0;
+}
+
+/// The files of a fleet directory at one instant.
+struct FleetSnapshot {
+  FleetAuthority authority;
+  IssuedCertificates issued;
+  UnverifiedRevocations revocations;
+};
+
+Result<FleetSnapshot> read_fleet_files(const std::string& fleet_directory) {
+  Result<IssuedCertificates> issued = load_certificates(fleet_directory);
+  if (!issued) return tl::unexpected(issued.error());
+  return load_fleet_authority(fleet_directory).and_then([&](const FleetAuthority& authority) {
+    return load_unverified_revocations(fleet_directory, *issued, *authority.get_pool_map())
+        .map([&](UnverifiedRevocations revocations) {
+          return FleetSnapshot{authority, *std::move(issued), std::move(revocations)};
+        });
+  });
+}
+
+Result<FleetSnapshot> load_fleet_snapshot(const std::string& fleet_directory) {
+  Result<FleetSnapshot> unlocked = read_fleet_files(fleet_directory);
+  if (!unlocked || unlocked->revocations.empty() || !is_writable(fleet_directory)) return unlocked;
+  // A revocation replaces the files one after the other.
+  return FleetDirectory::open(fleet_directory).and_then([&](const FleetDirectory& /*lock*/) {
+    return read_fleet_files(fleet_directory);
+  });
+}
+
+struct Verification {
+  std::vector<Certificate> registered_certificates;
+  std::set<std::string> stored_names;  ///< A majority has answered and has their tombstones.
+  std::set<std::string> missed_names;  ///< With a valid certificate other than their replacement.
+  std::vector<std::string> unanswered_names;
+};
+
+Result<Verification> compare_with_pool(const FleetSnapshot& fleet) {
+  const Result<PoolSnapshot> pool = distribute_map(fleet.authority, kReplyTimeout);
+  if (!pool) return tl::unexpected(pool.error());
+  const ServerIdentity identity = get_operator_identity(fleet.authority);
+  const auto keys = std::views::keys(fleet.revocations);
+  const std::vector<std::string> names(keys.begin(), keys.end());
+  const Result<RegisteredCertificates> found =
+      find_registered_certificates(identity, pool->statuses, names, kReplyTimeout);
+  if (!found) return tl::unexpected(found.error());
+
+  Verification result{.registered_certificates = found->certificates,
+                      .unanswered_names = found->unanswered_names};
+  std::vector<Certificate> revoked_certificates;
+  for (Certificate& certificate :
+       select_certificates(fleet.revocations, fleet.issued, found->certificates)) {
+    if (pool->map->is_revoked(certificate)) {
+      revoked_certificates.push_back(std::move(certificate));
+    } else if (certificate.serial != fleet.revocations.at(certificate.name)) {
+      result.missed_names.insert(certificate.name);
+    }
+  }
+  const Result<std::vector<std::string>> unstored_names =
+      store_tombstones(identity, pool->statuses, revoked_certificates, kReplyTimeout);
+  if (!unstored_names) return tl::unexpected(unstored_names.error());
+  for (const std::string& name : names) {
+    if (has_current_quorum(*pool, name)) result.stored_names.insert(name);
+  }
+  for (const std::string& name : *unstored_names) result.stored_names.erase(name);
+  for (const std::string& name : found->unanswered_names) result.stored_names.erase(name);
+  return result;
+}
+
+Result<void> record_verification(const std::string& fleet_directory, const FleetSnapshot& snapshot,
                                  std::span<const Certificate> certificates,
-                                 const std::set<std::string>& verified_names) {
-  // A read-only copy can publish, and repeats the verification each time.
-  if (access(fleet_directory.c_str(), W_OK) != 0) return {};
+                                 std::set<std::string> verified_names) {
+  if (!is_writable(fleet_directory)) return {};
   return FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
     return fleet.import_certificates(certificates).and_then([&] {
-      return fleet.mark_revocations_verified(verified_names);
+      return fleet.mark_revocations_verified(std::move(verified_names),
+                                             *snapshot.authority.get_pool_map());
     });
   });
 }
@@ -70,45 +141,26 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
                                 fmt::join(found->unanswered_names, ", ")));
 }
 
-Result<void> verify_revocations(const std::string& fleet_directory) {
-  Result<IssuedCertificates> issued = load_certificates(fleet_directory);
-  if (!issued) return tl::unexpected(issued.error());
-  const Result<FleetAuthority> authority = load_fleet_authority(fleet_directory);
-  if (!authority) return tl::unexpected(authority.error());
-  const Result<UnverifiedRevocations> revocations =
-      load_unverified_revocations(fleet_directory, *issued, *authority->get_pool_map());
-  if (!revocations) return tl::unexpected(revocations.error());
-  if (revocations->empty()) return {};
-  const Result<PoolSnapshot> pool = distribute_map(*authority, kReplyTimeout);
-  if (!pool) return tl::unexpected(pool.error());
-  const auto keys = std::views::keys(*revocations);
-  const std::vector<std::string> names(keys.begin(), keys.end());
-  const Result<RegisteredCertificates> found = find_registered_certificates(
-      get_operator_identity(*authority), pool->statuses, names, kReplyTimeout);
-  if (!found) return tl::unexpected(found.error());
+void store_pending_tombstones(const std::string& fleet_directory) {
+  const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
+  if (!fleet || fleet->revocations.empty() || !is_writable(fleet_directory)) return;
+  std::ignore = compare_with_pool(*fleet).and_then([&](Verification verification) {
+    for (const std::string& name : verification.missed_names) verification.stored_names.erase(name);
+    return record_verification(fleet_directory, *fleet, verification.registered_certificates,
+                               std::move(verification.stored_names));
+  });
+}
 
-  std::set<std::string> missed_names;  // With a valid certificate other than their replacement.
-  std::vector<Certificate> revoked_certificates;
-  for (Certificate& certificate :
-       select_certificates(*revocations, *std::move(issued), found->certificates)) {
-    if (pool->map->is_revoked(certificate)) {
-      revoked_certificates.push_back(std::move(certificate));
-    } else if (certificate.serial != revocations->at(certificate.name)) {
-      missed_names.insert(certificate.name);
-    }
-  }
-  const Result<std::vector<std::string>> unstored_names = store_tombstones(
-      get_operator_identity(*authority), pool->statuses, revoked_certificates, kReplyTimeout);
-  if (!unstored_names) return tl::unexpected(unstored_names.error());
-  std::set<std::string> verified_names = missed_names;
-  for (const std::string& name : names) {
-    if (has_current_quorum(*pool, name)) verified_names.insert(name);
-  }
-  for (const std::string& name : *unstored_names) {
-    if (!missed_names.contains(name)) verified_names.erase(name);
-  }
-  for (const std::string& name : found->unanswered_names) verified_names.erase(name);
-  if (auto result = record_verification(fleet_directory, found->certificates, verified_names);
+Result<void> verify_revocations(const std::string& fleet_directory) {
+  const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
+  if (!fleet) return tl::unexpected(fleet.error());
+  if (fleet->revocations.empty()) return {};
+  Result<Verification> verification = compare_with_pool(*fleet);
+  if (!verification) return tl::unexpected(verification.error());
+  auto& [certificates, verified_names, missed_names, unanswered_names] = *verification;
+  verified_names.insert(missed_names.begin(), missed_names.end());
+  for (const std::string& name : unanswered_names) verified_names.erase(name);
+  if (auto result = record_verification(fleet_directory, *fleet, certificates, verified_names);
       !result) {
     return result;
   }
@@ -120,12 +172,12 @@ Result<void> verify_revocations(const std::string& fleet_directory) {
                     "lost, or 'roamlink fleet enroll --replace'",
                     fmt::join(missed_names, ", ")));
   }
-  if (found->unanswered_names.empty()) return {};
+  if (unanswered_names.empty()) return {};
   return make_error(ErrorCode::kUnavailable,
                     fmt::format("no home server of {} answered, so the revocation may miss a phone "
                                 "that the fleet directory lacks; run 'roamlink pool publish' when "
                                 "they are reachable",
-                                fmt::join(found->unanswered_names, ", ")));
+                                fmt::join(unanswered_names, ", ")));
 }
 
 }  // namespace roamlink

@@ -17,5 +17,8 @@ namespace roamlink {
 /// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It
 /// stays unverified until a majority has answered and stored them.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
+/// Does the same for a command that has given the servers the map in passing. A revocation that
+/// fails stays unverified, so that `verify_revocations` reports it.
+void store_pending_tombstones(const std::string& fleet_directory);
 
 }  // namespace roamlink

@@ -133,6 +133,7 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
     const std::vector<std::string> blocking_names =
         is_final ? list_servers_without_final_map(*pool) : list_blocking_servers(*pool);
     if (is_final && blocking_names.empty()) {
+      store_pending_tombstones(options.fleet_directory);
       print_record(
           options.is_json,
           {{"event", "membership_changed"},

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/time_util.h"
+#include "certificate_import.h"
 #include "common/output.h"
 #include "map_distribution.h"
 #include "platform/io/clock.h"
@@ -34,25 +35,64 @@ std::string_view get_health_name(const ServerReport& report) {
   return report.blocked_ports.empty() ? "up" : "port_blocked";
 }
 
-Result<std::vector<ServerReport>> collect_reports(const PoolSnapshot& pool, Duration timeout) {
+/// Returns the addresses of `server` at which `port` is among `silent_addresses`.
+std::vector<SocketAddress> list_silent_addresses(const ServerInfo& server, ServerPort port,
+                                                 std::span<const SocketAddress> silent_addresses) {
+  std::vector<SocketAddress> addresses = server.addresses;
+  std::erase_if(addresses, [&](const SocketAddress& address) {
+    return !absl::c_linear_search(silent_addresses, address.with_port(server.get_port(port)));
+  });
+  return addresses;
+}
+
+/// Returns the ids of those of `servers` whose `port` is silent at every address, or at one that
+/// this machine can reach. It may lack that address's family.
+Result<std::vector<ServerId>> find_blocked_servers(const ServerIdentity& identity,
+                                                   std::span<const ServerInfo> servers,
+                                                   ServerPort port,
+                                                   std::span<const SocketAddress> silent_addresses,
+                                                   Duration timeout) {
+  std::vector<ServerId> blocked_ids;
+  std::vector<ServerInfo> partly_silent_servers;
+  for (const ServerInfo& server : servers) {
+    std::vector<SocketAddress> addresses = list_silent_addresses(server, port, silent_addresses);
+    if (addresses.size() == server.addresses.size()) {
+      blocked_ids.push_back(server.id);
+    } else if (!addresses.empty()) {
+      partly_silent_servers.emplace_back(server).addresses = std::move(addresses);
+    }
+  }
+  return find_reachable_servers(identity, partly_silent_servers, timeout).map([&](const auto& ids) {
+    blocked_ids.insert(blocked_ids.end(), ids.begin(), ids.end());
+    return blocked_ids;
+  });
+}
+
+Result<std::vector<ServerReport>> collect_reports(const ServerIdentity& identity,
+                                                  const PoolSnapshot& pool, Duration timeout) {
   std::vector<ServerReport> reports;
-  std::vector<const ServerInfo*> answering_servers;
+  std::vector<ServerInfo> answering_servers;
   for (const ServerInfo& server : pool.map->get_servers()) {
     reports.push_back({server, pool.statuses[reports.size()]});
-    if (reports.back().status) answering_servers.push_back(&server);
+    if (reports.back().status) answering_servers.push_back(server);
   }
-  const auto silent_addresses = find_silent_ports(*pool.map, answering_servers, timeout);
+  const auto silent_addresses = find_silent_ports(answering_servers, timeout);
   if (!silent_addresses) return tl::unexpected(silent_addresses.error());
-  for (ServerReport& report : reports) {
-    if (!report.status) continue;
-    for (const ServerPort port : kDevicePorts) {
-      if (absl::c_linear_search(*silent_addresses, report.server.get_address(port))) {
+  for (const ServerPort port : kDevicePorts) {
+    const auto blocked_ids =
+        find_blocked_servers(identity, answering_servers, port, *silent_addresses, timeout);
+    if (!blocked_ids) return tl::unexpected(blocked_ids.error());
+    for (ServerReport& report : reports) {
+      if (absl::c_linear_search(*blocked_ids, report.server.id)) {
         report.blocked_ports.push_back(report.server.get_port(port));
       }
     }
-    for (const ServerInfo* other : answering_servers) {
-      if (absl::c_linear_search(report.status->unreachable_servers, other->id)) {
-        report.unreachable_names.push_back(other->name);
+  }
+  for (ServerReport& report : reports) {
+    if (!report.status) continue;
+    for (const ServerInfo& other : answering_servers) {
+      if (absl::c_linear_search(report.status->unreachable_servers, other.id)) {
+        report.unreachable_names.push_back(other.name);
       }
     }
   }
@@ -165,10 +205,12 @@ void print_table(const Json& servers) {
 Result<void> run_pool_status(const PoolOptions& options) {
   const TimePoint start_time = read_clock();
   const Result<PoolSnapshot> pool = distribute_map(options.fleet_directory, kQueryTimeout);
+  if (!pool) return tl::unexpected(pool.error());
   const Result<std::vector<ServerReport>> reports =
-      pool.and_then([&](const PoolSnapshot& snapshot) {
+      load_fleet_authority(options.fleet_directory).and_then([&](const FleetAuthority& authority) {
         // The query has taken at least the RTT of each server that answered.
-        return collect_reports(snapshot, kQueryTimeout + (read_clock() - start_time));
+        return collect_reports(get_operator_identity(authority), *pool,
+                               kQueryTimeout + (read_clock() - start_time));
       });
   if (!reports) return tl::unexpected(reports.error());
   const PoolMap& pool_map = *pool->map;
@@ -195,7 +237,8 @@ Result<void> run_pool_status(const PoolOptions& options) {
                       "no server answered within 1 s; start them with 'roamlink pool up' or "
                       "'roamlink-server', and check that UDP reaches their ports");
   }
-  return pool->check_directory_is_current();
+  return pool->check_directory_is_current().map(
+      [&] { store_pending_tombstones(options.fleet_directory); });
 }
 
 }  // namespace roamlink

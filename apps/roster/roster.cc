@@ -133,32 +133,71 @@ std::string_view get_cell(const CsvRow& row, std::size_t index) {
   return index < row.cells.size() ? row.cells[index] : std::string_view();
 }
 
-// Returns the other columns in which `label`, the name column's header, is an ordinary value. As
-// the header of a later list it would be followed by a new device name.
-absl::flat_hash_set<std::size_t> find_value_columns(std::string_view text, const Header& header,
-                                                    std::string_view label) {
-  absl::flat_hash_map<std::size_t, absl::flat_hash_set<std::string>> earlier_cells;
-  read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
-    for (const std::size_t index : find_columns(row, label)) earlier_cells.try_emplace(index);
-  });
-  earlier_cells.erase(header.name_indexes[0]);
-  absl::flat_hash_set<std::size_t> value_indexes;
-  if (earlier_cells.empty()) return value_indexes;
-  std::vector<std::size_t> previous_label_indexes;
-  read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
-    if (row.number <= header.row.number) return;
-    for (std::size_t index = 0; index < row.cells.size(); ++index) {
-      const auto cells = earlier_cells.find(index);
-      if (cells != earlier_cells.end() && !cells->second.insert(row.cells[index]).second &&
-          std::ranges::binary_search(previous_label_indexes, index)) {
-        value_indexes.insert(index);
+// Tells whether a cell that has the text of the name column's header is an ordinary value of
+// another column. As the header of a later list, it would be followed by new and distinct names.
+class LabelClassifier {
+ public:
+  LabelClassifier(std::string_view text, const Header& header)
+      : header_cell_(header.row.cells[header.name_indexes[0]]) {
+    const std::string label = normalize_label(header_cell_);
+    read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
+      for (const std::size_t index : find_columns(row, label)) columns_.try_emplace(index);
+    });
+    columns_.erase(header.name_indexes[0]);
+    if (columns_.empty()) return;
+    read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
+      if (row.number <= header.row.number) return;
+      for (std::size_t index = 0; index < row.cells.size(); ++index) {
+        if (const auto column = columns_.find(index); column != columns_.end()) {
+          const std::string& cell = row.cells[index];
+          column->second.add_cell(cell, row.number, normalize_label(cell) == label);
+        }
       }
+    });
+    for (auto& [index, column] : columns_) column.accept_previous_label();
+  }
+
+  [[nodiscard]] bool is_value(const CsvRow& row, std::size_t index) const {
+    const auto entry = columns_.find(index);
+    if (entry == columns_.end()) return false;
+    const Column& column = entry->second;
+    // A second header usually has the spelling of the first, so that needs more evidence.
+    return row.cells[index] == header_cell_
+               ? column.has_repeated_cell && column.value_row_numbers.contains(row.number)
+               : column.value_spellings.contains(row.cells[index]);
+  }
+
+ private:
+  struct Column {
+    void add_cell(const std::string& cell, std::size_t row_number, bool is_label) {
+      if (!cells.insert(cell).second) accept_previous_label();
+      previous_label.reset();
+      if (!cell.empty() && !cells_since_label.empty()) {
+        has_repeated_cell |= !cells_since_label.insert(cell).second;
+      }
+      if (!is_label) return;
+      previous_label = {cell, row_number};
+      cells_since_label = {cell};
     }
-    previous_label_indexes = find_columns(row, label);
-  });
-  value_indexes.insert(previous_label_indexes.begin(), previous_label_indexes.end());
-  return value_indexes;
-}
+
+    void accept_previous_label() {
+      if (!previous_label) return;
+      value_spellings.insert(previous_label->first);
+      value_row_numbers.insert(previous_label->second);
+    }
+
+    absl::flat_hash_set<std::string> cells;
+    absl::flat_hash_set<std::string> cells_since_label;
+    bool has_repeated_cell = false;  // Among some `cells_since_label`.
+    std::optional<std::pair<std::string, std::size_t>> previous_label;  // With its row number.
+    // Of the labels that end the column or precede a cell that it already had.
+    absl::flat_hash_set<std::string> value_spellings;
+    absl::flat_hash_set<std::size_t> value_row_numbers;
+  };
+
+  std::string header_cell_;
+  absl::flat_hash_map<std::size_t, Column> columns_;
+};
 
 Result<bool> parse_emergency_cell(std::string_view cell) {
   const std::string text = absl::AsciiStrToLower(std::string(cell));
@@ -174,7 +213,7 @@ class RosterBuilder {
       : header_(header),
         layout_(find_list_layout(text, header)),
         label_(normalize_label(header.row.cells[header.name_indexes[0]])),
-        value_indexes_(find_value_columns(text, header, label_)) {}
+        label_classifier_(text, header) {}
 
   void add_row(const CsvRow& row) {
     last_row_number_ = row.number;
@@ -276,7 +315,7 @@ class RosterBuilder {
   [[nodiscard]] bool resembles_header(const CsvRow& row, std::string_view name) const {
     const std::vector<std::size_t> indexes = find_columns(row, label_);
     if (indexes.empty()) return false;
-    const auto is_value = [&](std::size_t index) { return value_indexes_.contains(index); };
+    const auto is_value = [&](std::size_t index) { return label_classifier_.is_value(row, index); };
     return !std::ranges::all_of(indexes, is_value) ||
            !find_columns(header_.row, normalize_label(name)).empty();
   }
@@ -336,7 +375,7 @@ class RosterBuilder {
   const Header& header_;
   ListLayout layout_;
   std::string label_;  // Of the name column.
-  absl::flat_hash_set<std::size_t> value_indexes_;
+  LabelClassifier label_classifier_;
   std::vector<Enrollment> enrollments_;
   absl::flat_hash_map<std::string, std::size_t> name_rows_;
   absl::flat_hash_map<PublicKey, std::size_t> key_rows_;

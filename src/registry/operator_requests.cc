@@ -56,6 +56,8 @@ void answer_operator_request(ReplicaContext& context, const Synchronizer& synchr
       reply.newer_record = entry->get_view(now);
       reply.newer_record->content = certificates;
     } else if (!synchronizer.is_caught_up(context.pool.compute_placement(read->device))) {
+      context.transport.send_reply(route, kOperatorId,
+                                   replication::Confirmation{read->request_id, /*version=*/0});
       return;
     }
     context.transport.send_reply(route, kOperatorId, reply);

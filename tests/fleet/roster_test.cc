@@ -35,7 +35,7 @@ TEST(RosterTest, IgnoresHeaderTextAmongValuesOfAnotherColumn) {
   for (const char* text : {
            "Radio,Type\na,phone\nb,tablet\nc,radio\n",
            "Radio,Type\na,radio\nb,radio\nc,phone\n",
-           "Radio,Type\na,phone\nb,Radio\nc,phone\n",
+           "Radio,Type\na,Radio\nb,Radio\nc,Radio\n",
            "Type,Radio\nradio,a\nphone,b\nradio,c\n",
        }) {
     const auto enrollments = parse_roster(text, "Radio");
@@ -52,6 +52,19 @@ TEST(RosterTest, RefusesRowThatMayStartListWithOtherColumnOrder) {
        }) {
     EXPECT_THAT(parse_roster(text, "name"),
                 IsError(ErrorCode::kCorruptData, "row 3: it looks like a header"))
+        << text;
+  }
+}
+
+TEST(RosterTest, RefusesSecondHeaderBesideValuesOfItsColumn) {
+  for (const char* text : {
+           "Radio,Type\na,radio\nb,radio\nKind,Radio\nphone,c\ntablet,d\n",
+           "Radio,Type\na,Radio\nb,Radio\nKind,Radio\nphone,c\ntablet,d\n",
+           "Radio,Buddy\na,b\nc,d\nId,Radio\nx1,b\nx2,d\n",
+           "Radio,Crew\na,North\nb,North\nTeam,Radio\n",
+       }) {
+    EXPECT_THAT(parse_roster(text, "Radio"),
+                IsError(ErrorCode::kCorruptData, "row 4: it looks like a header"))
         << text;
   }
 }

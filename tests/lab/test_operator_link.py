@@ -1,6 +1,7 @@
 """The operator's commands on a distant, slow or single-family link."""
 
 import json
+import shutil
 
 import pytest
 
@@ -36,8 +37,8 @@ def test_distant_server_is_not_port_blocked(lab, fleet):
     assert "port_blocked" not in get_states(operator, fleet.directory)
 
 
-@pytest.mark.parametrize("missing_family", [4, 6])
-def test_operator_with_one_family_reaches_dual_stack_server(lab, missing_family):
+def start_dual_stack_server(lab):
+    """Return the server's host, the operator's host and the fleet directory."""
     server, operator = (lab.add_host(name, wired=lab.internet) for name in ("server", "operator"))
     directory = lab.output_directory / "fleet"
     hosts_path = lab.output_directory / "hosts"
@@ -49,5 +50,53 @@ def test_operator_with_one_family_reaches_dual_stack_server(lab, missing_family)
     )
     arguments = ("--state-dir", directory / "servers/a", "--json")
     server.start_process(find_program("roamlink-server"), *arguments).wait_for_event("ready")
+    return server, operator, directory
+
+
+@pytest.mark.parametrize("missing_family", [4, 6])
+def test_operator_with_one_family_reaches_dual_stack_server(lab, missing_family):
+    _, operator, directory = start_dual_stack_server(lab)
     operator.run_script(f"ip -{missing_family} address flush dev eth0")
     assert get_states(operator, directory) == ["up"]
+
+
+@pytest.mark.parametrize("family", ["ipv4", "ipv6"])
+def test_port_that_is_blocked_for_one_family_is_reported(lab, family):
+    server, operator, directory = start_dual_stack_server(lab)
+    server.run_script(
+        "nft add table inet firewall\n"
+        "nft add chain inet firewall input '{ type filter hook input priority 0; }'\n"
+        f"nft add rule inet firewall input meta nfproto {family} udp dport {SERVER_PORT} drop\n"
+    )
+    (status,) = run_command(operator, directory, "pool", "status")["servers"]
+    assert (status["state"], status["blocked_ports"]) == ("port_blocked", [SERVER_PORT])
+
+
+def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
+    operator = lab.add_host("operator", wired=lab.internet)
+    names = [f"p{index}" for index in range(12000)]
+    no_revocations = (fleet.directory / "unverified-revocations").read_bytes()
+    for subcommand in ("enroll", "revoke"):
+        run_command(operator, fleet.directory, "fleet", subcommand, "--no-publish", *names)
+    # Without tombstones, the only long step is the download of the map of 48 KB.
+    (fleet.directory / "unverified-revocations").write_bytes(no_revocations)
+    run_command(operator, fleet.directory, "pool", "publish")
+    operator.wired.set_profile(LinkProfile(delay_ms=25, loss_ratio=0.15))
+    command = (find_program("roamlink"), "pool", "sync", "--fleet-dir", fleet.directory)
+    # A loss of many requests in a row may end the command with an error.
+    assert operator.start_process(*command).wait_for_exit(45) in (0, 1)
+
+
+def test_names_that_are_still_recovering_hide_no_registered_name(lab, fleet):
+    backup = shutil.copytree(
+        fleet.directory, lab.output_directory / "backup", ignore=shutil.ignore_patterns("data")
+    )
+    fleet.add_phone("carol", wifi=lab.add_wifi())
+    operator = lab.add_host("operator", wired=lab.internet)
+    for server in fleet.servers:
+        server.process.kill()
+    for server in fleet.servers[:2]:
+        server.start()
+    names = [f"p{index}" for index in range(100)]
+    run_command(operator, backup, "fleet", "enroll", "--skip-enrolled", *names, "carol")
+    assert sorted(path.name for path in (backup / "devices").iterdir()) == sorted(names)

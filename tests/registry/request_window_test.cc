@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <random>
 
 namespace roamlink::test {
 namespace {
@@ -39,6 +40,38 @@ TEST(RequestWindowTest, UsesSlowLinkWithoutLongQueue) {
           << base_rtt / 1ms << " " << transmission_time / 1ms;
       EXPECT_GT(result.utilization, 0.75) << base_rtt / 1ms << " " << transmission_time / 1ms;
     }
+  }
+}
+
+/// Returns the replies per second of an idle link that delays each direction by up to `jitter`
+/// more, without reordering.
+double measure_reply_rate(Duration jitter, unsigned seed) {
+  constexpr Duration kDuration = 20s;
+  std::mt19937 random(seed);
+  const auto draw_delay = [&] { return 25ms + Duration(random() % jitter.count()); };
+  RequestWindow window(192);
+  std::deque<std::pair<TimePoint, TimePoint>> in_flight;  // The times of request and reply.
+  TimePoint request_arrival_time;
+  TimePoint reply_time;
+  Duration min_rtt = Duration::max();
+  int reply_count = 0;
+  for (TimePoint now; now < TimePoint(kDuration); in_flight.pop_front(), ++reply_count) {
+    while (in_flight.size() < window.get_size()) {
+      request_arrival_time = std::max(request_arrival_time, now + draw_delay());
+      reply_time = std::max(reply_time + 100us, request_arrival_time + draw_delay());
+      in_flight.emplace_back(now, reply_time);
+    }
+    now = in_flight.front().second;
+    min_rtt = std::min(min_rtt, now - in_flight.front().first);
+    window.handle_reply(now - in_flight.front().first, min_rtt, now);
+  }
+  return reply_count / to_seconds(kDuration);
+}
+
+TEST(RequestWindowTest, JitterLeavesSeveralRequestsInFlight) {
+  for (const Duration jitter : {10ms, 20ms, 40ms, 80ms}) {
+    for (unsigned seed = 0; seed < 20; ++seed)
+      EXPECT_GT(measure_reply_rate(jitter, seed), 100) << jitter / 1ms << " ms, seed " << seed;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/random.h"
@@ -244,7 +245,14 @@ Result<void> FleetDirectory::stage_revocations(std::span<const std::string> name
       .and_then([&] { return store_pool_map(path, *authority_.get_pool_map()); });
 }
 
-Result<void> FleetDirectory::mark_revocations_verified(const std::set<std::string>& names) {
+Result<void> FleetDirectory::mark_revocations_verified(std::set<std::string> names,
+                                                       const PoolMap& verified_map) {
+  const auto exclude_if_revoked_later = [&](const Certificate& certificate) {
+    if (authority_.get_pool_map()->is_revoked(certificate) && !verified_map.is_revoked(certificate))
+      names.erase(certificate.name);
+  };
+  std::ranges::for_each(std::views::values(certificates_.newest), exclude_if_revoked_later);
+  std::ranges::for_each(certificates_.earlier, exclude_if_revoked_later);
   for (const std::string& name : names) unverified_revocations_.erase(name);
   return store_unverified_revocations(directory_, unverified_revocations_);
 }

@@ -60,7 +60,9 @@ class FleetDirectory {
   /// already revoked.
   [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
   /// Removes `names` from the `UnverifiedRevocations`, to which each revocation adds its name.
-  [[nodiscard]] Result<void> mark_revocations_verified(const std::set<std::string>& names);
+  /// A name stays if it has a revoked certificate that `verified_map` does not revoke.
+  [[nodiscard]] Result<void> mark_revocations_verified(std::set<std::string> names,
+                                                       const PoolMap& verified_map);
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
   /// writes the map to the fleet directory and to each server's state directory within it.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);

@@ -152,14 +152,17 @@ void OperatorExchange::handle_job_reply(std::size_t server_index, const Replicat
   if (status == JobStatus::kUnanswered) return;
 
   const TimePoint now = read_clock();
-  const Duration rtt = now - attempt.send_time;
   Server& server = servers_[server_index];
-  server.rtt.add_sample(rtt);
-  server.min_rtt = std::min(server.min_rtt, rtt);
+  // Karn's algorithm: a reply without an id may belong to any attempt of a repeated request.
+  if (request_id || state.request_ids.size() == 1) {
+    const Duration rtt = now - attempt.send_time;
+    server.rtt.add_sample(rtt);
+    server.min_rtt = std::min(server.min_rtt, rtt);
+    window_.handle_reply(rtt, server.min_rtt, now);
+  }
   server.reply_time = now;
   server.is_silent = false;
   server.probe_count = 0;
-  window_.handle_reply(rtt, server.min_rtt, now);
   for (const std::uint64_t id : std::exchange(state.request_ids, {})) {
     attempts_.erase(id);
     in_flight_.erase(id);

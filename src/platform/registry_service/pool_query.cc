@@ -74,6 +74,20 @@ Result<ServerStatuses> query_pool_status(const ServerIdentity& identity, Duratio
   });
 }
 
+Result<std::vector<ServerId>> find_reachable_servers(const ServerIdentity& identity,
+                                                     std::span<const ServerInfo> servers,
+                                                     Duration timeout) {
+  if (servers.empty()) return {};
+  return run_query(identity, servers, timeout, [&](OperatorExchange& exchange) {
+    std::vector<ServerId> ids;
+    exchange.poll_servers(replication::StatusRequest{}, [&](std::size_t server, const auto&) {
+      ids.push_back(servers[server].id);
+      return true;
+    });
+    return ids;
+  });
+}
+
 Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
                                               std::span<const ServerInfo> servers,
                                               Duration timeout) {
@@ -119,6 +133,9 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
           return replication::Read{request_id, compute_device_id(names[job.index])};
         },
         [&](Job job, const ReplicationHeader&, const ReplicationMessage& message) {
+          // The server is still recovering the record.
+          if (std::holds_alternative<replication::Confirmation>(message))
+            return JobStatus::kPending;
           const auto* reply = std::get_if<replication::ReadReply>(&message);
           if (reply == nullptr) return JobStatus::kUnanswered;
           is_answered[job.index] = true;

@@ -20,6 +20,9 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
 /// or when no download of the map has advanced for `timeout`.
 [[nodiscard]] Result<ServerStatuses> query_pool_status(const ServerIdentity& identity,
                                                        Duration timeout);
+/// Returns the ids of those of `servers` that answer at one of their addresses within `timeout`.
+[[nodiscard]] Result<std::vector<ServerId>> find_reachable_servers(
+    const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout);
 /// Returns the encoded map, unverified, of each of `servers` that answers within `timeout`. One
 /// with the id `kAnyServerId` stands for whichever server has its address.
 [[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,

@@ -1,7 +1,6 @@
 #include "platform/registry_service/port_probe.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/random.h"
 #include "base/time_util.h"
@@ -39,19 +38,16 @@ bool is_binding_response(ByteView datagram, const TransactionId& id) {
 
 }  // namespace
 
-Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
-                                                     std::span<const ServerInfo* const> servers,
+Result<std::vector<SocketAddress>> find_silent_ports(std::span<const ServerInfo> servers,
                                                      Duration timeout) {
   if (servers.empty()) return {};
-  Result<PortSockets> sockets = open_client_sockets(pool_map.get_servers());
+  Result<PortSockets> sockets = open_client_sockets(servers);
   if (!sockets) return tl::unexpected(sockets.error());
   std::vector<SocketAddress> addresses;
-  std::map<SocketAddress, SocketAddress> first_addresses;  // By each address of the same port.
-  for (const ServerInfo* server : servers) {
+  for (const ServerInfo& server : servers) {
     for (const ServerPort port : kDevicePorts) {
-      addresses.push_back(server->get_address(port));
-      for (const SocketAddress& address : server->addresses) {
-        first_addresses.emplace(address.with_port(server->get_port(port)), addresses.back());
+      for (const SocketAddress& address : server.addresses) {
+        addresses.push_back(address.with_port(server.get_port(port)));
       }
     }
   }
@@ -62,8 +58,7 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
   const TimePoint deadline = read_clock() + timeout;
   for (TimePoint retry_time = read_clock(); !addresses.empty() && read_clock() < deadline;) {
     if (read_clock() >= retry_time) {
-      for (const auto& [address, first_address] : first_addresses) {
-        if (std::ranges::count(addresses, first_address) == 0) continue;
+      for (const SocketAddress& address : addresses) {
         sockets->send_datagram({.remote = address}, TrafficClass::kCheck, request);
       }
       sockets->flush_datagrams();
@@ -71,10 +66,7 @@ Result<std::vector<SocketAddress>> find_silent_ports(const PoolMap& pool_map,
     }
     wait_for_input(sockets->get_descriptors(), std::min(retry_time, deadline));
     sockets->receive_datagrams(batch, [&](const Route& route, MutableByteView payload, Duration) {
-      const auto entry = first_addresses.find(route.remote);
-      if (entry != first_addresses.end() && is_binding_response(payload, id)) {
-        std::erase(addresses, entry->second);
-      }
+      if (is_binding_response(payload, id)) std::erase(addresses, route.remote);
     });
   }
   return addresses;

@@ -10,9 +10,9 @@ namespace roamlink {
 /// The UDP ports that devices use. Both answer STUN.
 inline constexpr std::array kDevicePorts{ServerPort::kRegistry, ServerPort::kRelay};
 
-/// Sends STUN requests to the `kDevicePorts` of `servers`, which belong to `pool_map`, until all
-/// have answered or for `timeout`. Returns the first address of each port that answered at none.
+/// Sends STUN requests to the `kDevicePorts` at each address of `servers` until all have answered
+/// or for `timeout`. Returns the addresses, with those ports, that have not.
 [[nodiscard]] Result<std::vector<SocketAddress>> find_silent_ports(
-    const PoolMap& pool_map, std::span<const ServerInfo* const> servers, Duration timeout);
+    std::span<const ServerInfo> servers, Duration timeout);
 
 }  // namespace roamlink
