@@ -43,3 +43,15 @@ def test_every_command_that_delivers_a_revocation_stores_it(run_current, run_res
     run_current(*command.split())
     run_restored("pool", "sync")
     assert list_revoked_names(run_restored) == {"carol"}
+
+
+def test_revocation_stays_unverified_without_a_majority_of_the_new_homes(
+    loopback_pool, run_current, run_roamlink
+):
+    directory = loopback_pool.fleet_directory
+    run_current("fleet", "enroll", "carol")
+    loopback_pool.servers[1].kill()
+    removal = ("pool", "remove", "server2", "--timeout=1", f"--fleet-dir={directory}")
+    run_roamlink(*removal, expected_status=1)
+    run_current("fleet", "revoke", "carol")
+    assert b"carol" in (directory / "unverified-revocations").read_bytes()

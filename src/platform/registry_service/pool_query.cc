@@ -163,15 +163,17 @@ Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity
   const PoolMap& map = *identity.pool_map;
   return run_query(identity, map.get_servers(), timeout, [&](OperatorExchange& exchange) {
     std::vector<Tombstone> tombstones;
+    std::vector<Placement> placements;
     std::vector<Job> jobs;
     for (const Certificate& certificate : certificates) {
       const DeviceId id = compute_device_id(certificate.name);
-      const Placement placement{map.get_home_servers(id), map.get_next_home_servers(id)};
+      const Placement& placement =
+          placements.emplace_back(map.get_home_servers(id), map.get_next_home_servers(id));
       add_jobs(map, statuses, placement.get_replicas(), tombstones.size(), jobs);
       tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate),
                               TombstoneVersion::kFromOperator);
     }
-    std::vector<std::size_t> copy_counts(certificates.size());
+    std::vector<ServerSet> confirming_servers(certificates.size());
     exchange.run_jobs(
         jobs,
         [&](Job job, std::uint64_t request_id) {
@@ -181,13 +183,14 @@ Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity
           const auto* confirmation = std::get_if<replication::Confirmation>(&message);
           if (confirmation == nullptr) return JobStatus::kUnanswered;
           if (confirmation->version == 0) return JobStatus::kPending;
-          ++copy_counts[job.index];
+          insert_server(confirming_servers[job.index], map.get_servers()[job.server].id);
           return JobStatus::kComplete;
         });
-    const std::size_t home_count = map.get_home_servers(DeviceId{}).size();
     std::vector<std::string> names;
     for (std::size_t index = 0; index < certificates.size(); ++index) {
-      if (2 * copy_counts[index] <= home_count) names.push_back(certificates[index].name);
+      if (!placements[index].is_quorum(confirming_servers[index])) {
+        names.push_back(certificates[index].name);
+      }
     }
     return names;
   });

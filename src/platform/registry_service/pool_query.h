@@ -42,7 +42,7 @@ struct RegisteredCertificates {
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const std::string> names, Duration timeout);
 /// Gives revoked `certificates` to the servers that have an entry in `statuses`, so that
-/// `list_registered_certificates` returns them. Returns the names of those that no majority stored.
+/// `list_registered_certificates` returns them. Returns the names of those that no quorum stored.
 [[nodiscard]] Result<std::vector<std::string>> store_tombstones(
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const Certificate> certificates, Duration timeout);

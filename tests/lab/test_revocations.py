@@ -1,0 +1,45 @@
+"""Revocations and replacements that are late or damaged."""
+
+import time
+
+from lab import wait_until
+from tests.known_issues.operator_support import (
+    can_call,
+    create_pool,
+    poll_until,
+    run_phone_command,
+)
+
+
+def test_revocation_survives_damage_of_both_files(lab):
+    operator, _ = create_pool(lab)
+    operator.check_command("fleet", "enroll", "alice", "bob")
+    wifi = lab.add_wifi()
+    alice, bob = (operator.deploy_phone(name, wifi=wifi) for name in ("alice", "bob"))
+    alice.start()
+    operator.check_command("fleet", "revoke", "bob")
+    paths = [alice.state_directory / name for name in ("newest-pool-map", "revocations")]
+    wait_until(lambda: all(path.exists() for path in paths), "alice to store the map", 30)
+    alice.process.terminate()
+    wifi.fail_backhaul()
+    for path in paths:
+        path.write_bytes(b"damaged")
+    process = alice.start_command("up")
+    poll_until(lambda: process.get_events("ready") or not process.is_running, 10)
+    assert not can_call(bob, "alice")
+
+
+def test_replaced_phone_that_registers_later_does_not_hide_its_replacement(lab):
+    """The old phone's first start is between the replacement and `pool publish`."""
+    operator, _ = create_pool(lab)
+    operator.check_command("fleet", "enroll", "alice", "bob")
+    alice, old_phone = operator.deploy_phone("alice"), operator.deploy_phone("bob")
+    operator.check_command("fleet", "enroll", "--replace", "--no-publish", "bob")
+    operator.deploy_phone("bob", "bob2").start()
+    time.sleep(5)
+    old_phone.start(wait_for="ready")
+    time.sleep(2)
+    operator.run_command("pool", "publish")
+    time.sleep(2)
+    lookup = run_phone_command(alice, "lookup", "bob")
+    assert lookup.exit_status == 0, lookup.stderr
