@@ -86,7 +86,8 @@ void inspect_shared_packet(ByteView header, DatagramOrigin& origin) {
 }
 
 std::vector<RelayedPacket> list_fan_out_copies(const Datagram& datagram) {
-  if (datagram.origin.traffic_class != TrafficClass::kVoice) return {};
+  const TrafficClass traffic_class = datagram.origin.traffic_class;
+  if (traffic_class != TrafficClass::kVoice && traffic_class != TrafficClass::kCheck) return {};
   const std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
   const auto* request = message ? std::get_if<FanOutRequest>(&*message) : nullptr;
   if (request == nullptr) return {};

@@ -140,7 +140,8 @@ bool RelayClient::forward_packet(LinkId link, ServerId server, ForwardRequest re
 
 void RelayClient::send_fan_out(LinkId link, FanOutRequest request) {
   request.sender_serial = context_.get_identity().certificate.serial;
-  send_message(link, request.relay, TrafficClass::kVoice, request);
+  send_message(link, request.relay,
+               request.body.empty() ? TrafficClass::kCheck : TrafficClass::kVoice, request);
 }
 
 bool RelayClient::send_to_device(LinkId link, DeviceId peer, std::size_t home_index,

@@ -84,9 +84,7 @@ bool Channel::is_talking() const {
 PathDemand Channel::get_demand(TimePoint now) const {
   Duration deadline = calls_.is_empty() ? kDeadlineWithoutCalls : kMaxFrameDeadline;
   bool is_connecting = !paths_.get_selector().has_confirmed_path_before();
-  bool prefers_fan_out = false;
   for (const CallState& call : calls_.get_calls()) {
-    prefers_fan_out |= call.member && call.member->prefers_fan_out;
     deadline = std::min(deadline, call.entry.options.deadline);
     is_connecting |= call.is_connecting();
   }
@@ -98,7 +96,7 @@ PathDemand Channel::get_demand(TimePoint now) const {
           .has_voice = is_connecting || now < voice_end_time_ ||
                        now - frame_receiver_.get_interruption_time() < kInterruptedVoiceDuration,
           .delay_limit = std::chrono::floor<std::chrono::milliseconds>(delay_limit),
-          .prefers_fan_out = prefers_fan_out};
+          .prefers_fan_out = calls_.prefers_fan_out(now)};
 }
 
 Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimePoint now) {

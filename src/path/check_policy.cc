@@ -180,6 +180,10 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
       (path.get_lease().is_valid(now_) && !path.has_lease(now_))) {
     return plan_retry(path, demand_);
   }
+  // A group's speaker keeps a direct standby. The jitter spreads the checks of its listeners.
+  if (demand_.prefers_fan_out && demand_.is_talking && has_relay_substitute &&
+      !path.has_lease(now_))
+    return selector_.get_talk_time() + exploration_jitter_ / 4;
   const bool is_needed =
       has_relay_substitute || demand_.has_transfers || selector_.get_standbys().empty();
   return path.challenge_time + (is_needed ? kRelayReplacementInterval : kIdleExplorationInterval);

@@ -139,25 +139,42 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
                                                        const Listener& listener, TimePoint now) {
   const LinkId link = path.local->get_id();
   stamp_payload(*path.local, payload, now);
-  if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload) ||
-      !fan_out_monitor_.admit_packet(listener.is_recovering, path.is_congested(now), now)) {
+  if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload)) {
     return send_realtime(path, payload, now);
   }
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
-  if (!path.detour) path.detour = std::make_shared<DetourEstimator>();
   const Duration age = std::ranges::max(payload.frames, {}, &VoiceFrame::age).age;
+  return context_.fan_out.add_packet(listener, make_destination(path, age, now), payload,
+                                     protector_);
+}
+
+void PacketSender::send_probe(Path& path, ServerId relay, ChallengeToken token, TimePoint now) {
+  RealtimePayload payload{.challenge = token};
+  stamp_payload(*path.local, payload, now);
+  Packet packet(payload);
+  context_.fan_out.send_probe(make_destination(path, {}, now), relay, packet.seal(protector_, now));
+}
+
+DetourEstimator& PacketSender::get_detour() {
+  if (!detour_) detour_ = std::make_shared<DetourEstimator>();
+  return *detour_;
+}
+
+FanOutSender::Destination PacketSender::make_destination(Path& path, Duration age, TimePoint now) {
+  std::ignore = get_detour();
+  path.detour = detour_;
   const DelayEstimator& estimate = path.estimate;
-  return context_.fan_out.add_packet(
-      listener,
-      {.link = link,
-       .server = path.remote->binding.server,
-       .binding = make_binding_id(peer_, path.remote->link),
-       .needs_recent_proof = path.needs_recent_proof(now),
-       .detour = path.detour,
-       .slack = delay_limit_ - age - path.get_route_delay(),
-       .queue_delay = estimate.is_stale(now) ? Duration{} : estimate.get_queue_delay()},
-      payload, protector_);
+  return {.route = path.get_relay_route(),
+          .binding = make_binding_id(peer_, path.remote->link),
+          .needs_recent_proof = path.needs_recent_proof(now),
+          .detour = detour_,
+          .slack = delay_limit_ - age - path.get_route_delay(),
+          .queue_delay = estimate.is_stale(now) ? Duration{} : estimate.get_queue_delay(),
+          .is_congested = path.is_congested(now),
+          .limits_voice = path.limits_voice(now),
+          .answers = {path.answered_send_time,
+                      path.is_overdue() ? path.overdue_send_time : kDistantPast}};
 }
 
 std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace space,
@@ -208,6 +225,7 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
   const std::uint64_t number = protector_.get_next_packet_number(packet.get_space());
   const ByteView sealed = packet.seal(protector_, now);
   if (path.is_relayed()) {
+    if (detour_) detour_->record_unshared_packet(path.get_relay_route(), now);
     context_.directory.forward_packet(
         path.local->get_id(), path.remote->binding.server,
         {.traffic_class = packet.get_traffic_class(),

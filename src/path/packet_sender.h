@@ -7,7 +7,6 @@
 #include "base/injected_defects.h"
 #include "crypto/packet_protector.h"
 #include "directory/directory_client.h"
-#include "path/fan_out_monitor.h"
 #include "path/fan_out_sender.h"
 #include "path/path.h"
 #include "roamlink/environment.h"
@@ -79,6 +78,9 @@ class PacketSender {
   /// Precondition: `payload` has frames, all of the listener's call.
   std::optional<std::uint64_t> send_shared(Path& path, RealtimePayload& payload,
                                            const Listener& listener, TimePoint now);
+  /// Sends a challenge on the relay path `path`, by way of `relay`.
+  void send_probe(Path& path, ServerId relay, ChallengeToken token, TimePoint now);
+  [[nodiscard]] DetourEstimator& get_detour();
   /// Sends `header` and `data` as one payload. Returns the packet's number, or `std::nullopt` if
   /// the payload is too large, or if `space` carries file bytes and `path` has no lease.
   std::optional<std::uint64_t> send_transfer(Path& path, PacketSpace space, ByteView header,
@@ -101,6 +103,7 @@ class PacketSender {
   void stamp_payload(const LocalLink& link, RealtimePayload& payload, TimePoint now) const;
   /// Records media of `traffic_class` in the lease of `path`. Returns false if it has none.
   [[nodiscard]] bool admit_media(Path& path, TrafficClass traffic_class, TimePoint now) const;
+  [[nodiscard]] FanOutSender::Destination make_destination(Path& path, Duration age, TimePoint now);
   std::optional<std::uint64_t> send_on_path(Path& path, Packet& packet, TimePoint now);
   void send_addressed(const LocalLink& link, Packet& packet, TimePoint now);
 
@@ -108,9 +111,9 @@ class PacketSender {
   DeviceId peer_;
   PacketProtector& protector_;
   OverloadDetector overload_;
-  FanOutMonitor fan_out_monitor_;
-  TimePoint control_time_ = kDistantPast;  ///< Of the last control packet in an overload.
-  std::uint64_t clock_epoch_ = 0;          ///< 0 once the peer has answered a packet with it.
+  std::shared_ptr<DetourEstimator> detour_;  ///< Null until a group call needs it.
+  TimePoint control_time_ = kDistantPast;    ///< Of the last control packet in an overload.
+  std::uint64_t clock_epoch_ = 0;            ///< 0 once the peer has answered a packet with it.
   TimePoint clock_epoch_time_ = kDistantPast;
   Duration delay_limit_{};
   bool has_voice_ = false;

@@ -68,7 +68,8 @@ struct Path {
   Lease direct_lease;
   DelayEstimator estimate;
   LinkBudget budget;  ///< Of whatever bottleneck the path crosses, usually the peer's link.
-  std::shared_ptr<DetourEstimator> detour;  ///< Null until the path carries a shared packet.
+  /// The connection's. Null until the path carries a shared packet or a probe for one.
+  std::shared_ptr<DetourEstimator> detour;
 
   /// When the checker first saw the path; `kNever` before that.
   TimePoint creation_time = kNever;
@@ -85,6 +86,10 @@ struct Path {
   TimePoint penalty_end_time = kDistantPast;
 
   [[nodiscard]] bool is_relayed() const { return remote->kind == CandidateKind::kRelay; }
+  /// Precondition: `is_relayed()`.
+  [[nodiscard]] RelayRoute get_relay_route() const {
+    return {local->get_id(), remote->link, remote->binding.server};
+  }
   [[nodiscard]] Lease& get_lease() { return is_relayed() ? remote->relay_lease : direct_lease; }
   [[nodiscard]] const Lease& get_lease() const {
     return is_relayed() ? remote->relay_lease : direct_lease;
@@ -186,6 +191,7 @@ struct Path {
     get_lease().record_answer(send_time, now);
     remote->address_media.record_answer(send_time);
     if (remote->link_media != nullptr) remote->link_media->record_answer(send_time);
+    if (detour) detour->record_answer(get_relay_route(), send_time);
     if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;
   }
   /// Records that media sent at `send_time` is lost or overdue. See `Lease::record_loss`.
@@ -195,6 +201,7 @@ struct Path {
 
   /// Records that the answer to a packet that was sent at `send_time` is overdue.
   void record_timeout(TimePoint send_time, TimePoint now) {
+    if (detour) detour->record_loss(get_relay_route(), send_time);
     if (send_time <= answered_send_time || is_overdue()) return;
     overdue_time = now;
     overdue_send_time = send_time;
@@ -208,7 +215,8 @@ inline void add_delay_sample(Path& path, ClockOffset& clock, const PathBaseline&
                              std::optional<Duration> rtt, TimePoint now) {
   const std::optional<Duration> delay = clock.record_outbound(send_time, arrival_time, baseline);
   if (!delay) return;
-  if (path.detour) path.detour->add_sample(send_time, *delay - path.get_route_delay(), now);
+  if (path.detour)
+    path.detour->add_sample(path.get_relay_route(), send_time, *delay - path.get_route_delay());
   path.estimate.add_sample(
       {send_time, arrival_time.since_origin - send_time.time_since_epoch(), *delay, rtt}, now);
 }

@@ -182,7 +182,13 @@ TimePoint PathChecker::get_search_start_time(const PathDemand& demand) const {
   if (!demand.needs_path)
     return recovery_time +
            (demand.has_transfers ? kBackgroundSearchInterval : kBackgroundSearchDelay);
-  return selector_.get_active() == nullptr ? recovery_time : recovery_time + kVoiceSearchDelay;
+  const Path* active = selector_.get_active();
+  if (active == nullptr) return recovery_time;
+  // Shared packets try the paths of all listeners for a fraction of the bytes.
+  const bool awaits_feedback = demand.prefers_fan_out && context_.fan_out.has_mass_recovery(
+                                                             recovery_time + kVoiceSearchDelay);
+  return recovery_time + kVoiceSearchDelay +
+         (awaits_feedback ? active->estimate.get_base_rtt() : Duration{});
 }
 
 void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {

@@ -82,6 +82,7 @@ void PathManager::handle_answers(const RealtimePayload& payload, PeerTime send_t
                                  TimePoint now) {
   if (payload.acknowledgement) announcer_.handle_acknowledgement(*payload.acknowledgement);
   for (const ChallengeResponse& response : payload.responses) {
+    detour_prober_.handle_response(response, send_time);
     Path* path = challenges_.handle_response(response, send_time, now);
     if (path == nullptr) continue;
     sender_.record_answer(path->answered_challenge_time);
@@ -168,6 +169,7 @@ void PathManager::send_checks(TimePoint now) {
   replies_.advance(now);
   announcer_.advance(selector_, demand_, now);
   checker_.advance(demand_, now);
+  detour_prober_.advance(selector_, demand_, now);
   const Path* active = selector_.get_active();
   const bool may_lapse = demand_.has_sessions && active != nullptr && active->has_lease(now);
   lease_end_time_ = may_lapse ? active->get_lease_end_time() : kNever;
@@ -176,7 +178,8 @@ void PathManager::send_checks(TimePoint now) {
 TimePoint PathManager::get_next_timeout() const {
   return std::min({replies_.get_next_timeout(), selector_.get_next_timeout(),
                    challenges_.get_next_timeout(), announcer_.get_next_timeout(),
-                   checker_.get_next_timeout(), lease_end_time_});
+                   checker_.get_next_timeout(), detour_prober_.get_next_timeout(),
+                   lease_end_time_});
 }
 
 std::vector<PathStatus> PathManager::get_path_statuses(TimePoint now) const {

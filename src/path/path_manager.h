@@ -6,6 +6,7 @@
 
 #include "path/challenge_tracker.h"
 #include "path/clock_offset.h"
+#include "path/detour_prober.h"
 #include "path/packet_sender.h"
 #include "path/path_checker.h"
 #include "path/path_selector.h"
@@ -109,6 +110,7 @@ class PathManager {
   StateAnnouncer announcer_;
   PathChecker checker_;
   ReplySender replies_;
+  DetourProber detour_prober_{sender_};
   PathDemand demand_;
   TimePoint evidence_time_;
   /// Of the active path. Nothing else notices if the last media before a silence goes unanswered.

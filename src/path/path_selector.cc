@@ -101,7 +101,11 @@ Path* PathSelector::find_cheapest_eligible_path(TimePoint now, const Predicate& 
 
 Duration PathSelector::get_fan_out_cost(const Path& path) const {
   if (!demand_.prefers_fan_out) return {};
-  if (!path.is_relayed()) return path.estimate.is_local() ? Duration{} : kUnsharedCost;
+  // A short delay alone does not show a local network: access links may be that fast.
+  const bool is_on_link =
+      path.estimate.is_local() && (path.priority == PairPriority::kHigh ||
+                                   path.remote->address.get_scope() != AddressScope::kGlobal);
+  if (!path.is_relayed()) return is_on_link ? Duration{} : kUnsharedCost;
   // The local link then does not depend on the listener's, so all listeners get the same one.
   return has_mixed_kinds(path) ? -kMixedKindCost : Duration{};
 }
@@ -204,6 +208,9 @@ bool PathSelector::is_selection_current(const PathDemand& demand, TimePoint now)
 
 bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
   if (is_selection_current(demand, now)) return false;
+  // The costs have changed, not drifted.
+  if (demand.prefers_fan_out != demand_.prefers_fan_out) improvement_time_ = kDistantPast;
+  if (demand.is_talking && !demand_.is_talking) talk_time_ = now;
   demand_ = demand;
   table_revision_ = table_.get_revision();
   review_time_ = now + kReviewInterval;
@@ -317,7 +324,9 @@ void PathSelector::improve_active(TimePoint now) {
       return false;
     }
     // A path over the same radios has the same queue, even if it has not been measured there.
+    // A listener that joins the shared packet shortens it, though.
     const bool shares_queue = &path != active_ && active_->estimate.has_queue() &&
+                              get_fan_out_cost(*active_) != kUnsharedCost &&
                               !path.avoids_radio_link(*active_) && path.is_relayed();
     return path.is_healthy(now) && !shares_queue;
   });
@@ -389,7 +398,11 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
     return other.is_relayed() && other.has_same_links(path) && other.is_healthy(now) &&
            get_cost(other, now) < demand_.delay_limit + kRelayCost;
   };
-  if (!path.is_relayed() &&
+  // A group's speaker takes a relay by choice, and must not depend on the pool for that.
+  const bool replaces_pool = get_fan_out_cost(path) == kUnsharedCost && demand_.is_talking &&
+                             active_->is_relayed() &&
+                             std::ranges::all_of(standbys_, &Path::is_relayed);
+  if (!path.is_relayed() && !replaces_pool &&
       (path.has_same_links(*active_) ||
        (!standbys_.empty() && (active_overlap + standby_overlap > 0 ||
                                std::ranges::any_of(table_.get_paths(), is_substitute))))) {
@@ -397,6 +410,8 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
   }
   Duration cost = get_cost(path, now);
   if (path.role != PathRole::kOther) cost -= kStandbyBonus;
+  // Copies go through relays while any works, so it only takes the last place.
+  if (replaces_pool && standbys_.size() + 1 == kMaxStandbyCount) cost -= kDependentCost;
   if (path.uses_neighbor()) cost -= kDependentCost - kNeighborStandbyCost;
   return cost + domains.get_overlap(uncovered) * kStandbyOverlapCost +
          (3 * active_overlap + standby_overlap) * kStandbyOverlapCost / 8;

@@ -84,6 +84,8 @@ class PathSelector {
   /// Returns a standby on other radio links with room for the voice that the active path's budget
   /// would refuse, or null. The next selection makes it active.
   [[nodiscard]] Path* find_uncongested_standby(TimePoint now) const;
+  /// Returns when this device's last talkspurt began.
+  [[nodiscard]] TimePoint get_talk_time() const { return talk_time_; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
   /// Returns whether a path has failed and none is confirmed. A new connection merely awaits its
   /// first answer.
@@ -177,6 +179,7 @@ class PathSelector {
   std::uint32_t table_revision_ = 0;
   TimePoint review_time_ = kDistantPast;
   TimePoint failover_time_ = kNever;
+  TimePoint talk_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;
   TimePoint inherited_answer_time_ = kDistantPast;
 };

@@ -22,10 +22,15 @@ void RelayServer::handle_request(const FanOutRequest& request, const Input& inpu
   for (const FanOutEntry& entry : *entries) {
     DatagramBuffer buffer;
     ByteWriter writer(buffer);
-    encode_shared_packet(entry.packet, writer);
+    if (entry.is_probe) {
+      writer.write_bytes(entry.packet.header);
+      writer.write_bytes(entry.packet.trailer);
+    } else {
+      encode_shared_packet(entry.packet, writer);
+    }
     pass_to_relay(entry.server,
-                  {TrafficClass::kVoice, entry.binding, request.sender_serial, writer.get_written(),
-                   entry.needs_recent_proof},
+                  {entry.is_probe ? TrafficClass::kCheck : TrafficClass::kVoice, entry.binding,
+                   request.sender_serial, writer.get_written(), entry.needs_recent_proof},
                   key, input);
   }
 }
@@ -49,7 +54,7 @@ void RelayServer::pass_to_relay(ServerId server, const ForwardRequest& request,
   const std::array<std::uint8_t, 16> zeros{};
   const SocketAddress source(ByteView(zeros).first(address->get_ip().size()),
                              input.flow.local.get_port());
-  enqueue_datagram(request.sender_serial, {{*address, source}, TrafficClass::kVoice, datagram},
+  enqueue_datagram(request.sender_serial, {{*address, source}, request.traffic_class, datagram},
                    input.arrival_time);
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kClosureMemory = 60s;
 constexpr std::size_t kMaxClosureCount = 4 * kMaxCallsPerPeer;
 // A list that has waited longer in a socket opens no call. A caller that still waits repeats it.
 constexpr Duration kMaxOfferWait = 1s;
+// A call is in use for this long after a frame.
+constexpr Duration kMaxTalkPause = 10s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
@@ -48,6 +50,22 @@ CallTable::CallTable(std::uint32_t table_serial, const std::string& peer_name,
       input_clock_(input_clock),
       last_call_id_(std::uint64_t{table_serial} << 32),
       opens_even_numbers_(opens_even_numbers) {}
+
+bool CallTable::prefers_fan_out(TimePoint now) const {
+  std::optional<TimePoint> group_time;
+  std::optional<TimePoint> private_time;
+  for (const CallState& call : get_calls()) {
+    const TimePoint send_time = call.send_cadence.get_frame_time();
+    if (!call.member) {
+      private_time = std::max(
+          {private_time.value_or(send_time), send_time, call.receive_cadence.get_frame_time()});
+    } else if (call.member->prefers_fan_out) {
+      group_time = std::max(group_time.value_or(send_time), send_time);
+    }
+  }
+  const auto is_in_use = [now](TimePoint time) { return now - time < kMaxTalkPause; };
+  return group_time && (!private_time || (is_in_use(*group_time) && !is_in_use(*private_time)));
+}
 
 CallState* CallTable::find_call(CallId id) const {
   for (CallState& call : get_calls()) {

@@ -73,6 +73,9 @@ class CallTable {
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
   /// Returns whether the peer may still offer a call that this end has closed.
   [[nodiscard]] bool has_unacknowledged_closures() const { return !closures_.empty(); }
+  /// Returns whether the connection should take a relay, so that a group's frames can be shared. A
+  /// call of two keeps it off the pool, unless only the group is in use.
+  [[nodiscard]] bool prefers_fan_out(TimePoint now) const;
   [[nodiscard]] CallState* find_call(CallId id) const;
   [[nodiscard]] CallState* find_call(CallNumber number) const;
 

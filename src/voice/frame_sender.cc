@@ -1,6 +1,7 @@
 #include "voice/frame_sender.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace roamlink {
 namespace {
@@ -123,20 +124,80 @@ void FrameSender::send_frames(const PeerActivity& peer, TimePoint now) {
       }
     }
     needs_reevaluation_ = false;
+    if (transmissions.size() > 1 && paths_.get_selector().has_failed())
+      limit_group_copies(transmissions, now);
     for (const Transmission& transmission : transmissions)
       send_transmission(transmission, peer, now);
   }
   end_stopped_talkspurts(now);
 }
 
+bool FrameSender::can_share(CallId call, const Path& path) const {
+  const CallState* state = calls_.find_call(call);
+  return state != nullptr && state->member && state->member->prefers_fan_out && path.is_relayed();
+}
+
+void FrameSender::limit_group_copies(Transmissions& transmissions, TimePoint now) {
+  const PathSelector& selector = paths_.get_selector();
+  FanOutSender& fan_out = paths_.get_sender().get_context().fan_out;
+  const Path& active = *selector.get_active();
+  const bool is_first_copy = limit_time_ < selector.get_recovery_time();
+  const auto is_of_group = [this](const Transmission& transmission) {
+    const CallState* call = calls_.find_call(transmission.frames.front()->call);
+    return call != nullptr && call->member && call->member->prefers_fan_out;
+  };
+  for (const LocalLink* link : paths_.get_sender().get_context().links.get_links()) {
+    PathSelector::Paths paths;
+    for (const Transmission& each : transmissions) {
+      if (each.path->local == link && is_of_group(each) &&
+          std::ranges::count(paths, each.path) == 0)
+        paths.push_back(each.path);
+    }
+    if (paths.size() < 2 || fan_out.reserve_copies(link->get_id(), now)) continue;
+    // Either the listener's relay has failed or the copying one, so a path without both goes first.
+    std::ranges::stable_sort(paths, {}, [&](const Path* path) {
+      const bool is_relayed = path->is_relayed();
+      return std::tuple(is_relayed && fan_out.is_suspect_relay(path->get_relay_route(), now),
+                        path->has_same_links(active), !is_relayed,
+                        is_relayed && fan_out.is_overdue_relay(path->remote->binding.server),
+                        path == &active);
+    });
+    const bool is_unanswered =
+        now - selector.get_recovery_time() > paths.front()->estimate.get_reply_timeout();
+    const Path* kept = paths[is_unanswered ? ++limited_copy_count_ % paths.size() : 0];
+    // The whole pool may have failed. A large group sends one direct copy, whose answer keeps that
+    // path's lease, and then gives the other relays one round trip.
+    limit_time_ = now;
+    const bool keeps_direct_copy =
+        is_first_copy || fan_out.has_few_listeners(link->get_id()) ||
+        now - selector.get_recovery_time() > active.estimate.get_base_rtt();
+    const auto dropped = std::ranges::remove_if(transmissions, [&](const Transmission& each) {
+      return each.path->local == link && each.path != kept && is_of_group(each) &&
+             (each.path->is_relayed() || !keeps_direct_copy);
+    });
+    transmissions.erase(dropped.begin(), dropped.end());
+    if (!keeps_direct_copy) continue;
+    // In the plan, the direct standby only takes turns with the relays.
+    for (Path* standby : selector.get_standbys()) {
+      if (standby->local != link || standby->is_relayed()) continue;
+      const Transmission original = *std::ranges::find(transmissions, kept, &Transmission::path);
+      for (PendingFrame* frame : original.frames)
+        add_copy(*frame, standby, original.copy, transmissions);
+    }
+  }
+}
+
 void FrameSender::add_copy(PendingFrame& frame, Path* path, const FrameCopy& copy,
-                           Transmissions& transmissions) {
+                           Transmissions& transmissions) const {
   auto* transmission = std::ranges::find_if(transmissions, [&](const Transmission& other) {
     std::size_t size = estimate_frame_size(frame.payload.size());
     for (const PendingFrame* included : other.frames) {
       size += estimate_frame_size(included->payload.size());
     }
-    return other.path == path && size <= kMaxFrameBytesPerPacket;
+    const CallId other_call = other.frames.front()->call;
+    return other.path == path && size <= kMaxFrameBytesPerPacket &&
+           (other_call == frame.call ||
+            !(can_share(other_call, *path) || can_share(frame.call, *path)));
   });
   if (transmission == transmissions.end()) {
     transmissions.push_back({path, copy, {&frame}});

@@ -51,8 +51,12 @@ class FrameSender {
   };
   using Transmissions = absl::InlinedVector<Transmission, 4>;
 
-  static void add_copy(PendingFrame& frame, Path* path, const FrameCopy& copy,
-                       Transmissions& transmissions);
+  /// Returns whether the frames of `call` may share a packet with other listeners' on `path`.
+  [[nodiscard]] bool can_share(CallId call, const Path& path) const;
+  /// Leaves a group's frames one path on each link that has no room for more copies.
+  void limit_group_copies(Transmissions& transmissions, TimePoint now);
+  void add_copy(PendingFrame& frame, Path* path, const FrameCopy& copy,
+                Transmissions& transmissions) const;
   /// Adds the precautionary `copy` of `frame`, together with that of `previous` if it has waited.
   void add_precaution(PendingFrame& frame, PendingFrame* previous, Path* path,
                       const FrameCopy& copy, Transmissions& transmissions, TimePoint now);
@@ -94,6 +98,8 @@ class FrameSender {
   /// Of the last `Feedback::lacks_pair_slack`, and of the last one that no queue explained.
   TimePoint slack_report_time_ = kDistantPast;
   TimePoint pair_refusal_time_ = kDistantPast;
+  std::uint32_t limited_copy_count_ = 0;
+  TimePoint limit_time_ = kDistantPast;  ///< When `limit_group_copies` last limited a link.
   bool needs_reevaluation_ = false;
 };
 

@@ -13,10 +13,10 @@ constexpr std::size_t kSequenceSize = kFanOutSequenceBits / 8;
 // Shares a byte with the size of the trailer.
 constexpr unsigned kRecentProofFlag = 0x80;
 
-bool is_valid_packet(const SharedPacket& packet) {
+bool is_valid_packet(const SharedPacket& packet, bool is_probe = false) {
   const std::optional<PacketHeader> header = decode_packet_header(packet.header);
-  return header && header->is_shared && packet.trailer.size() > kSharedTagSize &&
-         packet.trailer.size() <= kMaxTrailerSize;
+  return header && (is_probe ? !header->has_media : header->is_shared) &&
+         packet.trailer.size() > kSharedTagSize && packet.trailer.size() <= kMaxTrailerSize;
 }
 
 }  // namespace
@@ -60,9 +60,11 @@ std::optional<FanOutEntries> decode_fan_out_entries(const FanOutRequest& request
                               reader.read_bytes(size_and_flag % kRecentProofFlag)};
     const bool is_repeated = std::ranges::any_of(
         entries, [&](const FanOutEntry& other) { return other.binding == binding; });
-    if (!is_valid_packet(packet) || is_repeated || entries.size() == kMaxFanOutEntryCount)
+    const bool is_probe = is_valid_packet(packet, /*is_probe=*/true);
+    if (!(is_probe || is_valid_packet(packet)) || is_repeated ||
+        entries.size() == kMaxFanOutEntryCount)
       return std::nullopt;
-    entries.push_back({server, binding, size_and_flag >= kRecentProofFlag, packet});
+    entries.push_back({server, binding, size_and_flag >= kRecentProofFlag, packet, is_probe});
   } while (reader.get_remaining_size() > 0);
   return entries;
 }

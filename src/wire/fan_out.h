@@ -18,6 +18,8 @@ inline constexpr std::size_t kMaxFanOutEntryCount = 64;
 inline constexpr std::size_t kSharedTagSize = 8;
 inline constexpr std::size_t kMaxTrailerSize = 64;
 inline constexpr unsigned kFanOutSequenceBits = 24;
+/// What a request adds to its body and its entries, including the message type and the tag.
+inline constexpr std::size_t kMaxFanOutHeaderSize = 21;
 
 /// Asks one relay to send a shared packet to each entry's binding, through that binding's relay.
 struct FanOutRequest {
@@ -42,6 +44,9 @@ struct FanOutEntry {
   BindingId binding{};
   bool needs_recent_proof = false;  ///< See ForwardRequest.
   SharedPacket packet;
+  /// The header and the trailer of `packet` form an ordinary packet without frames, which tests the
+  /// hop between the two relays.
+  bool is_probe = false;
 };
 using FanOutEntries = absl::InlinedVector<FanOutEntry, 8>;
 

@@ -43,6 +43,15 @@ class FanOutTest : public testing::Test {
     return bodies;
   }
 
+  [[nodiscard]] std::ptrdiff_t count_unshared_media_packets() const {
+    return std::ranges::count_if(network.history, [](const LocalNetwork::Transit& transit) {
+      const Bytes& payload = transit.datagram.payload;
+      const std::optional<PacketHeader> header = decode_packet_header(payload);
+      return classify_datagram(payload.front()) == DatagramProtocol::kConnection && header &&
+             header->has_media && !header->is_shared;
+    });
+  }
+
   /// Returns the one of `keys` that decrypts `body`.
   static std::optional<SenderKey> find_key(const std::vector<SymmetricKey>& keys,
                                            const Bytes& body) {
@@ -111,12 +120,7 @@ TEST_F(FanOutTest, KeyChangeDoesNotGiveEachListenerItsOwnPackets) {
   bob.deliveries.clear();
   speak(20);
   EXPECT_EQ(bob.deliveries.size(), 20);
-  for (const LocalNetwork::Transit& transit : network.history) {
-    const Bytes& payload = transit.datagram.payload;
-    const std::optional<PacketHeader> header = decode_packet_header(payload);
-    if (classify_datagram(payload.front()) != DatagramProtocol::kConnection || !header) continue;
-    EXPECT_TRUE(header->is_shared || !header->has_media);
-  }
+  EXPECT_EQ(count_unshared_media_packets(), 0);
 }
 
 TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
@@ -180,6 +184,34 @@ TEST_F(FanOutTest, MemberWithTheSenderKeyCannotPassForTheSpeaker) {
   EXPECT_GE(replaced_count, 5);
   EXPECT_EQ(count_rejections() - earlier_count, replaced_count);
   EXPECT_THAT(bob.deliveries, IsEmpty());
+}
+
+TEST_F(FanOutTest, RequestsOfALargeGroupFitTheMinimumMtu) {
+  std::vector<Phone*> listeners{&bob, &carol, &dave};
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = fmt::format("phone{}", index);
+    listeners.push_back(&network.add_phone(name));
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+  }
+  network.run_for(10s);
+  network.segments[0].max_datagram_size = 576 - 48;
+  EXPECT_GE(speak(200).size(), 90);
+  for (const Phone* listener : listeners) EXPECT_EQ(listener->deliveries.size(), 200);
+}
+
+TEST_F(FanOutTest, SpeakerOnTwoGroupsSharesThePacketsOfEach) {
+  const std::array<std::string, 3> members{"bob", "carol", "dave"};
+  const CallId second_call = alice.core->open_group_call(members, {}, network.now).value();
+  network.run_for(5s);
+  network.history.clear();
+  for (int index = 0; index < 100; ++index) {
+    for (const CallId each : {call, second_call})
+      ASSERT_TRUE(alice.core->send_frame(each, Bytes(kFrameSize), {}, network.now));
+    network.run_for(20ms);
+  }
+  network.run_for(200ms);
+  EXPECT_EQ(count_unshared_media_packets(), 0);
+  for (const Phone* listener : {&bob, &carol, &dave}) EXPECT_EQ(listener->deliveries.size(), 200);
 }
 
 TEST_F(FanOutTest, MembersThatTalkAtOnceHearEachOther) {

@@ -9,6 +9,13 @@ namespace {
 
 using testing::IsEmpty;
 
+constexpr const char* kUseAccessLink = "populations.phone.links=['access']";
+
+/// Returns the override that defines the lossless link profile `access`.
+std::string make_link(int delay_ms, std::string_view nat) {
+  return fmt::format("links.access={{kind='cellular', delay_ms={}, nat={{{}=1}}}}", delay_ms, nat);
+}
+
 /// One crew on separate cellular networks, in which one member talks all the time.
 TestRun run_channel(std::size_t listener_count, Overrides overrides = {}) {
   overrides.insert(overrides.begin(),
@@ -72,6 +79,7 @@ TEST(ChannelTest, ListenersSurviveAPartitionBetweenRelays) {
     const TestRun run = run_channel(
         6, {"pool.server_count=5",
             fmt::format("faults.split={{type='partition', indexes=[{}], start_s=10}}", server)});
+    EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty()) << server;
     EXPECT_GE(get_on_time_ratio(run), 0.98) << server;
   }
 }
@@ -84,6 +92,46 @@ TEST(ChannelTest, ListenersSurviveTheLossOfEveryServerOrANetwork) {
     EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty()) << fault;
     EXPECT_GE(get_on_time_ratio(run), 0.98) << fault;
   }
+}
+
+TEST(ChannelTest, FirstTalkspurtIsOnTimeThroughDistantRelays) {
+  const TestRun run =
+      run_channel(6, {"pool.server_count=6", "pool.core_delay_ms=12", "voice.start_s=10",
+                      make_link(25, "symmetric"), kUseAccessLink});
+  EXPECT_GE(get_on_time_ratio(run), 0.998);
+}
+
+TEST(ChannelTest, RelayCrashDoesNotFloodTheUplinkOfALargeGroup) {
+  for (int server = 0; server < 3; ++server) {
+    const TestRun run = run_channel(
+        15,
+        {make_link(25, "symmetric"), kUseAccessLink, "links.access.uplink_rate_mbit_s=0.5",
+         fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=11}}", server)});
+    EXPECT_GE(get_on_time_ratio(run), 0.975) << server;
+  }
+}
+
+TEST(ChannelTest, ListenersOnFastAccessLinksShareOnePacket) {
+  const Overrides overrides{make_link(3, "port_restricted"), kUseAccessLink};
+  EXPECT_LE(measure_uplink(run_channel(6, overrides)),
+            2 * measure_uplink(run_channel(1, overrides)));
+}
+
+TEST(ChannelTest, ListenersWithOneLinkFailOverToDirectPaths) {
+  for (const std::size_t listener_count : {6, 15}) {
+    const TestRun run =
+        run_channel(listener_count, {make_link(25, "port_restricted"), kUseAccessLink,
+                                     "faults.crash={type='server_crash', count=3, start_s=12}"});
+    EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty()) << listener_count;
+  }
+}
+
+TEST(ChannelTest, DirectCallBesideASilentGroupIsUnaffectedByAPoolOutage) {
+  const TestRun run = run_channel(
+      2, {make_link(25, "port_restricted"), kUseAccessLink, "calls.pair.channel_talk_share=0.0001",
+          "calls.direct={from='phone', pairing='in_order', start_s=1, talk_share=1}",
+          "faults.crash={type='server_crash', count=3, start_s=15}"});
+  EXPECT_EQ(get_on_time_ratio(run), 1);
 }
 
 TEST(ChannelTest, FixedFuzzSeedsViolateNothing) {

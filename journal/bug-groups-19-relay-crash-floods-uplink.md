@@ -1,0 +1,12 @@
+# A relay's crash flooded a speaker's uplink
+
+- **Found by:** The groups tester (a model).
+- **Symptom:** The 15 listeners of a speaker with 500 kbit/s lost up to 2.5 s.
+- **Cause:** Every listener recovered by itself, with copies on up to four paths and its own checks.
+- **Fix:** When more than three recover at once, each gets one path per link, which avoids the suspect relay, and all still
+  share a request. The search waits one round trip for their feedback.
+- **Test:** `ChannelTest.RelayCrashDoesNotFloodTheUplinkOfALargeGroup` and `ListenersWithOneLinkFailOverToDirectPaths`.
+- **Cost:** If the whole pool fails, more than eight listeners lose up to 240 ms instead of 120 ms (simulated).
+- **Remainder:** In the lab, the longest gap fell from 791 ms to between 330 and 386 ms. Listeners that also have a direct path still
+  take it and fill an uplink of 500 kbit/s, for a median of 1.1 s instead of 6.4 s (simulated, 12 seeds). Withholding all direct copies for one
+  round trip helped there, but their leases lapsed when the whole pool failed, which cost 360 ms on any uplink.

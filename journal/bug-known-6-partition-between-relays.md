@@ -1,0 +1,10 @@
+# A partition between relays cost a listener 0.6 s
+
+- **Found by:** The author of group calls (a model).
+- **Symptom:** A listener returned to the failed hop twice before it got its own packets.
+- **Cause:** An answer through its own relay ended the recovery, and nothing recorded the state of the hop.
+- **Fix:** `DetourEstimator` attributes losses to the hop, and frames return to it only after an answer across it.
+- **Test:** `ChannelTest.ListenersSurviveAPartitionBetweenRelays`.
+- **Cost:** Up to four more requests per frame while a hop is in doubt.
+- **Remainder:** Fixed frames of 80 bytes for six listeners still fail on 128 kbit/s in two of three lab runs. A pair takes 23 ms
+  to send and misses the deadline, and single frames fill 88% of the link before checks. It needs smaller entries.
