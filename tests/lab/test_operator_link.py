@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from lab import LinkProfile
+from lab import LinkProfile, wait_until
 from lab.fleet import SERVER_PORT
 from lab.sandbox import find_program
 
@@ -37,39 +37,56 @@ def test_distant_server_is_not_port_blocked(lab, fleet):
     assert "port_blocked" not in get_states(operator, fleet.directory)
 
 
-def start_dual_stack_server(lab):
-    """Return the server's host, the operator's host and the fleet directory."""
-    server, operator = (lab.add_host(name, wired=lab.internet) for name in ("server", "operator"))
+def start_dual_stack_servers(lab, *names):
+    """Return the host and the process of the first server, the operator and the fleet directory."""
+    *hosts, operator = (lab.add_host(name, wired=lab.internet) for name in (*names, "operator"))
     directory = lab.output_directory / "fleet"
     hosts_path = lab.output_directory / "hosts"
-    hosts_path.write_text(f"{server.wired.ipv4} a.test\n{server.wired.ipv6} a.test\n")
+    hosts_path.write_text(
+        "".join(f"{ip} {h.name}.test\n" for h in hosts for ip in (h.wired.ipv4, h.wired.ipv6))
+    )
     operator.run_process(
         *("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"'),
         *(hosts_path, find_program("roamlink"), "fleet", "init", "--fleet-dir", directory),
-        f"--server=a=a.test:{SERVER_PORT}",
+        *(f"--server={name}={name}.test:{SERVER_PORT}" for name in names),
     )
-    arguments = ("--state-dir", directory / "servers/a", "--json")
-    server.start_process(find_program("roamlink-server"), *arguments).wait_for_event("ready")
-    return server, operator, directory
+    program = find_program("roamlink-server")
+    processes = [
+        host.start_process(program, "--state-dir", directory / "servers" / host.name, "--json")
+        for host in hosts
+    ]
+    for process in processes:
+        process.wait_for_event("ready")
+    return hosts[0], processes[0], operator, directory
+
+
+def block_registry_port(host, family):
+    host.run_script(
+        "nft add table inet firewall\n"
+        "nft add chain inet firewall input '{ type filter hook input priority 0; }'\n"
+        f"nft add rule inet firewall input meta nfproto {family} udp dport {SERVER_PORT} drop\n"
+    )
 
 
 @pytest.mark.parametrize("missing_family", [4, 6])
 def test_operator_with_one_family_reaches_dual_stack_server(lab, missing_family):
-    _, operator, directory = start_dual_stack_server(lab)
+    *_, operator, directory = start_dual_stack_servers(lab, "a")
     operator.run_script(f"ip -{missing_family} address flush dev eth0")
     assert get_states(operator, directory) == ["up"]
 
 
 @pytest.mark.parametrize("family", ["ipv4", "ipv6"])
 def test_port_that_is_blocked_for_one_family_is_reported(lab, family):
-    server, operator, directory = start_dual_stack_server(lab)
-    server.run_script(
-        "nft add table inet firewall\n"
-        "nft add chain inet firewall input '{ type filter hook input priority 0; }'\n"
-        f"nft add rule inet firewall input meta nfproto {family} udp dport {SERVER_PORT} drop\n"
-    )
+    server, _, operator, directory = start_dual_stack_servers(lab, "a")
+    block_registry_port(server, family)
     (status,) = run_command(operator, directory, "pool", "status")["servers"]
     assert (status["state"], status["blocked_ports"]) == ("port_blocked", [SERVER_PORT])
+
+
+def test_server_notices_a_block_of_its_first_address(lab):
+    server, process, _, _ = start_dual_stack_servers(lab, "a", "b")
+    block_registry_port(server, "ipv4")
+    wait_until(lambda: "event=port_blocked" in process.stderr_path.read_text(), "the report", 30)
 
 
 def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
