@@ -77,13 +77,15 @@ void LeaseChecker::observe_hop(const Datagram& datagram, RunTime now) {
   if (origin.server == kNoIndex) return;
   if (origin.has_media) return check_proof(datagram, now);
   const std::optional<BindResponse> response = find_relay_message<BindResponse>(datagram);
-  if (!response) return;
+  const std::optional<ProofRequest> request = find_relay_message<ProofRequest>(datagram);
+  if (!response && !request) return;
   if (now >= sweep_time_) {
     absl::erase_if(cookies_,
                    [now](const auto& entry) { return now - entry.second.time > kCookieLifetime; });
     sweep_time_ = now + kCookieLifetime;
   }
-  cookies_[to_underlying(response->cookie)] = {get_flow_key(datagram), now};
+  cookies_[to_underlying(response ? response->cookie : request->cookie)] = {get_flow_key(datagram),
+                                                                            now};
 }
 
 void LeaseChecker::check_proof(const Datagram& datagram, RunTime now) {

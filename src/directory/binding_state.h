@@ -21,6 +21,7 @@ class BindingState {
   };
 
   [[nodiscard]] AddressCookie get_cookie() const { return cookie_; }
+  void set_cookie(AddressCookie cookie) { cookie_ = cookie; }
   void record_request(const Request& request);
   /// Returns the request that `response` answers. Returns `std::nullopt` and changes nothing if it
   /// is a duplicate, is outdated or is for another binding.

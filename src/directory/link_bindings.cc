@@ -334,13 +334,15 @@ void LinkBindings::withdraw_certificate() {
   }
 }
 
-void LinkBindings::handle_proof_request(ServerId server, TimePoint now) {
+void LinkBindings::handle_proof_request(ServerId server, const ProofRequest& request,
+                                        TimePoint now) {
   Slot* slot = find_slot(server);
   if (slot == nullptr) return;
   // The relay sent its request before it could have received a proof that is still unanswered.
   const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
                                   now - slot->state.get_last_request().send_time <= kMinTimeout;
-  if (!is_proof_in_flight) start_request(*slot, now);
+  if (request.requires_cookie) slot->state.set_cookie(request.cookie);
+  if (request.requires_cookie || !is_proof_in_flight) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {

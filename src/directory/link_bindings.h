@@ -61,7 +61,7 @@ class LinkBindings {
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);
-  void handle_proof_request(ServerId server, TimePoint now);
+  void handle_proof_request(ServerId server, const ProofRequest& request, TimePoint now);
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;

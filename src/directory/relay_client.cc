@@ -194,25 +194,30 @@ bool RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoi
 void RelayClient::handle_message(const RelayMessage& message, const Route& route, TimePoint now) {
   LinkBindings& link = *find_link(route.link);
   std::visit(
-      Overloaded{[&](const BindResponse& response) {
-                   if (link.handle_response(response, now)) {
-                     reported_epoch_ = std::max(reported_epoch_, response.pool_map_epoch);
-                     register_routes(now);
-                   }
-                 },
-                 [&](const ProofRequest& /*request*/) {
-                   if (const auto server = context_.get_pool_map().find_relay(route.remote)) {
-                     link.handle_proof_request(*server, now);
-                   }
-                 },
-                 [&](const CertificateResponse& response) {
-                   if (auto certificate =
-                           context_.verify_device_certificate(response.certificate)) {
-                     context_.raise_event(directory_event::CertificateFound{
-                         .certificate = std::move(*certificate), .is_bound = true});
-                   }
-                 },
-                 [&](const auto& /*request*/) { ++context_.get_drop_counters().malformed_count; }},
+      Overloaded{
+          [&](const BindResponse& response) {
+            if (!link.handle_response(response, now)) {
+              ++context_.get_drop_counters().replayed_count;
+              return;
+            }
+            reported_epoch_ = std::max(reported_epoch_, response.pool_map_epoch);
+            register_routes(now);
+          },
+          [&](const ProofRequest& request) {
+            if (proof_request_cookies_.contains_value(request.cookie)) {
+              ++context_.get_drop_counters().replayed_count;
+            } else if (const auto server = context_.get_pool_map().find_relay(route.remote)) {
+              proof_request_cookies_.add_value(request.cookie);
+              link.handle_proof_request(*server, request, now);
+            }
+          },
+          [&](const CertificateResponse& response) {
+            if (auto certificate = context_.verify_device_certificate(response.certificate)) {
+              context_.raise_event(directory_event::CertificateFound{
+                  .certificate = std::move(*certificate), .is_bound = true});
+            }
+          },
+          [&](const auto& /*request*/) { ++context_.get_drop_counters().malformed_count; }},
       message);
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "base/recent_values.h"
 #include "directory/link_bindings.h"
 
 namespace roamlink {
@@ -65,6 +66,7 @@ class RelayClient {
   RouteMap routes_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
+  RecentValues<AddressCookie, 1024> proof_request_cookies_;
   std::size_t certificate_request_count_ = 0;
   std::uint64_t reported_epoch_ = 0;
 };

@@ -37,6 +37,10 @@ void HandshakeResponder::handle_initiation(const Route& route,
 HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_message,
                                                                  const Services& services,
                                                                  TimePoint now) {
+  if (confirmed_keys_.contains_value(ByteReader(noise_message).read<std::uint64_t>())) {
+    ++drops_.replayed_count;
+    return nullptr;
+  }
   if (!budget_.try_consume(1, now)) {
     ++drops_.rate_limited_count;
     return nullptr;
@@ -126,6 +130,7 @@ CompletedHandshake HandshakeResponder::confirm_handshake(ConnectionId id) {
   Entry& entry = *half_open_entries_.extract(id).mapped();
   CompletedHandshake handshake = std::move(*std::exchange(entry.handshake, nullptr));
   entry.response = {};
+  confirmed_keys_.add_value(ByteReader(entry.ephemeral_key).read<std::uint64_t>());
   discard_handshakes(entry.peer);
   return handshake;
 }

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "base/recent_values.h"
 #include "base/token_bucket.h"
 #include "endpoint/handshake_keys.h"
 
@@ -67,6 +68,8 @@ class HandshakeResponder {
   std::deque<std::unique_ptr<Entry>> entries_;  ///< Oldest first.
   absl::flat_hash_map<PublicKey, Entry*> entries_by_key_;
   absl::flat_hash_map<ConnectionId, Entry*> half_open_entries_;
+  /// The first bytes of the ephemeral keys of confirmed handshakes, which no initiator repeats.
+  RecentValues<std::uint64_t, 4096> confirmed_keys_;
 };
 
 }  // namespace roamlink

@@ -24,8 +24,9 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (binding.has_moved) return false;
   const std::optional<PacketHeader> header = decode_packet_header(packet);
   if (!header || !header->has_media) return true;
-  return binding.covers_route(header->connection_id) &&
-         now - binding.proof_time < (needs_recent_proof ? kRecentProofAge : kMediaLeaseDuration);
+  if (!binding.covers_route(header->connection_id)) return false;
+  if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
+  return now - binding.proof_time < kRecentProofAge && now - binding.cookie_time < kRecentCookieAge;
 }
 
 bool withdraws_certificate(const BindRequest& request) {
@@ -169,7 +170,7 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
-    send_proof_request(binding.get_address(), now);
+    send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {
     enqueue_datagram(request.sender_serial, {binding.flow, request.traffic_class, request.packet},
@@ -178,9 +179,12 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   return is_forwarded;
 }
 
-void RelayServer::send_proof_request(const BoundAddress& address, TimePoint now) {
+void RelayServer::send_proof_request(const BoundAddress& address, TimePoint now,
+                                     bool requires_cookie) {
   const SymmetricKey key = derive_binding_key(pool_secret_, address.serial, address.device);
-  const ByteView datagram = seal_relay_message(ProofRequest{address.link}, key, buffer_);
+  const ProofRequest request{address.link, cookies_.issue_cookie(address.serial, address.flow, now),
+                             requires_cookie};
+  const ByteView datagram = seal_relay_message(request, key, buffer_);
   enqueue_datagram(address.serial, {address.flow, TrafficClass::kCheck, datagram}, now);
 }
 

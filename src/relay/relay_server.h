@@ -81,7 +81,7 @@ class RelayServer {
   void forward_to_device(DeviceId device, const ForwardRequest& request, const Input& input);
   /// Returns false if the packet must wait for a proof.
   bool forward_to_binding(Binding& binding, const ForwardRequest& request, const Input& input);
-  void send_proof_request(const BoundAddress& address, TimePoint now);
+  void send_proof_request(const BoundAddress& address, TimePoint now, bool requires_cookie = false);
   /// Stores the certificate in `request`, and returns whether the relay now has one.
   bool store_certificate(const BindRequest& request);
   void release_packets(const std::vector<HeldPacket>& packets, const UdpFlow& flow);

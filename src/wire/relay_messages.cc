@@ -146,8 +146,11 @@ RelayMessage decode_body(ByteReader& reader) {
       return decode_bind_request(reader);
     case kBindResponse:
       return decode_bind_response(reader);
-    case kProofRequest:
-      return ProofRequest{read_link(reader).link};
+    case kProofRequest: {
+      const LinkField field = read_link(reader);
+      return ProofRequest{field.link, reader.read<AddressCookie>(kAddressCookieSize),
+                          field.has_route_flag};
+    }
     case kFanOutRequest:
       return decode_fan_out_request(reader);
     case kCertificateRequest:
@@ -173,7 +176,8 @@ void encode_relay_message(const RelayMessage& message, ByteWriter& writer) {
                  [&](const BindResponse& response) { encode_bind_response(response, writer); },
                  [&](const ProofRequest& request) {
                    writer.write(kProofRequest);
-                   write_link({request.link}, writer);
+                   write_link({request.link, request.requires_cookie}, writer);
+                   writer.write(request.cookie, kAddressCookieSize);
                  },
                  [&](const FanOutRequest& request) {
                    writer.write(kFanOutRequest);

@@ -25,6 +25,9 @@ inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
 /// The same for media with `ForwardRequest::needs_recent_proof`. With the transit of the proof and
 /// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
 inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
+/// The cookie of that proof is at most this old. An older one shows that the device can send from
+/// the address, but not that it still receives there.
+inline constexpr Duration kRecentCookieAge = std::chrono::milliseconds(300);
 inline constexpr std::size_t kRouteProofSize = 5;
 /// As `BindRequest::certificate`, makes the relay forget the certificate of a device that stops.
 inline constexpr std::array<std::uint8_t, 1> kWithdrawnCertificate{0xff};
@@ -78,6 +81,8 @@ struct BindResponse {
 /// Tells a device that packets wait for a new proof of `link`.
 struct ProofRequest {
   LinkId link{};
+  AddressCookie cookie{};        ///< Newly issued, so it also tells a request from its replay.
+  bool requires_cookie = false;  ///< The packets wait for a proof that returns `cookie`.
 };
 
 struct CertificateRequest {

@@ -313,6 +313,30 @@ TEST_F(CallLifecycleTest, ReplayedTruncatedAndCorruptDatagramsChangeNothing) {
   EXPECT_GE(drops.replayed_count, 20);
 }
 
+TEST_F(CallLifecycleTest, ReplayedControlDatagramsAreCountedAndNotAnswered) {
+  network.start_pool();
+  network.run_for(10s);
+  alice.core->close_call(network.connect(alice, bob), network.now);
+  network.run_for(15s);
+  const auto history = network.history;
+  // An initiation, a bind response and a proof request.
+  for (const std::uint8_t type : {0x40, 0x69, 0x6a}) {
+    SCOPED_TRACE(type);
+    const auto transit = std::ranges::find_if(history, [&](const LocalNetwork::Transit& each) {
+      return each.receiver == &bob && each.datagram.payload.front() == type;
+    });
+    ASSERT_NE(transit, history.end());
+    const auto count_replays = [&] {
+      return bob.core->get_status(network.now).dropped_datagrams.replayed_count;
+    };
+    const std::uint64_t initial_count = count_replays();
+    Bytes payload = transit->datagram.payload;
+    bob.core->handle_datagram(transit->datagram.route, payload, network.now);
+    EXPECT_EQ(count_replays(), initial_count + 1);
+    EXPECT_THAT(bob.sink.take_datagrams(), IsEmpty());
+  }
+}
+
 TEST(SimultaneousOpenTest, MergesIntoOneConnectionAtAnyOffset) {
   for (Duration offset = -45ms; offset <= 45ms; offset += 2500us) {
     SCOPED_TRACE(to_milliseconds(offset));

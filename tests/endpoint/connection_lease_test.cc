@@ -46,6 +46,23 @@ TEST_P(ConnectionLeaseTest, FramesToANewOwnerStopWithin300MsOverAllPaths) {
   EXPECT_LE(to_milliseconds(stray_times.back() - stray_times.front()), 300);
 }
 
+TEST_P(ConnectionLeaseTest, FramesToANewOwnerStopAlthoughThePeerStillSendsFromTheAddress) {
+  const CallId call = network.connect(alice, bob);
+  const CallId peer_call = bob.get_events<IncomingCallEvent>().at(0).call;
+  const auto talk_both_ways = [&](int frame_count) {
+    for (int index = 0; index < frame_count; ++index) {
+      ASSERT_TRUE(bob.core->send_frame(peer_call, Bytes(80), {}, network.now));
+      network.talk(alice, call, 1);
+    }
+  };
+  talk_both_ways(50);
+  change_address_owner();
+  bob.can_send = true;
+  talk_both_ways(200);
+  ASSERT_THAT(stray_times, testing::Not(testing::IsEmpty()));
+  EXPECT_LE(to_milliseconds(stray_times.back() - stray_times.front()), 300);
+}
+
 TEST_P(ConnectionLeaseTest, FileBytesToANewOwnerStopWithin300MsOverAllPaths) {
   start_transfer();
   change_address_owner();

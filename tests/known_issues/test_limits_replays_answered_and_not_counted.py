@@ -1,4 +1,4 @@
-"""A host on the Wi-Fi replays datagrams that a phone received more than 10 s earlier.
+"""A host on the Wi-Fi replays datagrams that a phone received before it restarted.
 
 Expected: each replay changes no state and is counted in `dropped_datagrams`.
 """
@@ -37,7 +37,8 @@ def list_uncounted_types(lab, fleet, first_bytes):
     call = alice.start_call(bob)
     call.wait_for_audio()
     call.hang_up()
-    time.sleep(11)
+    bob.process.terminate()
+    bob.start()
 
     def count_dropped_datagrams():
         return sum(bob.run_command("status")["dropped_datagrams"].values())

@@ -412,6 +412,20 @@ TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
 
+TEST_F(RelayServerTest, ProofWithAnOldCookieIsNotRecent) {
+  bind_member(bob_);
+  needs_recent_proof_ = true;
+  now_ += kRecentCookieAge;
+  send_bind_request(bob_);
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
+  ASSERT_THAT(sent, SizeIs(1));
+  const auto request = decode_as<ProofRequest>(sent[0]);
+  EXPECT_TRUE(request.requires_cookie);
+  bob_.request.cookie = request.cookie;
+  now_ += 60ms;
+  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+}
+
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {
   bind_member(bob_);
   std::uint32_t next_id = 1;

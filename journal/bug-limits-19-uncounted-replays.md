@@ -1,0 +1,14 @@
+# limits-19: replayed control datagrams were not counted, and two were answered (partly open)
+
+- **Found by:** the limits tester (a model).
+- **Symptom:** Of 10 replayed initiations, bind responses and proof requests each, none was counted. Initiations and proof
+  requests were answered.
+- **Cause:** An initiation was forgotten after 10 s, a proof request had no unique field, and a response that matched no
+  request was dropped silently.
+- **Fix:** A device remembers its last 4,096 confirmed initiations and the cookies of its last 1,024 proof requests, and
+  counts every bind response that matches no outstanding request.
+- **Test:** `CallLifecycleTest.ReplayedControlDatagramsAreCountedAndNotAnswered`.
+- **Cost:** At most 40 kB. `replayed` also counts late bind responses.
+- **Remainder:** After a restart, or beyond those limits, the first replay of an initiation, a beacon or a proof request is
+  answered and not counted. An initiation that was never confirmed is answered again, because its sender may be retrying.
+  No session results. A timestamp would need synchronized clocks or a durable counter for each peer.
