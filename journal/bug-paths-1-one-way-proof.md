@@ -1,4 +1,4 @@
-# paths-1: ciphertext reached an address's new owner while the phone still sent from that address
+# paths-1: ciphertext reached an address's new owner while the phone still sent from that address (partly open)
 
 - **Found by:** a tester (a model) saw 1.18 s once. The paths fixer (a model) found this cause by reading the relay, and
   showed it on the real programs. Forty runs with a 0.3 s outage and a NAT that changed its address stayed within 310 ms,
@@ -7,8 +7,11 @@
   talked. Frames reached that host through all three relays for the 8 s that were watched.
 - **Cause:** A relay took any proof from the last 150 ms as recent, although its cookie could be 60 s old and so showed
   nothing about reception. Each urgent frame of the phone made the sender try the relays again on that condition.
-- **Fix:** A recent proof needs a cookie from the last 300 ms, and a proof request brings one. The span was then 281 ms.
-- **Test:** `RelayServerTest.ProofWithAnOldCookieIsNotRecent` and
+- **Fix:** Only the first proof with a cookie is recent, so a phone that receives nothing has one such proof per relay. A
+  proof request brings a new cookie, in case the last answer was lost.
+- **Test:** `RelayServerTest.ProofThatRepeatsACookieIsNotRecent` and
   `ConnectionLeaseTest.FramesToANewOwnerStopAlthoughThePeerStillSendsFromTheAddress`.
-- **Cost:** A proof request has 7 more bytes. A periodic proof no longer saves such media the round trip to the relay, and a
-  link with an RTT above 300 ms to the relay waits for the sender's own challenge.
+- **Cost:** A proof request has 7 more bytes.
+- **Remainder:** If that one proof comes late, as when the phone starts to talk, each relay forwards for another 150 ms.
+  Accepting only cookies from the last 300 ms closes that, but the proofs that a phone sends on suspicion then no longer
+  count. Failovers took a round trip longer, seeds 219 and 1000059 missed the 300 ms, and it was undone.

@@ -342,7 +342,7 @@ void LinkBindings::handle_proof_request(ServerId server, const ProofRequest& req
   const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
                                   now - slot->state.get_last_request().send_time <= kMinTimeout;
   if (request.requires_cookie) slot->state.set_cookie(request.cookie);
-  if (request.requires_cookie || !is_proof_in_flight) start_request(*slot, now);
+  if (!is_proof_in_flight) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {

@@ -98,10 +98,12 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
     displaced_addresses_[id] = {binding.get_address(), binding.proof_time};
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
+  const bool repeats_cookie = is_renewal && proof.cookie_time == binding.cookie_time;
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
+             .new_cookie_time = repeats_cookie ? binding.new_cookie_time : proof.arrival_time,
              .device = request.device,
              .serial = request.serial,
              .route_revision = *revision,

@@ -24,6 +24,9 @@ struct Binding {
   TimePoint proof_time = kDistantPast;
   /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
   TimePoint cookie_time = kDistantPast;
+  /// The `proof_time` of the first proof with that cookie. A repetition shows that the device can
+  /// send from the address, but not that it still receives there.
+  TimePoint new_cookie_time = kDistantPast;
   TimePoint proof_request_time = kDistantPast;
   DeviceId device{};
   std::uint32_t serial = 0;

@@ -26,7 +26,7 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (!header || !header->has_media) return true;
   if (!binding.covers_route(header->connection_id)) return false;
   if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
-  return now - binding.proof_time < kRecentProofAge && now - binding.cookie_time < kRecentCookieAge;
+  return now - binding.new_cookie_time < kRecentProofAge;
 }
 
 bool withdraws_certificate(const BindRequest& request) {

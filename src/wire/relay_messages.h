@@ -25,9 +25,6 @@ inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
 /// The same for media with `ForwardRequest::needs_recent_proof`. With the transit of the proof and
 /// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
 inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
-/// The cookie of that proof is at most this old. An older one shows that the device can send from
-/// the address, but not that it still receives there.
-inline constexpr Duration kRecentCookieAge = std::chrono::milliseconds(300);
 inline constexpr std::size_t kRouteProofSize = 5;
 /// As `BindRequest::certificate`, makes the relay forget the certificate of a device that stops.
 inline constexpr std::array<std::uint8_t, 1> kWithdrawnCertificate{0xff};

@@ -408,15 +408,18 @@ TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
   EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+  bob_.request.cookie = decode_as<ProofRequest>(sent[0]).cookie;
   now_ += 60ms;
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
 
-TEST_F(RelayServerTest, ProofWithAnOldCookieIsNotRecent) {
+TEST_F(RelayServerTest, ProofThatRepeatsACookieIsNotRecent) {
   bind_member(bob_);
   needs_recent_proof_ = true;
-  now_ += kRecentCookieAge;
-  send_bind_request(bob_);
+  for (int index = 0; index < 2; ++index) {
+    now_ += kRecentProofAge;
+    exchange_datagram(bob_.address, create_bind_request(bob_));
+  }
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
   const auto request = decode_as<ProofRequest>(sent[0]);
