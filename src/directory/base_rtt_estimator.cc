@@ -22,6 +22,7 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
   if (!timestamp) return;
   const auto offset =
       static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
+  discard_stepped_reference(rtt, offset, now);
   update_rtt(rtt, offset, now);
   const Duration excess = std::max(rtt - rtt_, Duration{});
   DelayExcess::Range uplink{{}, excess};
@@ -37,6 +38,20 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
              {excess - uplink.max, excess - uplink.min},
              now,
              reference_time_.value_or(kDistantPast)};
+}
+
+void BaseRttEstimator::discard_stepped_reference(Duration rtt, std::uint16_t offset,
+                                                 TimePoint now) {
+  // No division of the delay above the lowest RTT between the directions gives a larger shift.
+  if (!reference_time_ ||
+      std::chrono::abs(get_shift(offset)) <= (rtt - lowest_rtt_) / 2 + get_drift(now) + kRttJitter)
+    return;
+  if (slower_time_ && std::chrono::abs(rtt - slower_rtt_) <= kRttJitter) {
+    reference_offset_ = offset;  // The route that was slower in both directions is unchanged.
+  } else {
+    reference_time_.reset();
+    slower_time_.reset();
+  }
 }
 
 Duration BaseRttEstimator::get_shift(std::uint16_t offset) const {

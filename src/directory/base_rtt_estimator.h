@@ -22,6 +22,8 @@ class BaseRttEstimator {
   void add_sample(Duration rtt, std::optional<std::uint16_t> timestamp, TimePoint now);
 
  private:
+  /// Discards the reference if `offset` shows a step of either clock, as after the relay's reboot.
+  void discard_stepped_reference(Duration rtt, std::uint16_t offset, TimePoint now);
   void update_rtt(Duration rtt, std::uint16_t offset, TimePoint now);
   /// Returns `offset` less `reference_offset_`: half of the uplink's excess over the downlink's.
   [[nodiscard]] Duration get_shift(std::uint16_t offset) const;

@@ -23,6 +23,18 @@ struct DelayExcess {
 /// Returns ranges that cover both `first` and `second`, with the earlier of their times.
 [[nodiscard]] inline DelayExcess merge_delay_excess(const DelayExcess& first,
                                                     const DelayExcess& second) {
+  const bool is_first_divided = first.reference_time != kDistantPast;
+  if (is_first_divided != (second.reference_time != kDistantPast)) {
+    // The other relay knows only the sum, so only a difference of the sums widens the ranges.
+    DelayExcess result = is_first_divided ? first : second;
+    const Duration difference =
+        (is_first_divided ? second : first).uplink.max - result.uplink.max - result.downlink.min;
+    for (DelayExcess::Range* range : {&result.uplink, &result.downlink}) {
+      range->min = std::clamp(range->min + difference, Duration{}, range->min);
+      range->max = std::max(range->max + difference, range->max);
+    }
+    return result;
+  }
   const auto merge_ranges = [](const DelayExcess::Range& left, const DelayExcess::Range& right) {
     return DelayExcess::Range{std::min(left.min, right.min), std::max(left.max, right.max)};
   };

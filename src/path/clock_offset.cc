@@ -115,12 +115,41 @@ void ClockOffset::handle_local_discontinuity(TimePoint now) {
 
 void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
                                   const std::optional<LinkExcess>& peer) {
-  if (!inbound_plateau_.contains(inbound_bound_)) return;
-  link_excess_time_ = *update_time_;
   const LinkExcess first = local.value_or(LinkExcess{});
   const LinkExcess second = peer.value_or(LinkExcess{});
-  link_excess_ = {first.forward_delay + second.forward_delay,
-                  first.reverse_delay + second.reverse_delay, std::max(first.age, second.age)};
+  const LinkExcess excess{first.forward_delay + second.forward_delay,
+                          first.reverse_delay + second.reverse_delay,
+                          std::max(first.age, second.age)};
+  if (excess.forward_delay != link_queue_.excess.forward_delay ||
+      route_key_ != link_queue_.route_key || *update_time_ - excess.age > link_queue_.report_time)
+    link_queue_ = {excess, *update_time_, inbound_bound_, route_key_};
+  if (!inbound_plateau_.contains(inbound_bound_)) return;
+  link_excess_time_ = *update_time_;
+  link_excess_ = excess;
+}
+
+Duration ClockOffset::get_link_queue() const {
+  const Duration drained_delay =
+      route_key_ == link_queue_.route_key
+          ? std::max(link_queue_.inbound_bound - inbound_bound_, Duration{})
+          : Duration{};
+  const Duration forward_delay = link_queue_.excess.forward_delay - drained_delay;
+  // Only an inbound queue makes frames look younger than they are.
+  return forward_delay > kRttJitter ? forward_delay + link_queue_.excess.reverse_delay : Duration{};
+}
+
+Duration ClockOffset::get_max_base_delay(Duration bound, Duration rtt,
+                                         const PathBaseline& baseline) const {
+  // The pool delay excludes the links' queues, but on a shorter path it has room for them.
+  const Duration queue = get_link_queue();
+  if (!baseline.is_direct || queue == Duration{}) return rtt;
+  const Duration delay = (std::min(rtt, baseline.lowest_rtt.value_or(rtt)) - queue) / 2;
+  const bool is_outbound_known =
+      reference_trip_ && std::chrono::abs(bound - reference_trip_->lower_bound) <= kRttJitter;
+  return std::max({delay, Duration{},
+                   is_outbound_known
+                       ? reference_trip_->lower_bound + reference_trip_->base_delay - bound
+                       : Duration{}});
 }
 
 void ClockOffset::compare_routes(Duration bound, std::uint64_t route_key) {
@@ -148,6 +177,7 @@ void ClockOffset::apply_drift(Duration drift) {
   lower_bound_ -= drift;
   trusted_offset_ -= drift;
   last_trip_.lower_bound -= drift;
+  if (reference_trip_) reference_trip_->lower_bound -= drift;
   outbound_delay_.apply_drift(drift);
   if (previous_offset_) *previous_offset_ += drift * (kDriftDivisor / kPlateauDivisor);
 }
@@ -180,13 +210,16 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  const RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
+  const RoundTrip trip{
+      bound, bound + rtt,
+      std::min(get_base_delay(rtt, baseline), get_max_base_delay(bound, rtt, baseline))};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {
     lower_bound_ = trusted_offset_ = bound;
     symmetric_trip_time_ = kDistantPast;
     has_symmetric_bounds_ = false;
+    reference_trip_.reset();
   }
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
@@ -204,8 +237,9 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
                               trip.upper_bound > upper_bound_ + 2 * kAsymmetryMargin))
     raise_upper_bound(trip);
-  has_symmetric_bounds_ |= !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
-                           matches_pool_delay(rtt, baseline);
+  has_symmetric_bounds_ |=
+      !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
+      (matches_pool_delay(rtt, baseline) || (baseline.is_direct && !trip.has_queue()));
   if (!baseline.is_mixed && !trip.has_queue()) symmetric_trip_time_ = *update_time_;
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
   if (!baseline.is_mixed || *update_time_ - symmetric_trip_time_ > kSymmetricTripLifetime)
@@ -216,6 +250,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     trusted_offset_ = std::max(trusted_offset_, *offset);
   }
   update_trusted_offset();
+  const bool is_idle = is_at_floor() && get_link_queue() == Duration{} && !trip.has_queue();
+  if (!baseline.is_mixed && bound + kRttJitter >= lower_bound_ && (is_idle || !baseline.is_direct))
+    reference_trip_ =
+        RoundTrip{bound, bound + rtt, std::min(trip.base_delay, trusted_offset_ - bound)};
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
@@ -308,12 +346,15 @@ Duration ClockOffset::get_outbound_excess() const {
   return has_same_inbound_delay && has_same_rtt ? link_excess_.reverse_delay : Duration{};
 }
 
+bool ClockOffset::has_plateau_excess() const {
+  return inbound_plateau_.contains(last_trip_.upper_bound) &&
+         link_excess_time_ >= inbound_plateau_.get_start_time();
+}
+
 Duration ClockOffset::get_supported_offset() const {
   const RoundTrip& trip = last_trip_;
   const Duration offset = trip.lower_bound + trip.base_delay - get_remaining_doubt();
-  if (!inbound_plateau_.contains(trip.upper_bound) ||
-      link_excess_time_ < inbound_plateau_.get_start_time())
-    return offset;
+  if (!has_plateau_excess()) return offset;
   const Duration outbound_excess = get_outbound_excess();
   const Duration measured_offset = offset + outbound_excess;
   const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
@@ -326,7 +367,27 @@ Duration ClockOffset::get_supported_offset() const {
                            measured_offset + inbound_plateau_.get_duration() / kPlateauDivisor));
 }
 
+void ClockOffset::remove_link_excess() {
+  const RoundTrip& trip = last_trip_;
+  const auto is_explained = [&](Duration rtt, const LinkExcess& excess) {
+    return trip.pool_delay && std::chrono::abs(rtt - 2 * *trip.pool_delay - excess.forward_delay -
+                                               excess.reverse_delay) <= kRttJitter;
+  };
+  // Delay that both directions have gained leaves the middle where it is, and the margin covers a
+  // small difference.
+  const LinkExcess& excess = link_queue_.excess;
+  const Duration inbound_queue = excess.forward_delay - excess.reverse_delay;
+  if (inbound_queue > 2 * kAsymmetryMargin && is_at_floor() &&
+      is_explained(upper_bound_ - lower_bound_, excess))
+    upper_bound_ = floor_ = upper_bound_ - inbound_queue;
+  const Duration outbound_queue = get_outbound_excess() - link_excess_.forward_delay;
+  if (outbound_queue > 2 * kAsymmetryMargin && has_plateau_excess() &&
+      is_explained(trip.get_rtt(), link_excess_))
+    lower_bound_ = std::clamp(trip.lower_bound + outbound_queue, lower_bound_, upper_bound_);
+}
+
 void ClockOffset::update_trusted_offset() {
+  if (!needs_restart_) remove_link_excess();
   // The clock may not have stepped at all, and the first round trips may all have met a queue.
   if (!needs_restart_ && previous_offset_ &&
       (*previous_offset_ < lower_bound_ || has_plateau_trip_))

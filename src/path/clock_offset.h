@@ -29,6 +29,8 @@ struct PathBaseline {
   bool is_mixed = false;
   /// The ends measured different relays, so `pool_delay` lacks the distance between those.
   bool may_exceed_pool_delay = false;
+  /// The path has no relay, so it may be much shorter than `pool_delay`.
+  bool is_direct = false;
 };
 
 /// Estimates and bounds the offset from the peer's clock to the local one.
@@ -106,6 +108,15 @@ class ClockOffset {
         state;
   };
 
+  /// The latest excess of the links of any response, on or off the plateau.
+  struct LinkQueue {
+    LinkExcess excess;
+    TimePoint report_time = kDistantPast;  ///< When this measurement first arrived.
+    /// Of the first packet that brought it over the latest route.
+    Duration inbound_bound{};
+    std::uint64_t route_key = 0;
+  };
+
   /// Returns references to everything that a suspected step changes.
   [[nodiscard]] auto tie_step_state() {
     return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_,
@@ -125,6 +136,15 @@ class ClockOffset {
   /// Returns the part of `link_excess_` that the outbound packet of `last_trip_` is known to have
   /// met.
   [[nodiscard]] Duration get_outbound_excess() const;
+  /// Returns the part of the last inbound packet's round trip that its links have measured as
+  /// excess.
+  [[nodiscard]] Duration get_link_queue() const;
+  /// Returns the most that the links' queues leave as base delay of a round trip with the lower
+  /// `bound`.
+  [[nodiscard]] Duration get_max_base_delay(Duration bound, Duration rtt,
+                                            const PathBaseline& baseline) const;
+  /// Returns whether `last_trip_` and `link_excess_` belong to the current inbound plateau.
+  [[nodiscard]] bool has_plateau_excess() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
   /// Replaces the bounds by `upper_bound` and a lower bound that is `width` below it.
@@ -144,6 +164,8 @@ class ClockOffset {
   void raise_upper_bound(const RoundTrip& trip);
   /// Decides how much of the base delay of `trip` is in doubt, and makes it the `last_trip_`.
   void record_last_trip(RoundTrip trip, const PathBaseline& baseline);
+  /// Removes a one-way queue from the bounds if the links' measurements add up to the round trip.
+  void remove_link_excess();
   void update_trusted_offset();
 
   TimePoint handshake_time_;
@@ -165,9 +187,13 @@ class ClockOffset {
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
+  /// The last one at the lower bound whose base delay hides no queue, as it met none or was
+  /// relayed.
+  std::optional<RoundTrip> reference_trip_;
   LinkExcess link_excess_;  ///< The sum over both links of a packet on the plateau.
   TimePoint link_excess_time_ = kDistantPast;  ///< When that packet arrived.
   DelayPlateau inbound_plateau_;               ///< Of the bounds of all inbound packets.
+  LinkQueue link_queue_;
   OutboundDelayTracker outbound_delay_;
   std::uint64_t route_key_ = 0;  ///< Of the last packet.
   std::optional<RouteChange> route_change_;
@@ -177,8 +203,8 @@ class ClockOffset {
   /// `lower_bound_` fell with `floor_`, and no outbound packet has confirmed it since.
   bool is_shifted_ = false;
   bool is_bounded_ = true;
-  /// One round trip that took the pool delay has confirmed both bounds, and neither has jumped
-  /// since.
+  /// One round trip that took the pool delay, or at most that on a direct path, has confirmed both
+  /// bounds, and neither has jumped since.
   bool has_symmetric_bounds_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   bool is_estimate_low_ = false;    ///< `outbound_delay_` supports more than the estimate.

@@ -27,6 +27,8 @@ class InputClock {
   [[nodiscard]] TimePoint get_arrival_time(TimePoint now) const {
     return std::max(now - wait_time_, discontinuity_time_);
   }
+  /// Returns how long that datagram has waited, also before a discontinuity.
+  [[nodiscard]] Duration get_wait_time() const { return wait_time_; }
   /// Returns when the clock last gained or lost an unknown time, or `kDistantPast`.
   [[nodiscard]] TimePoint get_discontinuity_time() const { return discontinuity_time_; }
   /// Returns how much of the latest stall lies after `time`.

@@ -67,6 +67,7 @@ PathBaseline PathTable::get_baseline(const Path& path) const {
   PathBaseline baseline = path.get_baseline();
   baseline.is_mixed = arrival_links_ != std::pair(path.local->get_id(), path.remote->link) ||
                       (arrival_relay_ && is_detour(path, *arrival_relay_));
+  baseline.is_direct = !path.is_relayed();
   const LinkCandidates& local = path.local->candidates;
   baseline.may_exceed_pool_delay =
       baseline.pool_delay &&

@@ -236,7 +236,7 @@ void CallTable::handle_offer(const CallEntry& entry) {
 
 void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
   if (list.version <= peer_version_) return;
-  if (now - input_clock_.get_arrival_time(now) > kMaxOfferWait &&
+  if (input_clock_.get_wait_time() > kMaxOfferWait &&
       std::ranges::any_of(list.calls,
                           [this](const CallEntry& entry) { return is_new_call(entry); }))
     return;

@@ -146,6 +146,17 @@ TEST_F(CloseReasonTest, FailedCallLeavesNoEventOnAPausedCallee) {
   EXPECT_THAT(bob.events, IsEmpty());
 }
 
+TEST_F(CloseReasonTest, FailedCallLeavesNoEventAfterASuspend) {
+  create_idle_connection();
+  bob.is_paused = true;
+  open_call(alice, "bob");
+  network.run_for(25s);
+  bob.core->handle_clock_discontinuity(network.now);
+  bob.is_paused = false;
+  network.run_for(5s);
+  EXPECT_THAT(bob.events, IsEmpty());
+}
+
 TEST_F(CloseReasonTest, PendingCallReachesACalleeThatResumes) {
   create_idle_connection();
   bob.is_paused = true;

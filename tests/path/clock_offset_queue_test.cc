@@ -18,6 +18,7 @@ struct Route {
   std::optional<Duration> pool_delay;
   bool has_common_relay = true;
   std::optional<LinkExcess> link_excess;  ///< Measured at every round trip.
+  bool is_direct = false;
 };
 
 std::function<Duration(Duration)> make_constant(Duration delay) {
@@ -54,8 +55,9 @@ class Listener {
       const PeerTime send_time = clock_.record_inbound(get_timestamp(now_ - delay), now_);
       if (now_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s)) {
         clock_.set_link_excess(std::nullopt, route.link_excess);
-        clock_.record_outbound(now_ - rtt, send_time,
-                               {route.pool_delay, lowest_rtt_, false, !route.has_common_relay});
+        clock_.record_outbound(
+            now_ - rtt, send_time,
+            {route.pool_delay, lowest_rtt_, false, !route.has_common_relay, route.is_direct});
         lowest_rtt_ = std::min(lowest_rtt_.value_or(rtt), rtt);
         round_trip_time_ = now_;
         request_time_ = now_ + 1h;
@@ -179,6 +181,59 @@ TEST(ClockOffsetQueueTest, QueueThatALinkMeasuresMakesNoFrameLateWithoutACommonR
   const Route route{make_constant(20ms), make_constant(120ms), 20ms, /*has_common_relay=*/false,
                     LinkExcess{.forward_delay = 100ms}};
   EXPECT_EQ(listener.receive_frames(600s, route).late_count, 0);
+}
+
+/// Returns a direct route of 30 ms with an inbound `queue`, between links 80 ms apart through the
+/// pool.
+Route make_direct_route(Duration queue, std::optional<LinkExcess> link_excess) {
+  return {make_constant(30ms), make_constant(30ms + queue), 80ms, /*has_common_relay=*/true,
+          link_excess,         /*is_direct=*/true};
+}
+
+TEST(ClockOffsetQueueTest, CallThatStartsBehindAQueueOnADirectPathHasNoLateFrame) {
+  for (Duration queue = 85ms; queue < 200ms; queue += 5ms) {
+    Listener listener;
+    const Route route = make_direct_route(queue, LinkExcess{.forward_delay = queue});
+    EXPECT_EQ(listener.receive_frames(120s, route).late_count, 0) << queue / 1ms;
+  }
+}
+
+TEST(ClockOffsetQueueTest, QueueThatBeginsOnADirectPathMakesNoFrameLate) {
+  for (Duration queue = 85ms; queue < 200ms; queue += 5ms) {
+    Listener listener;
+    listener.receive_frames(5s, make_direct_route(0ms, std::nullopt));
+    // The link measures the queue with its next proof.
+    EXPECT_EQ(listener.receive_frames(4s, make_direct_route(queue, std::nullopt)).late_count, 0)
+        << queue / 1ms;
+    const Route route = make_direct_route(queue, LinkExcess{.forward_delay = queue});
+    for (int index = 0; index < 2; ++index, listener.change_path())
+      EXPECT_EQ(listener.receive_frames(300s, route).late_count, 0) << queue / 1ms;
+  }
+}
+
+TEST(ClockOffsetQueueTest, QueueThatHasDrainedCostsNoFrameOnADirectPath) {
+  Listener listener;
+  Route route = make_direct_route(150ms, LinkExcess{.forward_delay = 100ms});
+  route.get_outbound_delay = make_constant(80ms);
+  listener.receive_frames(3s, route);
+  route.get_inbound_delay = make_constant(80ms);
+  route.link_excess->age = 1h;
+  listener.receive_frames(1s, route);
+  EXPECT_EQ(listener.receive_frames(3s, route).dropped_count, 0);
+}
+
+TEST(ClockOffsetQueueTest, CallThatStartsOppositeToAQueueIsAudibleWithinASecond) {
+  for (const Duration queue : {90ms, 145ms, 400ms}) {
+    Listener listener;
+    const Route route{make_constant(50ms + queue), make_constant(50ms), 52ms,
+                      /*has_common_relay=*/true, LinkExcess{.reverse_delay = queue}};
+    listener.receive_frames(1s, route);
+    EXPECT_EQ(listener.receive_frames(60s, route).dropped_count, 0) << queue / 1ms;
+    // The queue changes its direction before the links measure again.
+    const Route reversed{make_constant(50ms), make_constant(50ms + queue), 52ms,
+                         /*has_common_relay=*/true, LinkExcess{.reverse_delay = queue, .age = 1h}};
+    EXPECT_EQ(listener.receive_frames(10s, reversed).late_count, 0) << queue / 1ms;
+  }
 }
 
 TEST(ClockOffsetQueueTest, DelayThatALinkHasGainedIsTrustedWithinASecond) {

@@ -12,7 +12,7 @@ struct RelayProbe {
     for (int index = 0; index < count; ++index, now += 25s) {
       const Duration time = (now + uplink_delay).time_since_epoch();
       const auto timestamp =
-          static_cast<std::uint16_t>((time + time / 1'000'000 * drift_ppm + 77s) / 1ms);
+          static_cast<std::uint16_t>((time + time / 1'000'000 * drift_ppm + clock_offset) / 1ms);
       const Duration rtt = uplink_delay + downlink_delay;
       estimator.add_sample(rtt, timestamp, now + rtt);
     }
@@ -20,6 +20,7 @@ struct RelayProbe {
   }
 
   std::int64_t drift_ppm = 0;
+  Duration clock_offset = 77s;
   TimePoint now{1000s};
   BaseRttEstimator estimator;
 };
@@ -58,6 +59,32 @@ TEST(BaseRttEstimatorTest, ExcessHasNoKnownDirectionAfterAClockStep) {
   const DelayExcess excess = probe.estimator.get_excess().value();
   EXPECT_EQ(excess.uplink.min, 0ms);
   EXPECT_EQ(excess.downlink.max, 80ms);
+}
+
+TEST(BaseRttEstimatorTest, FollowsASlowerRouteAcrossAClockStep) {
+  for (const Duration step : {-20'000ms, -300ms, 300ms}) {
+    for (const int earlier_count : {1, 3}) {
+      RelayProbe probe;
+      probe.add_samples(1, 25ms, 25ms);
+      probe.add_samples(earlier_count, 60ms, 60ms);
+      probe.clock_offset += step;
+      EXPECT_NEAR(probe.add_samples(1, 60ms, 60ms), 120, 2);
+      EXPECT_EQ(probe.add_samples(1, 95ms, 25ms), 50);
+    }
+  }
+}
+
+TEST(BaseRttEstimatorTest, RelayThatRebootedHidesNoDirectionThatAnotherKnows) {
+  RelayProbe running;
+  running.add_samples(1, 25ms, 25ms);
+  RelayProbe rebooted = running;
+  rebooted.clock_offset += 9s;
+  running.add_samples(1, 115ms, 25ms);
+  rebooted.add_samples(1, 105ms, 25ms);
+  const DelayExcess excess = merge_delay_excess(rebooted.estimator.get_excess().value(),
+                                                running.estimator.get_excess().value());
+  EXPECT_NEAR(excess.uplink.min / 1ms, 80, 1);
+  EXPECT_NEAR(excess.downlink.max / 1ms, 0, 1);
 }
 
 TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
