@@ -56,6 +56,13 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
     return plan_selected_check(path);
   }
   if (path.is_relayed()) return plan_relay_check(path);
+  // Opening two NATs takes several round trips, so it cannot wait for a failure.
+  if (selector_.replaces_slow_relays(path)) {
+    const bool is_first_attempt = path.unanswered_challenge_count < 2 && !path.has_silent_link();
+    const CheckPurpose first_purpose =
+        demand_.has_voice ? CheckPurpose::kUrgent : CheckPurpose::kHolePunch;
+    return {plan_exploration(path), is_first_attempt ? first_purpose : CheckPurpose::kExploration};
+  }
   const CheckPurpose purpose =
       path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
           ? escalate_purpose(CheckPurpose::kExploration)
@@ -101,9 +108,12 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
   const bool needs_confirmation = is_active && recovery_time != kNever && !demand_.is_talking &&
                                   path.challenge_time < recovery_time;
   if (path.unanswered_challenge_count > 0 || needs_confirmation) {
-    // A relay lease does not expire meanwhile, so its check can wait for the budget.
-    return {now_, path.is_relayed() && !demand_.needs_path ? CheckPurpose::kValidation
-                                                           : CheckPurpose::kUrgent};
+    // The check of a relay path can wait for the budget, unless the unanswered end of a talkspurt
+    // is about to suspend its lease.
+    const bool may_lapse =
+        needs_confirmation && demand_.has_voice && path.get_lease_end_time() != kNever;
+    const bool can_wait = path.is_relayed() && !demand_.needs_path && !may_lapse;
+    return {now_, can_wait ? CheckPurpose::kValidation : CheckPurpose::kUrgent};
   }
 
   const Duration interval = kRenewalInterval + (follows_peer_ ? kFollowerDelay : Duration{});
@@ -126,6 +136,10 @@ PlannedCheck CheckPolicy::plan_selected_check(const Path& path) const {
     if (time < check.time) check = {time, CheckPurpose::kUrgent};
   }
   check.time = std::max(check.time, path.challenge_time + kMinRenewalSpacing);
+  // After a talkspurt, only a challenge keeps lost copies from suspending the lease.
+  const TimePoint loss_check_time = path.get_lease().get_loss_check_time();
+  if (is_active && path.challenge_time < loss_check_time && loss_check_time < check.time)
+    check = {loss_check_time, CheckPurpose::kUrgent};
   return check;
 }
 
@@ -159,7 +173,7 @@ TimePoint CheckPolicy::plan_exploration(const Path& path) const {
                : kNever;
   }
   bool has_direct_sibling = false;
-  bool has_relay_substitute = false;
+  bool has_relay_substitute = selector_.replaces_slow_relays(path);
   for (const Path& other : table_.get_paths()) {
     if (&other == &path || !other.has_same_links(path)) continue;
     has_direct_sibling |= !other.is_relayed() && other.is_healthy(now_);

@@ -67,6 +67,12 @@ void Lease::record_loss(TimePoint send_time) {
   loss_end_time_ = std::min(loss_end_time_, send_time + get_limit());
 }
 
+TimePoint Lease::get_loss_check_time() const {
+  if (loss_end_time_ == kNever) return kNever;
+  const TimePoint time = loss_end_time_ - get_limit() + kMaxOvertakingTime;
+  return last_media_time_ < time ? time : kNever;
+}
+
 void Lease::clear_media_until(TimePoint send_time) {
   needs_recent_proof_ &= send_time < answered_time_;
   answered_time_ = std::max(answered_time_, send_time);

@@ -34,6 +34,9 @@ class Lease {
     return std::min(end_time, first_slot_time_ + get_limit() - kSlotDuration);
   }
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_slots_ != 0; }
+  /// Returns from when a challenge must be sent for its answer to cancel `record_loss`. Returns
+  /// `kNever` if no loss is recorded, or if media that was sent since then does the same.
+  [[nodiscard]] TimePoint get_loss_check_time() const;
   /// Returns how long the media that is now unanswered may stay so.
   [[nodiscard]] Duration get_limit() const {
     return unanswered_kind_ >= min_extended_kind_ ? unanswered_limit_ : kUnansweredMediaLimit;

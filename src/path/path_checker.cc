@@ -127,6 +127,7 @@ ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
   const bool is_hurried =
       demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
   if (is_hurried && now >= path.get_spare_time()) return ControlClass::kUrgent;
+  if (purpose == CheckPurpose::kHolePunch) return ControlClass::kOverdue;
   return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 

@@ -113,6 +113,11 @@ void PathManager::record_timeout(Path& path, TimePoint send_time, TimePoint now)
   if (path.is_overdue() != was_overdue) selector_.invalidate_selection();
 }
 
+void PathManager::record_unanswered_media(Path& path, TimePoint send_time) {
+  path.record_unanswered_media(send_time);
+  if (path.get_lease().get_loss_check_time() != kNever) checker_.invalidate_plan();
+}
+
 void PathManager::record_late_frame(LinkId id, TimePoint now) {
   if (LocalLink* link = context_.links.find_link(id)) sender_.record_late_frame(*link, now);
 }

@@ -72,6 +72,8 @@ class PathManager {
   /// These record the fate of a packet that was sent on `path` at `send_time`.
   void record_answer(Path& path, TimePoint send_time, TimePoint now);
   void record_timeout(Path& path, TimePoint send_time, TimePoint now);
+  /// See `Path::record_unanswered_media`.
+  void record_unanswered_media(Path& path, TimePoint send_time);
   /// Applies the samples that were just added to the estimate of `path` to its budgets.
   void update_budgets(Path& path, TimePoint now) {
     roamlink::update_budgets(path.get_budgets(), path.estimate, sender_.get_peer(),

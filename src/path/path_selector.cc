@@ -374,6 +374,33 @@ void PathSelector::switch_active(Path* path, TimePoint now) {
     move_ = Move{now, previous_links->first};
 }
 
+bool PathSelector::is_near_delay_limit(Duration delay) const {
+  return delay + kTypicalJitter > demand_.delay_limit - kDelayLimitMargin;
+}
+
+bool PathSelector::replaces_slow_relays(const Path& path) const {
+  if (path.is_relayed() || path.uses_neighbor() ||
+      (path.was_answered() && is_near_delay_limit(path.get_route_delay())))
+    return false;
+  bool has_relay = false;
+  for (const Path& other : table_.get_paths()) {
+    if (!other.is_relayed() || !other.has_same_links(path)) continue;
+    if (!is_near_delay_limit(other.get_route_delay())) return false;
+    has_relay = true;
+  }
+  return has_relay;
+}
+
+bool PathSelector::may_have_slow_relays() const {
+  return std::ranges::any_of(table_.get_paths(), [this](const Path& path) {
+    // The peer may not have announced the delay of a new link, which may be as far from the pool.
+    return path.is_relayed() && !path.uses_neighbor() &&
+           (is_near_delay_limit(2 * path.local->candidates.pool_delay) ||
+            (path.remote->binding.extra_delay == Duration{} &&
+             is_near_delay_limit(path.get_route_delay())));
+  });
+}
+
 bool PathSelector::has_independent_standby() const {
   return !get_standbys().empty() && !standbys_.front()->uses_neighbor() &&
          standbys_.front()->avoids_radio_link(*active_);
@@ -398,11 +425,14 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
     return other.is_relayed() && other.has_same_links(path) && other.is_healthy(now) &&
            get_cost(other, now) < demand_.delay_limit + kRelayCost;
   };
+  const auto has_same_links = [&](const Path* other) { return other->has_same_links(path); };
+  const bool is_only_timely_path = replaces_slow_relays(path) && !has_same_links(active_) &&
+                                   std::ranges::none_of(standbys_, has_same_links);
   // A group's speaker takes a relay by choice, and must not depend on the pool for that.
   const bool replaces_pool = get_fan_out_cost(path) == kUnsharedCost && demand_.is_talking &&
                              active_->is_relayed() &&
                              std::ranges::all_of(standbys_, &Path::is_relayed);
-  if (!path.is_relayed() && !replaces_pool &&
+  if (!path.is_relayed() && !replaces_pool && !is_only_timely_path &&
       (path.has_same_links(*active_) ||
        (!standbys_.empty() && (active_overlap + standby_overlap > 0 ||
                                std::ranges::any_of(table_.get_paths(), is_substitute))))) {

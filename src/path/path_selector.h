@@ -76,6 +76,11 @@ class PathSelector {
   }
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
+  /// Returns whether calls can use the links of the direct `path` only directly, because every
+  /// relay path between them misses the deadline even without a queue.
+  [[nodiscard]] bool replaces_slow_relays(const Path& path) const;
+  /// Returns whether calls may need a direct path between some pair of links for that reason.
+  [[nodiscard]] bool may_have_slow_relays() const;
   /// Returns whether this device talks, and its frames miss their deadline even without a queue.
   [[nodiscard]] bool is_active_too_slow() const {
     return demand_.is_talking && get_active() != nullptr &&
@@ -144,6 +149,8 @@ class PathSelector {
                                                   const Predicate& is_eligible) const;
   /// Returns the part of the cost that applies only to the frames of a group call.
   [[nodiscard]] Duration get_fan_out_cost(const Path& path) const;
+  /// Returns whether a path with a base delay of `delay` leaves frames no room for jitter.
+  [[nodiscard]] bool is_near_delay_limit(Duration delay) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
   /// Forgets the selected paths that the table has removed since the last call.
   void drop_removed_paths() const {

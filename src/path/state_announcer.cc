@@ -154,17 +154,20 @@ bool StateAnnouncer::is_unannounced(const LocalLink& link) const {
 void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& demand,
                              TimePoint now) {
   prefers_fan_out_ = demand.prefers_fan_out && !selector.is_recovering();
-  if (has_deferred_addition_ && demand.has_media()) {
+  // The peer needs the reflexive addresses to open the direct paths that replace slow relays.
+  const bool needs_direct_paths = has_new_candidates() && selector.may_have_slow_relays();
+  if (has_deferred_addition_ && (demand.has_media() || needs_direct_paths)) {
     has_deferred_addition_ = false;
     const TimePoint move_time = selector.is_recovering() ? now : selector.get_move_time();
-    announce_time_ = std::min(announce_time_,
-                              std::max(now + kAdditionDelay, move_time + kAdditionDelayAfterMove));
+    const TimePoint settled_time = needs_direct_paths ? now : move_time + kAdditionDelayAfterMove;
+    announce_time_ = std::min(announce_time_, std::max(now + kAdditionDelay, settled_time));
   }
   if (is_paced_ && demand.has_media() && announce_time_ != kNever) announce_time_ = now;
   if (now < announce_time_) return;
   is_paced_ = false;
   const bool needs_candidates =
-      has_new_candidates() && (demand.has_media() || is_unreachable() || has_unrouted_link());
+      needs_direct_paths ||
+      (has_new_candidates() && (demand.has_media() || is_unreachable() || has_unrouted_link()));
   const bool is_needed = demand.has_sessions
                              ? needs_candidates || has_new_calls()
                              : has_new_calls() && attempt_count_ < kMaxIdleAttemptCount;

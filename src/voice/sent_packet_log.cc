@@ -24,7 +24,7 @@ void SentPacketLog::record_packet(const SentPacket& packet) {
   for (const SentPacket& old_packet : packets_) {
     if (packet.send_time - old_packet.send_time < kUnansweredMediaLimit - kMaxPacketInterval) break;
     if (Path* path = paths_.get_table().find_path(old_packet.path); path && !old_packet.is_lost)
-      path->record_unanswered_media(old_packet.send_time);
+      paths_.record_unanswered_media(*path, old_packet.send_time);
   }
   packets_.push_back(packet);
   timeout_ = std::min(timeout_, packet.feedback_timeout);
@@ -96,7 +96,7 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
     packet.is_lost = has_loss = true;
     packet.feedback_timeout = kNever;
     path->estimate.add_loss_sample(true);
-    path->record_unanswered_media(packet.send_time);
+    paths_.record_unanswered_media(*path, packet.send_time);
     paths_.record_timeout(*path, packet.send_time, now);
   }
   for (Path* path : sampled_paths) paths_.update_budgets(*path, now);

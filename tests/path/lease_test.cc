@@ -96,6 +96,24 @@ TEST(LeaseTest, FileLimitGrowsOnlyWhenPathStaysSlow) {
   EXPECT_FALSE(is_extended({{0s, 600ms}, {1s, 600ms}, {2s, 600ms}, {3s, 150ms}, {4s, 600ms}}));
 }
 
+TEST(LeaseTest, ChallengeAtLossCheckTimeCancelsSuspension) {
+  Lease lease;
+  lease.grant(kStart, kNever, 100ms);
+  lease.record_media(kStart + 100ms, MediaKind::kVoice);
+  lease.record_media(kStart + 140ms, MediaKind::kVoice);
+  lease.record_answer(kStart + 140ms, kStart + 240ms);
+  EXPECT_EQ(lease.get_loss_check_time(), kNever);
+
+  lease.record_loss(kStart + 100ms);
+  ASSERT_EQ(lease.get_end_time(), kStart + 400ms);
+  ASSERT_EQ(lease.get_loss_check_time(), kStart + 160ms);
+  Lease talking_lease = lease;
+  talking_lease.record_media(kStart + 160ms, MediaKind::kVoice);
+  EXPECT_EQ(talking_lease.get_loss_check_time(), kNever);
+  lease.grant(lease.get_loss_check_time(), kNever, 100ms);
+  EXPECT_EQ(lease.get_end_time(), kNever);
+}
+
 TEST(LeaseTest, EndsWithinLimitOfFirstUnansweredMedia) {
   SeededRandom random(1);
   for (int trial = 0; trial < 300; ++trial) {
