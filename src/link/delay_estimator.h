@@ -32,8 +32,13 @@ class DelayEstimator {
   [[nodiscard]] TimePoint get_sample_send_time() const { return send_time_; }
   /// Returns whether no recent sample exists.
   [[nodiscard]] bool is_stale(TimePoint now) const { return now - sample_time_ > kStaleAge; }
+  /// Returns whether the samples are enough and recent enough to show a queue that exists now.
+  [[nodiscard]] bool is_current(TimePoint now) const {
+    return delay_.is_settled() && !is_stale(now);
+  }
 
   [[nodiscard]] Duration get_delay() const { return delay_.get_mean(); }
+  [[nodiscard]] Duration get_latest_delay() const { return latest_delay_; }
   [[nodiscard]] Duration get_jitter() const { return delay_.get_deviation(); }
   /// Returns the delay without queues.
   [[nodiscard]] Duration get_base_delay() const;

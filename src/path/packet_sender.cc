@@ -101,9 +101,10 @@ void PacketSender::stamp_payload(const LocalLink& link, RealtimePayload& payload
 void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
   if (path.estimate.is_local()) return;
   const Duration excess = rtt - path.estimate.get_route_rtt();
-  overload_.record_round_trip(peer_, excess, now);
+  const Duration outbound_excess = path.estimate.get_latest_delay() - path.get_route_delay();
+  overload_.record_round_trip(peer_, excess, now, outbound_excess);
   if (path.local->budget.is_slow_peer(peer_, now)) return;
-  path.local->overload.record_round_trip(peer_, excess, now);
+  path.local->overload.record_round_trip(peer_, excess, now, outbound_excess);
   if (path.local->overload.is_overloaded(now) &&
       path.local->budget.record_queue(peer_, now - rtt, now))
     path.local->budget.decrease(kMinimumBitrateShare, now - rtt, now);

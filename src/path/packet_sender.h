@@ -91,12 +91,16 @@ class PacketSender {
   /// Makes them start again with the best relay of `candidates`.
   void restart_home_rotation(const CandidateSet& candidates);
 
- private:
-  class Packet;
-
+  /// Returns whether `link` or the way to the peer is overloaded.
   [[nodiscard]] bool is_overloaded(const LocalLink& link, TimePoint now) const {
     return overload_.is_overloaded(now) || link.overload.is_overloaded(now);
   }
+  /// Returns the detector of the way to the peer, as opposed to that of a local link.
+  [[nodiscard]] const OverloadDetector& get_overload() const { return overload_; }
+
+ private:
+  class Packet;
+
   /// Sets the fields of `payload` that describe `link` and the local clock.
   void stamp_payload(const LocalLink& link, RealtimePayload& payload, TimePoint now) const;
   /// Records media of `traffic_class` in the lease of `path`. Returns false if it has none.

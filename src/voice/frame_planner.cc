@@ -8,8 +8,10 @@ namespace {
 
 // A path counts as confirmed until its next feedback is due, which is at most this much later.
 constexpr Duration kMaxFeedbackInterval = 140ms;
-// One frame in three.
-constexpr Duration kProbeInterval = 50ms;
+// A queue that makes frames late is probed at twice the excess delay, so that the probes and their
+// answers do not sustain it. At most one frame in three, and often enough to keep the estimate.
+constexpr Duration kMinProbeInterval = 50ms;
+constexpr Duration kMaxProbeInterval = 250ms;
 
 }  // namespace
 
@@ -24,7 +26,27 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
           .has_spare_budget = now >= path.get_spare_time(),
           .is_independent = path.avoids_radio_link(primary),
           .is_congested = path.is_congested(now),
-          .is_full = path.limits_voice(now) && is_near_minimum(path.get_share(now))};
+          .is_full = path.limits_voice(now) && is_near_minimum(path.get_share(now)),
+          .links = {path.local->get_id(), path.remote->link}};
+}
+
+Duration FramePlanner::predict_delay(const Path& path, TimePoint now) const {
+  const Duration delay = path.estimate.get_optimistic_delay(now);
+  if (path.estimate.is_current(now) || path.estimate.is_local()) return delay;
+  // An overload makes a connection change paths, and each new one has the queue of its links.
+  const Path* active = selector_.get_active();
+  const bool has_active_links = active != nullptr && path.has_same_links(*active);
+  return delay +
+         std::max(path.local->overload.get_queue_delay(now),
+                  has_active_links ? sender_.get_overload().get_queue_delay(now) : Duration{});
+}
+
+bool FramePlanner::can_meet_deadline_unloaded(const Path& path, Duration time_left,
+                                              TimePoint now) const {
+  // A path that was first measured in an overload has the queue in its base delay.
+  const Duration delay = sender_.is_overloaded(*path.local, now) ? path.get_route_delay()
+                                                                 : path.estimate.get_base_delay();
+  return path.has_lease(now) && delay <= time_left;
 }
 
 PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recovering,
@@ -32,8 +54,7 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
   PathSelector::Paths paths;
   Path* active = selector_.get_active();
   if (can_meet_deadline(*active, time_left, now)) paths.push_back(active);
-  const bool is_queued =
-      paths.empty() && active->has_lease(now) && active->estimate.get_base_delay() <= time_left;
+  const bool is_queued = paths.empty() && can_meet_deadline_unloaded(*active, time_left, now);
   for (Path* standby : selector_.get_standbys()) {
     // The same queue delays a standby on the same radios, even if it has not been measured there.
     const bool shares_queue =
@@ -42,11 +63,13 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
     if (!shares_queue && !is_spared && can_meet_deadline(*standby, time_left, now))
       paths.push_back(standby);
   }
+  if (!paths.empty() || !is_queued) return paths;
   // A frame that a queue will make late only lengthens it. A few still go, to show its end.
   // The measurement is a round trip old, so an emergency call does not rely on it.
-  const bool ignores_queue =
-      priority == CallPriority::kEmergency || now - send_time_ >= kProbeInterval;
-  if (paths.empty() && is_queued && ignores_queue) paths.push_back(active);
+  const Duration probe_interval = std::clamp(2 * (predict_delay(*active, now) - time_left),
+                                             kMinProbeInterval, kMaxProbeInterval);
+  if (priority == CallPriority::kEmergency || now - send_time_ >= probe_interval)
+    paths.push_back(active);
   return paths;
 }
 

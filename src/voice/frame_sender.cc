@@ -46,11 +46,15 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   const Path* active = paths_.get_selector().get_active();
   if (payload.feedback->lacks_pair_slack) slack_report_time_ = now;
   // Pairs shorten a queue, so they continue although it uses up their slack.
-  if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
+  if (payload.feedback->lacks_pair_slack && active != nullptr && !is_queued(*active, now))
     pair_refusal_time_ = now;
   const std::optional<ReceptionReport>& report = payload.feedback->reception;
   if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
     call->stats.peer_on_time_frame_count += call->rate.handle_report(call->id, *report, events_);
+}
+
+bool FrameSender::is_queued(const Path& path, TimePoint now) const {
+  return path.estimate.has_queue() || paths_.get_sender().is_overloaded(*path.local, now);
 }
 
 Duration FrameSender::get_time_left(const PendingFrame& frame, TimePoint now) const {
@@ -82,7 +86,7 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
                                    const Path& path, TimePoint now) const {
   if (!tuning_.pairs_frames || frame.payload.size() > kMaxPairedFrameSize ||
       frame.sequence + 1 != call.next_sequence || now - pair_refusal_time_ < kPairRefusalDuration ||
-      (paths_.get_selector().has_failed() && !path.limits_voice(now))) {
+      (paths_.get_selector().has_failed() && !path.limits_voice(now) && !path.is_congested(now))) {
     return false;
   }
   // A shared packet has an entry per listener, so all of them pair, and pair the same frames.
@@ -90,7 +94,9 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   const bool needs_pairing = is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
                                        : call.rate.needs_pairing(path.get_share(now));
   // The speaker's link may depend on shared pairs although it has no queue.
-  const bool expects_spike = !is_shared && now - slack_report_time_ < kDelaySpikeMemory &&
+  // Without spare capacity, the delay was more likely a queue, which pairs keep from recurring.
+  const bool expects_spike = !is_shared && now >= path.get_spare_time() &&
+                             now - slack_report_time_ < kDelaySpikeMemory &&
                              !is_near_minimum(path.get_share(now));
   if (!needs_pairing || expects_spike) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
@@ -154,7 +160,7 @@ void FrameSender::add_precaution(PendingFrame& frame, PendingFrame* previous, Pa
                                  const FrameCopy& copy, Transmissions& transmissions,
                                  TimePoint now) {
   if (previous != nullptr && std::exchange(previous->awaits_copy, false) &&
-      FramePlanner::can_meet_deadline(*path, get_time_left(*previous, now), now)) {
+      planner_.can_meet_deadline(*path, get_time_left(*previous, now), now)) {
     add_copy(*previous, path, copy, transmissions);
   }
   const bool has_packet =
@@ -191,7 +197,7 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
   frame.precedes_pair = should_pair_next(frame, *call, *paths.front(), now);
   call->defers_next_frame = call->sends_pairs = frame.precedes_pair;
   if (plan.repeats_previous && previous != nullptr &&
-      FramePlanner::can_meet_deadline(*paths.front(), get_time_left(*previous, now), now)) {
+      planner_.can_meet_deadline(*paths.front(), get_time_left(*previous, now), now)) {
     add_copy(*previous, paths.front(), plan.copies.front(), transmissions);
   }
   add_copy(frame, paths.front(), plan.copies.front(), transmissions);
@@ -201,8 +207,8 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
 
 void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint now) {
   Path& active = *paths_.get_selector().get_active();
-  if (active.has_lease(now) && active.estimate.has_queue() &&
-      active.estimate.get_base_delay() <= get_time_left(frame, now))
+  if (is_queued(active, now) &&
+      planner_.can_meet_deadline_unloaded(active, get_time_left(frame, now), now))
     return;
   paths_.request_check(active, now);
   if (!active.is_healthy(now) || frame.has_waited(now)) return;
@@ -234,25 +240,27 @@ void FrameSender::schedule_retransmission(PendingFrame& frame, const PeerActivit
   const PathSelector& selector = paths_.get_selector();
   if (frame.packet_numbers.size() >= kMaxCopyCount || selector.get_active() == nullptr) return;
   absl::InlinedVector<const Path*, kMaxCopyCount> suspect_paths;
-  const Path* unconfirmed_path = nullptr;  // A copy on it may only be waiting in a queue.
+  // A copy on one of these may only be waiting in a queue.
+  absl::InlinedVector<const Path*, kMaxCopyCount> unconfirmed_paths;
   for (const std::uint64_t number : frame.packet_numbers) {
     const SentPacketLog::SentPacket* packet = sent_packets_.find_packet(number);
     if (packet == nullptr) return;
     const Path* path = paths_.get_table().find_path(packet->path);
-    if (path != nullptr && path->answered_send_time < packet->send_time) unconfirmed_path = path;
+    if (path != nullptr && path->answered_send_time < packet->send_time)
+      unconfirmed_paths.push_back(path);
     if (packet->is_lost || path == nullptr) continue;
     if (path->is_healthy(now) && !shares_overdue_link(*path, peer)) return;
     suspect_paths.push_back(path);
   }
   const Duration time_left = get_time_left(frame, now);
   const auto try_path = [&](Path* path) {
-    if (!FramePlanner::can_meet_deadline(*path, time_left, now) ||
+    if (!planner_.can_meet_deadline(*path, time_left, now) ||
         std::ranges::find(suspect_paths, path) != suspect_paths.end()) {
       return false;
     }
     // Another copy over the same radio links would wait in the same queue, and lengthen it.
-    const bool may_be_queued =
-        unconfirmed_path != nullptr && !path->avoids_radio_link(*unconfirmed_path);
+    const bool may_be_queued = std::ranges::any_of(
+        unconfirmed_paths, [path](const Path* other) { return !path->avoids_radio_link(*other); });
     if ((may_be_queued && !path->estimate.is_local()) || path->estimate.has_queue()) return false;
     const bool is_urgent = path != selector.get_active() || path->is_overdue();
     add_copy(frame, path,
@@ -303,7 +311,7 @@ void FrameSender::send_transmission(const Transmission& transmission, const Peer
     payload.has_full_sequences |= call->rate.needs_full_sequence(call->next_sequence);
     // The peer must not take the frames that a queue keeps back for a failure.
     payload.frames.back().ends_talkspurt |=
-        !FramePlanner::can_meet_deadline(path, get_time_left(*frame, now), now) &&
+        !planner_.can_meet_deadline(path, get_time_left(*frame, now), now) &&
         frame == transmission.frames.back();
     payload.precedes_pair |= frame->precedes_pair && frame == transmission.frames.back();
     payload.requests_feedback |= frame->ends_talkspurt && frame->packet_numbers.empty();

@@ -23,7 +23,7 @@ class FrameSender {
         arrivals_(arrivals),
         events_(events),
         tuning_(context.tuning),
-        planner_(paths.get_selector(), context.tuning),
+        planner_(paths.get_selector(), paths.get_sender(), context.tuning),
         sent_packets_(paths) {}
 
   /// What the peer's own frames say about the paths.
@@ -72,6 +72,8 @@ class FrameSender {
   void report_rejected_frame(const PendingFrame& frame, CallState& call, const Path& path,
                              TimePoint now);
   void suggest_deadline(const PendingFrame& frame, const Path& path);
+  /// Returns whether `path` has measured a queue, or its links are overloaded.
+  [[nodiscard]] bool is_queued(const Path& path, TimePoint now) const;
   /// Assumes the peer's usual margin, because only frames that arrive can reduce a larger one.
   [[nodiscard]] Duration get_time_left(const PendingFrame& frame, TimePoint now) const;
   /// Returns the margin that the peer subtracts from deadlines.

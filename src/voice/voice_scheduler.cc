@@ -43,6 +43,22 @@ std::int64_t predict_gap_frames(const PathSnapshot& primary, const PathSnapshot&
   return (std::max(lost_time, Duration{}) + kFrameInterval - 1ns) / kFrameInterval;
 }
 
+/// The indexes of paths that have the same links.
+using PathGroup = absl::InlinedVector<std::size_t, 4>;
+using PathGroups = absl::InlinedVector<PathGroup, 4>;
+
+/// Groups all of `paths` but the primary, and keeps their order.
+PathGroups group_by_links(std::span<const PathSnapshot> paths) {
+  PathGroups groups;
+  for (std::size_t index = 1; index < paths.size(); ++index) {
+    auto* const group = std::ranges::find(groups, paths[index].links, [&](const PathGroup& other) {
+      return paths[other.front()].links;
+    });
+    (group == groups.end() ? groups.emplace_back() : *group).push_back(index);
+  }
+  return groups;
+}
+
 void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   const std::uint32_t index = conditions.phase_frame_count;
   const PathSnapshot& primary = conditions.paths.front();
@@ -57,21 +73,29 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   // One answer per path confirms it, and a second follows a burst of loss.
   const bool requests_feedback = !is_dense || index % kFastFeedbackPeriod == 0;
   plan.copies.front() = {.requests_feedback = requests_feedback, .is_urgent = true};
-  if (has_standby && (has_other_radio || has_room)) {
-    plan.copies.push_back({.path_index = 1,
-                           .requests_feedback = requests_feedback,
-                           .is_urgent = true,
-                           .is_small = true});
-  }
+  // Copies over one pair of links wait for each other, so a frame has at most one on each pair.
+  const PathGroups groups = group_by_links(conditions.paths);
+  const bool uses_standby = has_standby && (has_other_radio || has_room);
   const std::uint32_t fan_out_index = has_other_radio ? kFanOutFrameCount : 0;
+  const std::size_t turn = (std::max(index, fan_out_index) - fan_out_index) / period;
+  if (uses_standby) {
+    // The standby's relay may have failed too, so it alternates with the other paths of its links.
+    const auto alternatives = std::span(groups.front()).subspan(1);
+    const bool is_standby_turn =
+        index < fan_out_index || alternatives.empty() || turn % 2 == (has_other_radio ? 1 : 0);
+    plan.copies.push_back(
+        {.path_index = is_standby_turn ? 1 : alternatives[turn / 2 % alternatives.size()],
+         .requests_feedback = requests_feedback || !is_standby_turn,
+         .is_urgent = true,
+         .is_small = true});
+  }
   if (index < fan_out_index) return;
-  // The other paths take turns.
-  const std::size_t first_index = plan.copies.size() == 1 ? 1 : 2;
-  const std::size_t path_count = conditions.paths.size() - first_index;
-  const std::size_t width = std::min<std::size_t>(path_count, is_dense ? 2 : 1);
-  for (std::size_t offset = 0; offset < width; ++offset) {
-    const std::size_t path_index =
-        first_index + ((index - fan_out_index) / period * width + offset) % path_count;
+  // The other pairs of links take turns, and so do the paths of each.
+  const auto other_groups = std::span(groups).subspan(uses_standby ? 1 : 0);
+  const std::size_t width = std::min<std::size_t>(other_groups.size(), is_dense ? 2 : 1);
+  for (std::size_t slot = turn * width; slot < (turn + 1) * width; ++slot) {
+    const PathGroup& group = other_groups[slot % other_groups.size()];
+    const std::size_t path_index = group[slot / other_groups.size() % group.size()];
     // A copy would wait in the queue that may be the cause.
     if (conditions.paths[path_index].is_independent || !primary.is_congested)
       plan.copies.push_back({.path_index = path_index,

@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "base/time_util.h"
+#include "roamlink/link.h"
 #include "roamlink/tuning.h"
 
 namespace roamlink {
@@ -26,6 +28,7 @@ struct PathSnapshot {
   bool is_independent = false;
   bool is_congested = false;
   bool is_full = false;  ///< A lasting queue has brought its voice to the minimum bitrate.
+  std::pair<LinkId, LinkId> links{};  ///< The local link and the peer's.
 };
 
 enum class VoicePhase : std::uint8_t {
