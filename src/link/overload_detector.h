@@ -16,9 +16,9 @@ class OverloadDetector {
     return late_count_ >= kMinLateCount && now - late_time_ < kMemory;
   }
 
-  /// Returns the outbound queue delay of the last round trip in a current overload, or else 0.
+  /// Returns the least that is left of the outbound queue that an overload last showed, or else 0.
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const {
-    return is_overloaded(now) && now - queue_time_ < kMaxQueueAge ? queue_delay_ : Duration{};
+    return is_overloaded(now) ? std::max(drain_time_ - now, Duration{}) : Duration{};
   }
 
   /// Records a round trip to `peer` that took `excess` longer than it does without queues.
@@ -27,8 +27,7 @@ class OverloadDetector {
                          Duration outbound_excess = {}) {
     if (excess > kMaxTimelyExcess) {
       if (witnesses_.is_delay_remote(peer, now)) return;
-      queue_delay_ = std::clamp(outbound_excess, Duration{}, excess);
-      queue_time_ = now;
+      drain_time_ = now + std::min({outbound_excess, excess, kMaxQueueDelay});
       record_late_packet(peer, now);
     } else {
       late_count_ = 0;
@@ -51,13 +50,12 @@ class OverloadDetector {
   static constexpr Duration kMinSpacing = 50ms;
   /// Longer than the time between the checks of a silent phone that is being limited.
   static constexpr Duration kMemory = 3s;
-  /// Longer than a round trip through a full queue.
-  static constexpr Duration kMaxQueueAge = 1s;
+  /// A longer delay is more likely an outage during which packets were held.
+  static constexpr Duration kMaxQueueDelay = 1s;
 
   PeerWitnesses witnesses_;
   TimePoint late_time_ = kDistantPast;
-  TimePoint queue_time_ = kDistantPast;
-  Duration queue_delay_{};
+  TimePoint drain_time_ = kDistantPast;
   std::uint8_t late_count_ = 0;
 };
 

@@ -165,6 +165,18 @@ TEST(LinkBudgetTest, YieldsToAPolicerButNotToRandomLoss) {
   EXPECT_GT(measure_mean_share([](float /*share*/) { return 0.2F; }), 0.9);
 }
 
+TEST(OverloadDetectorTest, ReportsTheOutboundQueueUntilItMayHaveDrained) {
+  const TimePoint start{10s};
+  OverloadDetector detector;
+  detector.record_round_trip({}, 300ms, start, 200ms);
+  EXPECT_EQ(detector.get_queue_delay(start), 0ms);
+  detector.record_round_trip({}, 300ms, start + 100ms, 200ms);
+  EXPECT_EQ(detector.get_queue_delay(start + 150ms), 150ms);
+  EXPECT_EQ(detector.get_queue_delay(start + 400ms), 0ms);
+  detector.record_round_trip({}, 300ms, start + 400ms, 0ms);
+  EXPECT_EQ(detector.get_queue_delay(start + 400ms), 0ms);
+}
+
 TEST(OverloadDetectorTest, NeedsTwoSeparateLateAnswersAndEndsWithATimelyOne) {
   OverloadDetector detector;
   const TimePoint start_time{100s};

@@ -15,11 +15,24 @@ TEST_P(CaseTest, ViolatesNothing) {
   EXPECT_THAT(list_new_violations(world, summary, name), testing::IsEmpty());
 }
 
-TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
+Summary run_case(const std::string& name) {
   const World world = unwrap(build_world(
-      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/crew_attaches_to_tower.toml")), 1));
-  const Summary summary = analyze_run(world, run_simulation(world, {}).record);
+      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/" + name + ".toml")), 1));
+  return analyze_run(world, run_simulation(world, {}).record);
+}
+
+TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
+  const Summary summary = run_case("crew_attaches_to_tower");
   EXPECT_LE(std::ranges::max(list_values(summary, "check_link_share")), 1.0 / 3);
+}
+
+TEST(CrewMoveTest, RecoveryDoesNotSustainTheQueueOfANearlyFullLink) {
+  const Summary summary = run_case("crew_fills_tower");
+  EXPECT_LE(std::ranges::max(list_values(summary, "audio_gap_ms")), 600);
+}
+
+TEST(ThinLinkTest, ShortDelayStartsNoRecoveryThatFillsTheLink) {
+  EXPECT_GE(run_case("thin_links").find_ratio("on_time_ratio_steady").value_or(0), 0.99);
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,

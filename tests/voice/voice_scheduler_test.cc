@@ -77,6 +77,8 @@ TEST(VoiceSchedulerTest, FeedbackKeepsTheLeaseOfTheSlowerPath) {
 
 TEST(VoiceSchedulerTest, RecoveryTriesEveryPathWithinTenFrames) {
   std::vector paths(8, make_path(60ms, true));
+  for (std::size_t index = 0; index < paths.size(); ++index)
+    paths[index].links.first = static_cast<LinkId>((index + 1) / 3);
   std::vector<int> copy_counts(paths.size());
   for (std::uint32_t index = 0; index < 10; ++index) {
     for (const FrameCopy& copy :
@@ -85,6 +87,20 @@ TEST(VoiceSchedulerTest, RecoveryTriesEveryPathWithinTenFrames) {
     }
   }
   EXPECT_GE(std::ranges::min(copy_counts), 1);
+}
+
+TEST(VoiceSchedulerTest, RecoveryRotatesOneCopyOverThePathsOfOnePairOfLinks) {
+  for (const bool is_independent : {false, true}) {
+    const std::vector paths(4, make_path(60ms, is_independent));
+    std::vector<int> copy_counts(paths.size());
+    for (std::uint32_t index = 0; index < 6; ++index) {
+      const FramePlan plan =
+          plan_frame(paths, {.phase = VoicePhase::kRecovering, .phase_frame_count = index});
+      ASSERT_EQ(plan.copies.size(), 2);
+      ++copy_counts.at(plan.copies[1].path_index);
+    }
+    EXPECT_GE(std::min({copy_counts[1], copy_counts[2], copy_counts[3]}), 1);
+  }
 }
 
 TEST(VoiceSchedulerTest, RecoveryAddsNoCopyToACongestedLink) {
