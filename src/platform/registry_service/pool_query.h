@@ -20,6 +20,9 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
 /// or when no download of the map has advanced for `timeout`.
 [[nodiscard]] Result<ServerStatuses> query_pool_status(const ServerIdentity& identity,
                                                        Duration timeout);
+/// Returns the ids of those of `servers` that answer at one of their addresses within `timeout`.
+[[nodiscard]] Result<std::vector<ServerId>> find_reachable_servers(
+    const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout);
 /// Returns the encoded map, unverified, of each of `servers` that answers within `timeout`. One
 /// with the id `kAnyServerId` stands for whichever server has its address.
 [[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
@@ -39,7 +42,7 @@ struct RegisteredCertificates {
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const std::string> names, Duration timeout);
 /// Gives revoked `certificates` to the servers that have an entry in `statuses`, so that
-/// `list_registered_certificates` returns them. Returns the names of those that no majority stored.
+/// `list_registered_certificates` returns them. Returns the names of those that no quorum stored.
 [[nodiscard]] Result<std::vector<std::string>> store_tombstones(
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const Certificate> certificates, Duration timeout);
