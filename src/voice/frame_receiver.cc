@@ -48,7 +48,9 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
                                      payload.precedes_pair);
   const TimePoint arrival_time = paths_.get_input_clock().get_arrival_time(now);
-  if (arrival_time - frame.age + call->receive_cadence.get_interval() > expiry_time)
+  // A frame that is late without any wait is no reason against pairs, which shorten its queue.
+  const Duration slack = expiry_time - (arrival_time - frame.age);
+  if (slack >= Duration{} && slack < call->receive_cadence.get_interval())
     arrivals_.record_lack_of_pair_slack();
   if (arrival_time > expiry_time && clock.is_bounded()) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();

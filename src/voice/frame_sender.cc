@@ -95,9 +95,7 @@ bool FrameSender::should_pair_next(const PendingFrame& frame, const CallState& c
   const bool needs_pairing = is_shared ? (frame.sequence + call.member->sequence_offset) % 2 == 0
                                        : call.rate.needs_pairing(path.get_share(now));
   // The speaker's link may depend on shared pairs although it has no queue.
-  // Without spare capacity, the delay was more likely a queue, which pairs keep from recurring.
-  const bool expects_spike = !is_shared && now >= path.get_spare_time() &&
-                             now - slack_report_time_ < kDelaySpikeMemory &&
+  const bool expects_spike = !is_shared && now - slack_report_time_ < kDelaySpikeMemory &&
                              !is_near_minimum(path.get_share(now));
   if (!needs_pairing || expects_spike) return false;
   const PathSnapshot snapshot = FramePlanner::take_snapshot(path, path, now);
