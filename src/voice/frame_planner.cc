@@ -65,10 +65,11 @@ PathSelector::Paths FramePlanner::select_paths(Duration time_left, bool is_recov
   }
   if (!paths.empty() || !is_queued) return paths;
   // A frame that a queue will make late only lengthens it. A few still go, to show its end.
-  // The measurement is a round trip old, so an emergency call does not rely on it.
+  // An emergency call keeps the shortest interval, so that it resumes before the others.
   const Duration probe_interval = std::clamp(2 * (predict_delay(*active, now) - time_left),
                                              kMinProbeInterval, kMaxProbeInterval);
-  if (priority == CallPriority::kEmergency || now - send_time_ >= probe_interval)
+  if (now - send_time_ >=
+      (priority == CallPriority::kEmergency ? kMinProbeInterval : probe_interval))
     paths.push_back(active);
   return paths;
 }

@@ -11,9 +11,7 @@ using testing::SizeIs;
 struct ElasticFixture {
   explicit ElasticFixture(std::vector<Segment> segments = {{LinkKind::kWifi, 30ms}},
                           CallPriority priority = CallPriority::kNormal)
-      : network(std::move(segments)),
-        alice(network.add_phone("alice",
-                                {.allows_emergency = priority == CallPriority::kEmergency})) {
+      : network(std::move(segments)) {
     const CallOptions options{.min_bitrate = 8000, .max_bitrate = 32000, .priority = priority};
     call = alice.core->open_call("bob", options, network.now).value();
     network.run_for(5s);
@@ -35,7 +33,7 @@ struct ElasticFixture {
   }
 
   LocalNetwork network;
-  Phone& alice;
+  Phone& alice = network.add_phone("alice");
   Phone& bob = network.add_phone("bob");
   CallId call{};
 };
@@ -113,18 +111,6 @@ TEST(ElasticCallTest, LowPriorityIsNotRefusedForAQueueThatDrainsAtTheMinimumBitr
   EXPECT_LT(fixture.get_bitrate(), 9000);
   fixture.talk(25, -2ms);
   EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
-}
-
-TEST(ElasticCallTest, EmergencyFramesAreSentIntoAQueueThatExceedsTheirDeadline) {
-  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kEmergency);
-  fixture.talk(50);
-  for (const Duration step : {4ms, 0ms, -4ms, 0ms}) {
-    for (int index = 0; index < 21; ++index) {
-      fixture.alice.uplink_delay += step;
-      fixture.talk(1);
-    }
-  }
-  EXPECT_EQ(fixture.alice.core->get_call_stats(fixture.call)->unsent_frame_count, 0);
 }
 
 TEST(ElasticCallTest, SpeakerLearnsWhatTheListenerReceives) {

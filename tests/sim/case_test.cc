@@ -35,6 +35,13 @@ TEST(ThinLinkTest, ShortDelayStartsNoRecoveryThatFillsTheLink) {
   EXPECT_GE(run_case("thin_links").find_ratio("on_time_ratio_steady").value_or(0), 0.99);
 }
 
+TEST(ThinLinkTest, EmergencyCallDrainsItsOwnQueue) {
+  const TestRun run({"duration_s=30", "measurement.fault_s=29", "measurement.window_s=1",
+                     "populations.phone.links=['lte']", "links.lte.delay_ms=15",
+                     "links.lte.uplink_rate_mbit_s=0.052", "calls.pair.emergency_share=1"});
+  EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.25);
+}
+
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
                          testing::Values("crowded_tower_return", "crew_loses_wifi_interface",
                                          "crew_move_with_silent_calls", "distant_fan_out_relays",
