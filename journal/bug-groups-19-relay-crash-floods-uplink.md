@@ -10,3 +10,5 @@
 - **Remainder:** In the lab, the longest gap fell from 791 ms to between 330 and 386 ms. Listeners that also have a direct path still
   take it and fill an uplink of 500 kbit/s, for a median of 1.1 s instead of 6.4 s (simulated, 12 seeds). Withholding all direct copies for one
   round trip helped there, but their leases lapsed when the whole pool failed, which cost 360 ms on any uplink.
+  Some stay direct for 6 s, because the flood has raised their relay paths' delay estimates. Comparing those paths by their base delay,
+  with or without the hysteresis against drift, left 21 of 24 runs above 300 ms, and was not kept.
