@@ -13,7 +13,7 @@ inline constexpr Duration kFileUseDuration = 2s;
 
 /// In descending order of priority.
 enum class CheckPurpose : std::uint8_t {
-  kRenewal,      ///< Keeps a selected path leased. Exempt from the budget.
+  kRenewal,      ///< Keeps a selected path leased. Usually exempt from the budget.
   kUrgent,       ///< Voice depends on it. Exempt from the budget.
   kValidation,   ///< Confirms a path, or lifts the suspension of a relay lease.
   kExploration,  ///< Looks for a direct path.
