@@ -50,7 +50,8 @@ void DetourProber::advance(const PathSelector& selector, const PathDemand& deman
   if (timeout_ > now) return;
   const bool is_first = probe_time_ == kDistantPast && now >= path->get_spare_time();
   const ControlClass silent_class = is_first ? ControlClass::kUpkeep : ControlClass::kExploration;
-  timeout_ = sender_.reserve_control(*path->local, demand.is_talking ? ControlClass::kUrgent : silent_class, now);
+  timeout_ = sender_.reserve_control(*path->local,
+                                     demand.is_talking ? ControlClass::kUrgent : silent_class, now);
   if (timeout_ > now) return;
   probe_time_ = now;
   timeout_ = now + path->estimate.get_reply_timeout() + ChallengeTracker::kMaxDeferral;

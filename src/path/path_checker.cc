@@ -123,7 +123,8 @@ Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
 ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
                                          const PathDemand& demand, TimePoint now) const {
   // The connections of a group are due together, and a relay lease does not expire meanwhile.
-  if (purpose == CheckPurpose::kRenewal && path.is_relayed() && demand.prefers_fan_out && !demand.has_media())
+  if (purpose == CheckPurpose::kRenewal && path.is_relayed() && demand.prefers_fan_out &&
+      !demand.has_media())
     return ControlClass::kUpkeep;
   if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
   // A link with room finds the paths of a new or talking connection at once.

@@ -24,7 +24,8 @@ TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
 
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
                          testing::Values("crowded_tower_return", "crew_loses_wifi_interface",
-                                         "crew_move_with_silent_calls", "crew_move_with_silent_group", "distant_fan_out_relays",
+                                         "crew_move_with_silent_calls",
+                                         "crew_move_with_silent_group", "distant_fan_out_relays",
                                          "near_relay_returns", "outage_after_relay_failures",
                                          "overtaken_file_packet", "rebind_behind_satellite",
                                          "slow_tower_return", "stalls_after_failover",
