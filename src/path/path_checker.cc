@@ -127,6 +127,9 @@ ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
       !demand.has_media())
     return ControlClass::kUpkeep;
   if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
+  // A group's speaker explores for all its listeners at once, which a thin uplink has no room for.
+  if (purpose == CheckPurpose::kExploration && demand.prefers_fan_out && demand.is_talking && !selector_.is_recovering())
+    return ControlClass::kExploration;
   // A link with room finds the paths of a new or talking connection at once.
   const bool is_hurried =
       demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
