@@ -4,7 +4,9 @@
 - **Symptom:** A listener returned to the failed hop twice before it got its own packets.
 - **Cause:** An answer through its own relay ended the recovery, and nothing recorded the state of the hop.
 - **Fix:** `DetourEstimator` attributes losses to the hop, and frames return to it only after an answer across it.
-- **Test:** `ChannelTest.ListenersSurviveAPartitionBetweenRelays`.
+  On 128 kbit/s, the speaker's deferred checks of direct paths left together and overran the link in 4 of 30 simulated runs. They are
+  now paced, and no run does.
+- **Test:** `ChannelTest.ListenersSurviveAPartitionBetweenRelays` and `SixListenersHearASpeakerWithAThinUplink`.
 - **Cost:** Up to four more requests per frame while a hop is in doubt.
 - **Remainder:** Fixed frames of 80 bytes for six listeners still fail on 128 kbit/s in two of three lab runs. A pair takes 23 ms
   to send and misses the deadline, and single frames fill 88% of the link before checks. It needs smaller entries.

@@ -336,8 +336,9 @@ void PathSelector::improve_active(TimePoint now) {
   const Duration hysteresis = is_drift ? kMaxLossCost : kSwitchHysteresis;
   if (get_cost(*cheapest, now) + hysteresis >= get_cost(*active_, now)) return;
   // Beside a crewmate's path, even the untried paths of the link that has just failed are cheap.
+  // So are a group's relays beside a direct path, although the whole pool may have failed.
   const bool may_have_failed =
-      active_->uses_neighbor() && cheapest->answered_send_time < get_failover_time();
+      (active_->uses_neighbor() || get_fan_out_cost(*active_) == kUnsharedCost) && cheapest->answered_send_time < get_failover_time();
   if (now - cheapest->answered_send_time < kMaxAnswerAge && !may_have_failed) {
     switch_active(cheapest, now);
     improvement_time_ = now;

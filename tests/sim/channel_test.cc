@@ -126,6 +126,11 @@ TEST(ChannelTest, ListenersWithOneLinkFailOverToDirectPaths) {
   }
 }
 
+TEST(ChannelTest, ListenersDoNotReturnToRelaysThatFailedEarlyInATalkspurt) {
+  const TestRun run = run_channel(15, {make_link(25, "port_restricted"), kUseAccessLink, "voice.start_s=11", "faults.crash={type='server_crash', count=3, start_s=12}"});
+  EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty());
+}
+
 TEST(ChannelTest, DirectCallBesideASilentGroupIsUnaffectedByAPoolOutage) {
   const TestRun run = run_channel(
       2, {make_link(25, "port_restricted"), kUseAccessLink, "calls.pair.channel_talk_share=0.0001",
