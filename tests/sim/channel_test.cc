@@ -127,7 +127,9 @@ TEST(ChannelTest, ListenersWithOneLinkFailOverToDirectPaths) {
 }
 
 TEST(ChannelTest, ListenersDoNotReturnToRelaysThatFailedEarlyInATalkspurt) {
-  const TestRun run = run_channel(15, {make_link(25, "port_restricted"), kUseAccessLink, "voice.start_s=11", "faults.crash={type='server_crash', count=3, start_s=12}"});
+  const TestRun run =
+      run_channel(15, {make_link(25, "port_restricted"), kUseAccessLink, "voice.start_s=11",
+                       "faults.crash={type='server_crash', count=3, start_s=12}"});
   EXPECT_THAT(list_violations(run.world, run.summary), IsEmpty());
 }
 
