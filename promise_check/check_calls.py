@@ -12,7 +12,7 @@ from lab.stream_report import (
     StreamReport,
     check_stream,
 )
-from promise_check.check_bitrates import check_bitrates, list_throttled_intervals
+from promise_check.check_bitrates import check_bitrates
 from promise_check.check_gaps import RESUME_LIMIT_S, check_gaps
 from promise_check.connectivity import find_outages
 from promise_check.history import (
@@ -48,7 +48,6 @@ def check_calls(history: History, verdict: Verdict) -> None:
         )
         outages = find_outages(history, [call.caller, call.callee], MIN_RETURN_S)
         exact_outages = find_outages(history, [call.caller, call.callee])
-        throttles = list_throttled_intervals(history, [call.caller, call.callee])
         for run in call.runs:
             _check_hold(history, call, run, outages, verdict)
         for session in sessions:
@@ -61,7 +60,7 @@ def check_calls(history: History, verdict: Verdict) -> None:
                 first, last = (bisect.bisect(send_times, each) for each in (start_time, end_time))
                 frames = report.frames[first:last]
                 phones, setup = [stream.sender, stream.receiver], (-math.inf, start_time)
-                check_gaps(history, phones, frames, [setup, *exact_outages, *throttles], verdict)
+                check_gaps(history, phones, frames, [setup, *exact_outages], verdict)
                 if call.is_elastic:
                     check_bitrates(history, stream, frames, verdict)
                 _check_resumption(stream, frames, outages, verdict)
@@ -149,7 +148,9 @@ def _check_deliveries(
         else:
             stall_ms = history.get_stalls_ms(deadline, delivery_time)[stream.receiver]
         # An application takes the time before `send_frame`, and SIGSTOP can come in between.
-        stall_ms += 1000 * history.send_durations_s.get(frame.data, 0)
+        send_interval = frame.send_time, frame.send_time + history.send_durations_s.get(frame.data, 0)
+        for pause in history.find_faults([stream.sender], *send_interval, FaultKind.PAUSE):
+            stall_ms += 1000 * pause.measure_overlap_s(*send_interval)
         if frame.delay_ms > STALE_DELAY_MS + stall_ms:
             verdict.expect(False, "p2.never_stale", frame.send_time, message)
         else:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from lab.stream_report import DEADLINE_MS, FRAME_INTERVAL_MS, RECOVERY_FRAME_COUNT, FrameOutcome
 from promise_check.connectivity import HOME_SERVER_COUNT, get_link_names, has_working_path
-from promise_check.history import History, Interval
+from promise_check.history import FaultKind, History, Interval
 from promise_check.verdict import Verdict
 
 GAP_LIMIT_MS = 300
@@ -104,10 +104,8 @@ class _SpanChecker:
     def _list_gaps(self, outages: list[Interval]) -> Iterator[tuple[float, range]]:
         """Yield each run of lost frames that follows no outage, after the preceding send time."""
         frames = self._frames
-        for is_on_time, run in itertools.groupby(
-            range(len(frames)), key=lambda index: frames[index].is_on_time
-        ):
-            if is_on_time:
+        for is_lost, run in itertools.groupby(range(len(frames)), key=self._is_lost_with_capacity):
+            if not is_lost:
                 continue
             indexes = list(run)
             start_time = frames[indexes[0]].send_time
@@ -115,6 +113,18 @@ class _SpanChecker:
             earliest_time = max(previous_time, start_time - RESUME_LIMIT_S)
             if not any(start <= start_time and earliest_time <= end for start, end in outages):
                 yield earliest_time, range(indexes[0], indexes[-1] + 1)
+
+    def _is_lost_with_capacity(self, index: int) -> bool:
+        """`p2.bitrate_fits_link` covers the frames whose sender has only throttled uplinks."""
+        frame = self._frames[index]
+        if frame.is_on_time:
+            return False
+        link_faults = [
+            self._history.find_faults([link], frame.send_time, frame.send_time)
+            for link in self._history.link_names[self._phones[0]]
+        ]
+        kinds = {fault.kind for faults in link_faults for fault in faults}
+        return not (all(link_faults) and FaultKind.THROTTLE in kinds)
 
     def _find_prefix_with_path(self, span: _Span, gap: range) -> range:
         """Return the first frames of `gap`, for which one path has worked since `span` began."""
@@ -136,18 +146,15 @@ class _SpanChecker:
         return self._history.has_random_loss(sender, receiver, (send_time, send_time + FLIGHT_S))
 
     def _has_network_cause(self, span: _Span, index: int) -> bool:
-        """A fault explains the losses until the sender has had GAP_LIMIT_MS of audio to react."""
-        earlier_index = span.gaps[0].start - 1 - GAP_LIMIT_MS // FRAME_INTERVAL_MS
-        # In a silence, the periodic checks must have found a fault within RESUME_LIMIT_S.
-        audio_time = max(
-            self._frames[max(earlier_index, 0)].send_time,
-            self._frames[span.gaps[0].start].send_time - RESUME_LIMIT_S,
-        )
-        start_time = min(span.last_delivered_time - GAP_LIMIT_MS / 1000, audio_time)
+        """A fault explains the losses until the sender has had GAP_LIMIT_MS to react."""
+        start_time = span.last_delivered_time - GAP_LIMIT_MS / 1000
         end_time = self._frames[index].send_time + FLIGHT_S
         faults = self._history.find_faults(self._links + self._devices, start_time, end_time)
+        sender_links = self._history.link_names[self._phones[0]]
         return self._has_random_loss(index) or any(
-            fault.start_time >= start_time or fault.end_time <= end_time for fault in faults
+            fault.start_time >= start_time or fault.end_time <= end_time
+            for fault in faults
+            if fault.kind is not FaultKind.THROTTLE or fault.target in sender_links
         )
 
     def _report_frames(

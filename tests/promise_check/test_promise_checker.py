@@ -174,10 +174,14 @@ def set_targets(history, *targets):
     history.daemon_runs.append(CommandRun("alice", "", 0, events=events))
 
 
+def throttle_links(history, links, start_time, end_time):
+    for link in links:
+        history.add_fault(Fault(FaultKind.THROTTLE, link, start_time, end_time))
+
+
 def throttle_uplinks(history, start_time, end_time):
     """Half a second of frames is lost while the target falls."""
-    for link in history.link_names["alice"]:
-        history.add_fault(Fault(FaultKind.THROTTLE, link, start_time, end_time))
+    throttle_links(history, history.link_names["alice"], start_time, end_time)
     set_targets(history, (start_time + 0.3, 8000), (end_time + 4.9, 32_000))
     drop_frames(history, start_time + 0.1, start_time + 0.6)
 
@@ -202,6 +206,30 @@ def remove_bob(history, last_delivery_time):
         make_event("member", 53.3, peer="bob", state="connected", reason=""),
     )
     drop_frames(history, last_delivery_time, 53.1)
+
+
+def add_owners_removal(history, addition_time):
+    """Carol removes bob at 50 s."""
+    history.link_names["carol"] = ["carol/wlan0"]
+    events = [
+        make_event("member_removed", 50, peer="bob"),
+        make_event("member_added", addition_time, peer="bob"),
+    ]
+    history.daemon_runs.append(CommandRun("carol", "", 0, events=events))
+
+
+def close_after_owners_change(history, close_time):
+    """Carol is out of reach until 52 s, and bob's call from 51 s closes at `close_time`."""
+    add_owners_removal(history, 50.1)
+    history.add_fault(Fault(FaultKind.LINK_OUTAGE, "carol/wlan0", 49, 52))
+    join_group(
+        history,
+        "carol",
+        make_event("member", 50.5, peer="bob", state="disconnected", reason="peer_close"),
+        make_event("member", 51, peer="bob", state="connected", reason=""),
+        make_event("member", close_time, peer="bob", state="left", reason="local_close"),
+        make_event("member", close_time + 1, peer="bob", state="connected", reason=""),
+    )
 
 
 def lose_frame_after_failure_in_silence(history, loss_time, fault_time=51):
@@ -292,6 +320,19 @@ GAPS_WITH_A_REMAINING_PATH = {
         fail_all_links(h, 50, 51),
     ),
     "after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 50, 50.4)),
+    "continuing after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 48.9, 49.4)),
+    "while the receiver's uplinks are throttled": lambda h: (
+        throttle_links(h, h.link_names["bob"], 45, 55),
+        drop_frames(h, 50, 50.4),
+    ),
+    "while one of the sender's uplinks is throttled": lambda h: (
+        throttle_links(h, ["alice/lte0"], 45, 55),
+        drop_frames(h, 50, 50.4),
+    ),
+    "in a member's call that an earlier change closes": lambda h: (
+        close_after_owners_change(h, 55),
+        drop_frames(h, 53, 53.4),
+    ),
     "in a call that connected during a restart": lambda h: (
         h.add_fault(Fault(FaultKind.KILL, "alice", -3, 0.05)),
         fail_wifi(h, 50),
@@ -315,6 +356,11 @@ GAPS_WITH_A_REMAINING_PATH = {
 
 NEEDLESS_LOSSES = {
     "one frame": lambda h: drop_frames(h, 50, 50.02),
+    "second frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(h, 53.02),
+    "at the start of the receiver's throttle": lambda h: (
+        throttle_links(h, h.link_names["bob"], 50, 55),
+        drop_frames(h, 50.1, 50.12),
+    ),
     "400 ms into a talkspurt": lambda h: lose_frame_after_failure_in_silence(h, 53.4),
     "over 6 s after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.04, 46.9),
     "long after the failover": lambda h: drop_frames(h, 23, 23.02),
@@ -348,8 +394,9 @@ PERMITTED_BEHAVIORS = {
     "second decrease of the target": lambda h: set_targets(
         h, (40, 16_000), (44, 8000), (48, 32_000)
     ),
-    "second frame after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.02),
-    "under 6 s after a failure": lambda h: lose_frame_after_failure_in_silence(h, 53.04, 47.1),
+    "first frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(h, 53),
+    "300 ms lost after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 48.9, 49.3)),
+    "close by a change in transit": lambda h: close_after_owners_change(h, 57.9),
     "unchanged": lambda h: None,
     "stream that restarts after a disk loss": lambda h: (
         h.add_fault(Fault(FaultKind.KILL_OLD_DISK, "writer", 10.2, 10.8)),
@@ -434,8 +481,33 @@ def test_removed_member_may_hear_the_frames_in_flight(history):
     assert get_violated_checks(history) == set()
 
 
+@pytest.mark.parametrize(
+    ("outage_end_time", "last_send_time", "checks"),
+    [
+        (10, 50.98, set()),
+        (10, 51.02, {"p1.removed_member"}),
+        (52, 57.98, set()),
+        (52, 58.02, {"p1.removed_member"}),
+    ],
+)
+def test_speaker_must_apply_a_removal_once_the_owner_reaches_it(
+    history, outage_end_time, last_send_time, checks
+):
+    add_owners_removal(history, 60)
+    history.add_fault(Fault(FaultKind.LINK_OUTAGE, "carol/wlan0", 9, outage_end_time))
+    join_group(history, "carol")
+    drop_frames(history, last_send_time + 0.04, 60.04)
+    assert get_violated_checks(history) == checks
+
+
+def test_owners_change_explains_no_close_after_its_deadline(history):
+    close_after_owners_change(history, 58.1)
+    assert get_violated_checks(history) == {"p5.hold"}
+
+
 @pytest.mark.parametrize(("is_owner_killed", "checks"), [(False, {"p5.hold"}), (True, set())])
 def test_members_stay_connected_until_the_owner_ends_the_call(history, is_owner_killed, checks):
+    history.link_names["carol"] = ["carol/wlan0"]
     if is_owner_killed:
         history.add_fault(Fault(FaultKind.KILL, "carol", 89, 90))
     join_group(history, "carol", make_event("call_closed", 90, reason="peer_restarted"))
@@ -452,6 +524,14 @@ def test_senders_pause_explains_a_late_frame_only_inside_send_frame(
     history.send_durations_s[get_received(history)[-1].data] = send_duration_s
     delay_last_frame(history, 2)
     assert get_violated_checks(history) == checks
+
+
+@pytest.mark.parametrize("pause_duration_s", [0, 0.5])
+def test_blocking_send_frame_explains_no_late_frame(history, pause_duration_s):
+    history.add_fault(Fault(FaultKind.PAUSE, "alice", 100, 100 + pause_duration_s))
+    history.send_durations_s[get_received(history)[-1].data] = 2
+    delay_last_frame(history, 2)
+    assert get_violated_checks(history) == {"p2.never_stale"}
 
 
 def test_scan_that_began_before_the_send_can_complete_a_file(history):
