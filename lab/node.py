@@ -56,9 +56,13 @@ class Node:
         """Run a shell script, such as `ip` or `nft` commands, and return its stdout."""
         return self.sandbox.run_script(script, self.name)
 
-    def start_process(self, *arguments: object, clock_offset_s: int = 0) -> Process:
+    def start_process(
+        self, *arguments: object, clock_offset_s: int = 0, is_stdout_file: bool = False
+    ) -> Process:
         """Start a program whose monotonic clocks are `clock_offset_s` ahead of the true clock."""
-        return self.sandbox.start_process(self.name, list(map(str, arguments)), clock_offset_s)
+        return self.sandbox.start_process(
+            self.name, list(map(str, arguments)), clock_offset_s, is_stdout_file=is_stdout_file
+        )
 
     def run_process(self, *arguments: object, timeout_s: float = DEFAULT_TIMEOUT_S) -> Process:
         """Run a program to its end. Raises unless it exits with status 0."""

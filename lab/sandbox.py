@@ -196,7 +196,12 @@ class Sandbox:
         return result.stdout
 
     def start_process(
-        self, namespace: str, arguments: Sequence[str], clock_offset_s: int
+        self,
+        namespace: str,
+        arguments: Sequence[str],
+        clock_offset_s: int,
+        *,
+        is_stdout_file: bool = False,
     ) -> Process:
         offsets = [f"--monotonic={clock_offset_s}", f"--boottime={clock_offset_s}"]
         # The time namespace comes before nsenter's fork, since only children enter it.
@@ -207,7 +212,8 @@ class Sandbox:
             [*self._enter_user, *shift_clock, *self._enter_others, *enter_node],
             arguments,
             self._log_directory / log_name,
-            is_stdout_file=not self.file_output_commands.isdisjoint(arguments[1:2]),
+            is_stdout_file=is_stdout_file
+            or not self.file_output_commands.isdisjoint(arguments[1:2]),
         )
         self.processes.append(process)
         return process

@@ -29,6 +29,7 @@ class ApplicationPhone(Phone):
             f"--seed={seed}",
             f"--clock-offset={self.clock_offset_s}",
             clock_offset_s=self.clock_offset_s,
+            is_stdout_file=True,  # A full pipe would block the application, and so expire frames.
         )
         self._process.wait_for_event("ready")
 

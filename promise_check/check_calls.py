@@ -148,7 +148,10 @@ def _check_deliveries(
         else:
             stall_ms = history.get_stalls_ms(deadline, delivery_time)[stream.receiver]
         # An application takes the time before `send_frame`, and SIGSTOP can come in between.
-        send_interval = frame.send_time, frame.send_time + history.send_durations_s.get(frame.data, 0)
+        send_interval = (
+            frame.send_time,
+            frame.send_time + history.send_durations_s.get(frame.data, 0),
+        )
         for pause in history.find_faults([stream.sender], *send_interval, FaultKind.PAUSE):
             stall_ms += 1000 * pause.measure_overlap_s(*send_interval)
         if frame.delay_ms > STALE_DELAY_MS + stall_ms:

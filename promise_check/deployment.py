@@ -56,8 +56,7 @@ class Command:
 
     def _record_event(self, event: Event) -> None:
         fields = {key: value for key, value in event.items() if key != "lab_time"}
-        has_own_time = "frame" in event or event.get("event", "").startswith("member_")
-        event_time = event["time"] if has_own_time else event["lab_time"]
+        event_time = event.get("time", event["lab_time"])
         self._journal.write_record("event", id=self._id, time=event_time, event=fields)
         self.event_names.add(event.get("event", ""))
 

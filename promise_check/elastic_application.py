@@ -91,7 +91,8 @@ class _Application:
         print_frame(name, frame_time - self._arguments.clock_offset, payload, **fields)
 
     def _print_event(self, name: str, **fields: object) -> None:
-        print_event(name, peer=self._arguments.peer, **fields)
+        true_time = time.monotonic() - self._arguments.clock_offset
+        print_event(name, peer=self._arguments.peer, time=true_time, **fields)
 
 
 def main() -> None:

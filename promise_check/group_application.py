@@ -44,10 +44,10 @@ class _Application:
         self._change_time = float("inf")
 
     def run(self) -> None:
-        print_event("ready")
+        self._print_event("ready")
         if self._arguments.name == GROUP_PHONES[0]:
             for member in GROUP_PHONES[1:]:
-                print_event("member_added", peer=member, time=self._get_true_time())
+                self._print_event("member_added", peer=member)
             self._call = self._endpoint.open_group_call(GROUP_PHONES[1:])
             self._schedule_change(MEMBERSHIP_DURATIONS_S)
         headers = generate_frame_headers()
@@ -68,21 +68,24 @@ class _Application:
     def _get_true_time(self) -> float:
         return time.monotonic() - float(self._arguments.clock_offset)
 
+    def _print_event(self, name: str, **fields: object) -> None:
+        print_event(name, time=self._get_true_time(), **fields)
+
     def _schedule_change(self, durations_s: tuple[float, float]) -> None:
         self._change_time = time.monotonic() + self._generator.uniform(*durations_s)
 
     def _change_members(self, call: roamlink.GroupCall) -> None:
         """Each event is printed with a time before its change."""
         if member := self._removed_member:
-            print_event("member_added", peer=member, time=self._get_true_time())
+            self._print_event("member_added", peer=member)
             call.add_member(member)
             self._removed_member = ""
             self._schedule_change(MEMBERSHIP_DURATIONS_S)
         else:
             member = self._removed_member = self._generator.choice(GROUP_PHONES[1:])
-            print_event("member_removed", peer=member, time=self._get_true_time())
+            self._print_event("member_removed", peer=member)
             call.remove_member(member)
-            print_event("member_excluded", peer=member, time=self._get_true_time())
+            self._print_event("member_excluded", peer=member)
             self._schedule_change(REMOVAL_DURATIONS_S)
 
     def _handle_event(self, event: events.Event | None) -> None:
@@ -91,10 +94,10 @@ class _Application:
                 if self._call:  # The owner has restarted.
                     with _ignore_closed_call():
                         self._call.close()
-                    print_event("call_closed", reason="local_close")
+                    self._print_event("call_closed", reason="local_close")
                 self._call = self._endpoint.get_group_call(call_id)
             case events.Registered(version=version):
-                print_event("registered", version=version)
+                self._print_event("registered", version=version)
             case events.FrameReady(call=call_id):
                 while frame := self._endpoint.get_call(call_id).receive_frame():
                     arrival_time = self._get_true_time()
@@ -102,11 +105,11 @@ class _Application:
             case events.CallEvent(call=call_id) if not self._call or call_id != self._call.id:
                 pass
             case events.GroupMember(peer=peer, state=state, reason=reason):
-                print_event("member", peer=peer, state=state, reason=reason)
+                self._print_event("member", peer=peer, state=state, reason=reason)
                 if state == "left":
-                    print_event("member_excluded", peer=peer, time=self._get_true_time())
+                    self._print_event("member_excluded", peer=peer)
             case events.CallClosed(reason=reason):
-                print_event("call_closed", reason=reason)
+                self._print_event("call_closed", reason=reason)
                 self._call = None
 
 

@@ -1,7 +1,7 @@
 """The record of one run. Every time is on the true clock, machine 0's, in seconds.
 
-An event's time is when the recorder read it, so it is never earlier than the event. A command's
-start time is taken before the process starts, so it is never later.
+An event's time is its own `time`, or else when the recorder read it, which is never earlier than
+the event. A command's start time is taken before the process starts, so it is never later.
 """
 
 import bisect

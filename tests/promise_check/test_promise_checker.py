@@ -320,7 +320,10 @@ GAPS_WITH_A_REMAINING_PATH = {
         fail_all_links(h, 50, 51),
     ),
     "after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 50, 50.4)),
-    "continuing after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 48.9, 49.4)),
+    "continuing after a throttle": lambda h: (
+        throttle_uplinks(h, 40, 49),
+        drop_frames(h, 48.9, 49.4),
+    ),
     "while the receiver's uplinks are throttled": lambda h: (
         throttle_links(h, h.link_names["bob"], 45, 55),
         drop_frames(h, 50, 50.4),
@@ -356,7 +359,9 @@ GAPS_WITH_A_REMAINING_PATH = {
 
 NEEDLESS_LOSSES = {
     "one frame": lambda h: drop_frames(h, 50, 50.02),
-    "second frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(h, 53.02),
+    "second frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(
+        h, 53.02
+    ),
     "at the start of the receiver's throttle": lambda h: (
         throttle_links(h, h.link_names["bob"], 50, 55),
         drop_frames(h, 50.1, 50.12),
@@ -394,8 +399,13 @@ PERMITTED_BEHAVIORS = {
     "second decrease of the target": lambda h: set_targets(
         h, (40, 16_000), (44, 8000), (48, 32_000)
     ),
-    "first frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(h, 53),
-    "300 ms lost after a throttle": lambda h: (throttle_uplinks(h, 40, 49), drop_frames(h, 48.9, 49.3)),
+    "first frame after a failure in a silence": lambda h: lose_frame_after_failure_in_silence(
+        h, 53
+    ),
+    "300 ms lost after a throttle": lambda h: (
+        throttle_uplinks(h, 40, 49),
+        drop_frames(h, 48.9, 49.3),
+    ),
     "close by a change in transit": lambda h: close_after_owners_change(h, 57.9),
     "unchanged": lambda h: None,
     "stream that restarts after a disk loss": lambda h: (
