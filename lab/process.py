@@ -61,6 +61,7 @@ class Process:
         self.stdout_path = Path(f"{log_stem}.out")
         self.stderr_path = Path(f"{log_stem}.err")
         self.events: list[Event] = []
+        self._system_process: psutil.Process | None = None
         self._event_lock = threading.Lock()
         self._handle_event: Callable[[Event], None] = self.events.append
         with self.stdout_path.open("wb") as stdout, self.stderr_path.open("wb") as stderr:
@@ -135,7 +136,10 @@ class Process:
                 raise psutil.NoSuchProcess(self._wrapper.pid, self.command_line)
             return list(psutil.Process(self._wrapper.pid).children())
 
-        return wait_until(find_children, f"the start of {self.command_line}")[0]
+        # The search reads all of /proc, which delays a signal by seconds beside busy threads.
+        if self._system_process is None or not self._system_process.is_running():
+            self._system_process = wait_until(find_children, f"the start of {self.command_line}")[0]
+        return self._system_process
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         """Signal the program. Does nothing if it has exited."""

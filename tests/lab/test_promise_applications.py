@@ -1,7 +1,9 @@
-"""A recorder that falls behind changes neither an application's timing nor its events' times."""
+"""A recorder that falls behind delays no application, event time or fault."""
 
 import time
 from pathlib import Path
+
+import psutil
 
 from promise_check.application_phone import ApplicationPhone
 from promise_check.deployment import Command
@@ -24,3 +26,12 @@ def test_application_writes_to_a_file_and_times_its_own_events(lab, fleet):
 
     _, record, *_ = read_journal(lab.output_directory / "machine0-start0")
     assert start_time < record["time"] < ready_event["lab_time"]
+
+
+def test_signal_needs_no_second_search_for_the_process(lab, monkeypatch):
+    process = lab.add_host("host").start_process("sleep", 60)
+    system_process = process.get_system_process()
+    with monkeypatch.context() as patch:
+        patch.delattr(psutil.Process, "children")
+        process.pause()
+    assert system_process.status() == psutil.STATUS_STOPPED
