@@ -16,9 +16,18 @@ class OverloadDetector {
     return late_count_ >= kMinLateCount && now - late_time_ < kMemory;
   }
 
+  /// Returns the least that is left of the outbound queue that an overload last showed, or else 0.
+  [[nodiscard]] Duration get_queue_delay(TimePoint now) const {
+    return is_overloaded(now) ? std::max(drain_time_ - now, Duration{}) : Duration{};
+  }
+
   /// Records a round trip to `peer` that took `excess` longer than it does without queues.
-  void record_round_trip(DeviceId peer, Duration excess, TimePoint now) {
+  /// `outbound_excess` is the same for its request alone.
+  void record_round_trip(DeviceId peer, Duration excess, TimePoint now,
+                         Duration outbound_excess = {}) {
     if (excess > kMaxTimelyExcess) {
+      if (witnesses_.is_delay_remote(peer, now)) return;
+      drain_time_ = now + std::min({outbound_excess, excess, kMaxQueueDelay});
       record_late_packet(peer, now);
     } else {
       late_count_ = 0;
@@ -41,9 +50,12 @@ class OverloadDetector {
   static constexpr Duration kMinSpacing = 50ms;
   /// Longer than the time between the checks of a silent phone that is being limited.
   static constexpr Duration kMemory = 3s;
+  /// A longer delay is more likely an outage during which packets were held.
+  static constexpr Duration kMaxQueueDelay = 1s;
 
   PeerWitnesses witnesses_;
   TimePoint late_time_ = kDistantPast;
+  TimePoint drain_time_ = kDistantPast;
   std::uint8_t late_count_ = 0;
 };
 
