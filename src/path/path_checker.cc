@@ -122,7 +122,15 @@ Duration PathChecker::get_check_rank(const Path& path, TimePoint now) const {
 
 ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
                                          const PathDemand& demand, TimePoint now) const {
+  // The connections of a group are due together, and a relay lease does not expire meanwhile.
+  if (purpose == CheckPurpose::kRenewal && path.is_relayed() && demand.prefers_fan_out &&
+      !demand.has_media())
+    return ControlClass::kUpkeep;
   if (purpose <= CheckPurpose::kUrgent) return ControlClass::kUrgent;
+  // A group's speaker explores for all its listeners at once, which a thin uplink has no room for.
+  if (purpose == CheckPurpose::kExploration && demand.prefers_fan_out && demand.is_talking &&
+      !selector_.is_recovering())
+    return ControlClass::kExploration;
   // A link with room finds the paths of a new or talking connection at once.
   const bool is_hurried =
       demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
