@@ -18,6 +18,7 @@ constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMinMtuContentSize = 576 - 48 - kMaxFanOutHeaderSize;
 constexpr std::size_t kMaxEntryHeaderSize = 17;
 constexpr std::size_t kMaxEntrySize = kMaxEntryHeaderSize + kMaxTrailerSize;
+constexpr std::size_t kMinEntrySize = 15 + 1 + kSharedTagSize;
 // These three are for one frame on one link.
 constexpr std::size_t kMaxDirectCopyCount = 8;
 constexpr std::size_t kMaxCopiedRecoveryCount = 3;
@@ -285,7 +286,7 @@ void FanOutSender::send_batch(const Batch& batch, ServerId relay) {
   DatagramBuffer entry_buffer;
   ByteWriter entries(entry_buffer);
   const std::size_t max_size =
-      body.size() + kMaxEntrySize <= kMinMtuContentSize ? kMinMtuContentSize : kMaxContentSize;
+      body.size() + kMinEntrySize <= kMinMtuContentSize ? kMinMtuContentSize : kMaxContentSize;
   for (Packet* packet : batch) {
     const std::size_t entry_size = kMaxEntryHeaderSize + packet->trailer.size();
     if (entries.get_size() > 0 && body.size() + entries.get_size() + entry_size > max_size) {

@@ -27,10 +27,10 @@ class FanOutTest : public testing::Test {
   }
 
   /// Returns the bodies of the shared packets that reach bob.
-  std::vector<Bytes> speak(int frame_count) {
+  std::vector<Bytes> speak(int frame_count, std::size_t frame_size = kFrameSize) {
     network.history.clear();
     for (int index = 0; index < frame_count; ++index) {
-      EXPECT_TRUE(alice.core->send_frame(call, Bytes(kFrameSize, kSpeechByte), {}, network.now));
+      EXPECT_TRUE(alice.core->send_frame(call, Bytes(frame_size, kSpeechByte), {}, network.now));
       network.run_for(20ms);
     }
     network.run_for(200ms);
@@ -197,6 +197,15 @@ TEST_F(FanOutTest, RequestsOfALargeGroupFitTheMinimumMtu) {
   network.segments[0].max_datagram_size = 576 - 48;
   EXPECT_GE(speak(200).size(), 90);
   for (const Phone* listener : listeners) EXPECT_EQ(listener->deliveries.size(), 200);
+}
+
+TEST_F(FanOutTest, RequestsWithLargeFramesFitTheMinimumMtu) {
+  network.segments[0].max_datagram_size = 576 - 48;
+  for (std::size_t frame_size = 200; frame_size <= 450; frame_size += 10) {
+    bob.deliveries.clear();
+    speak(50, frame_size);
+    EXPECT_EQ(bob.deliveries.size(), 50) << frame_size;
+  }
 }
 
 TEST_F(FanOutTest, SpeakerOnTwoGroupsSharesThePacketsOfEach) {
