@@ -118,10 +118,23 @@ void FanOutSender::flush(TimePoint now) {
   loads_.fill({});
 }
 
+std::optional<Duration> FanOutSender::get_best_slack(const Batch& batch, ServerId server) {
+  std::optional<Duration> slack;
+  for (const Packet* packet : batch) {
+    if (packet->destination.route.server == server) slack = std::max(slack, std::optional(packet->destination.slack));
+  }
+  return slack;
+}
+
 ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
   RelayChoice& choice = choices_.at(to_underlying(batch.front()->destination.route.link));
   const std::size_t recovering_count = std::ranges::count_if(batch, &Packet::is_recovering);
-  if (2 * recovering_count > choice.entry_count && choice.relay &&
+  // The relay's own listeners show that it works while those of another one recover.
+  std::ptrdiff_t confirmed_surplus = 0;
+  for (const Packet* packet : batch) {
+    if (packet->destination.route.server == choice.relay) confirmed_surplus += packet->is_recovering ? -1 : 1;
+  }
+  if (2 * recovering_count > choice.entry_count && choice.relay && confirmed_surplus <= 0 &&
       now - choice.time > kMinRelayTrial) {
     choice.suspect = std::exchange(choice.relay, std::nullopt);
     choice.time = now;
@@ -145,6 +158,11 @@ ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
     if (batch.size() == 1) return relay;
     choice.relay = relay;
     choice.time = now;
+  }
+  const auto get_slack = [&](ServerId server) { return get_best_slack(batch, server).value_or(Duration{}); };
+  if (const ServerId nearest = std::ranges::max(confirmed_relays, {}, get_slack);
+      choice.is_distant && get_slack(nearest) > get_slack(*choice.relay) + kDetourTolerance) {
+    choice.relay = nearest;
   }
   choice.entry_count = batch.size();
   return *choice.relay;
@@ -217,13 +235,18 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
   }
   assumed_hop_delay_ = shortest_hop.value_or(assumed_hop_delay_);
   const Relays spare_relays = select_spare_relays(batch, relay, now);
+  const std::optional<Duration> relay_slack = get_best_slack(batch, relay);
+  std::size_t late_count = 0;
   std::map<ServerId, Batch> batches;
   for (Packet* packet : batch) {
     const Destination& destination = packet->destination;
     const ServerId server = destination.route.server;
     DetourEstimator& detour = *destination.detour;
     const Duration max_delay = std::max(kDetourTolerance, destination.slack - kDetourTolerance);
-    const bool is_late = get_hop_delay(destination).value_or(assumed_hop_delay_) > max_delay;
+    // The relay's distance may be what slows its own listeners, and a detour covers it twice.
+    const bool may_be_distant = relay_slack && server != relay && !detour.is_probed_from(relay) && 2 * (destination.slack - *relay_slack) > max_delay;
+    const bool is_late = may_be_distant || get_hop_delay(destination).value_or(assumed_hop_delay_) > max_delay;
+    late_count += is_late && server != relay ? 1 : 0;
     const bool takes_hop =
         server != relay && !is_late &&
         detour.get_state(relay, destination.route) != HopState::kFailed &&
@@ -232,6 +255,7 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
     if (is_late || detour.get_excess_delay(relay, server) > max_delay) detour.record_slow_hop(now);
     batches[takes_hop ? relay : server].push_back(packet);
   }
+  if (batch.size() > 1) choices_.at(to_underlying(batch.front()->destination.route.link)).is_distant = 2 * late_count > batch.size();
   for (const auto& [server, each] : batches) send_batch(each, server);
 }
 

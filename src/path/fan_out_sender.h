@@ -106,6 +106,7 @@ class FanOutSender {
     std::size_t entry_count = 0;  ///< Of its last request.
     /// The last one with which most listeners stopped answering.
     std::optional<ServerId> suspect;
+    bool is_distant = false;  ///< Its hops were too slow for most listeners of the last batch.
   };
   /// What a link has carried for recoveries since the last `flush`.
   struct RecoveryLoad {
@@ -118,6 +119,8 @@ class FanOutSender {
   /// Returns whether the listener of `packet` can take the body of the first packet in `batch`.
   [[nodiscard]] static bool can_join(const Packet& packet, const Batch& batch);
   [[nodiscard]] static ByteView encode_body(const Batch& batch, MutableByteView buffer);
+  /// Returns the largest slack of the listeners in `batch` whose relay is `server`, if any.
+  [[nodiscard]] static std::optional<Duration> get_best_slack(const Batch& batch, ServerId server);
   [[nodiscard]] ServerId select_relay(const Batch& batch, TimePoint now);
   /// Sends `batch` to one relay, except for the listeners for which the hop from there is too slow
   /// or may have failed.

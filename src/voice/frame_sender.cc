@@ -145,6 +145,8 @@ void FrameSender::limit_group_copies(Transmissions& transmissions, TimePoint now
   const PathSelector& selector = paths_.get_selector();
   FanOutSender& fan_out = paths_.get_sender().get_context().fan_out;
   const Path& active = *selector.get_active();
+  // One path may be the wrong one, which only a link without room justifies.
+  if (!active.is_congested(now) && !active.limits_voice(now)) return;
   const bool is_first_copy = limit_time_ < selector.get_recovery_time();
   const auto is_of_group = [this](const Transmission& transmission) {
     const CallState* call = calls_.find_call(transmission.frames.front()->call);

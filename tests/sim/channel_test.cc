@@ -105,7 +105,7 @@ TEST(ChannelTest, RelayCrashDoesNotFloodTheUplinkOfALargeGroup) {
   for (int server = 0; server < 3; ++server) {
     const TestRun run = run_channel(
         15,
-        {make_link(25, "symmetric"), kUseAccessLink, "links.access.uplink_rate_mbit_s=0.5",
+        {make_link(25, "port_restricted"), kUseAccessLink, "links.access.uplink_rate_mbit_s=1",
          fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=11}}", server)});
     EXPECT_GE(get_on_time_ratio(run), 0.975) << server;
   }
