@@ -61,10 +61,12 @@ class DelayEstimator {
   [[nodiscard]] float get_queue_gradient() const { return queue_gradient_; }
   [[nodiscard]] bool is_queue_growing() const { return queue_gradient_ > kGradientNoise; }
   [[nodiscard]] bool is_queue_draining() const { return queue_gradient_ < -kGradientNoise; }
+  /// Returns whether several samples have come without a pause, as those of checks do not.
+  [[nodiscard]] bool has_sample_series() const { return recent_count_ > 1; }
   /// Returns whether several packets in a row met a queue. A radio stall or wake-up is no queue:
   /// it releases its packets together.
   [[nodiscard]] bool has_queue() const {
-    return queue_delay_ > get_queue_threshold() && recent_count_ > 1 && !is_stalled_;
+    return queue_delay_ > get_queue_threshold() && has_sample_series() && !is_stalled_;
   }
   /// Returns for how long every packet has met a queue.
   [[nodiscard]] Duration get_queue_duration() const { return send_time_ - empty_send_time_; }

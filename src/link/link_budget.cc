@@ -156,9 +156,12 @@ bool LocalBudget::record_queue(DeviceId peer, TimePoint send_time, TimePoint now
   return !is_queue_peer_slow_ && !witnesses_.is_delay_remote(peer, send_time);
 }
 
-void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time, TimePoint now) {
+void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time) {
   witnesses_.record_timely_packet(peer, send_time);
   queue_start_time_ = kNever;
+}
+
+void LocalBudget::record_timely_peer(DeviceId peer, TimePoint now) {
   if (peer == queue_peer_ || is_queue_peer_slow_ || now - queue_time_ >= kQueueMemory ||
       now - shared_queue_time_ < kQueueMemory) {
     return;
@@ -202,7 +205,9 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     budgets.path.increase(now);
     if (budgets.local == nullptr) return;
     budgets.local->increase(now);
-    budgets.local->record_empty_queue(peer, send_time, now);
+    budgets.local->record_empty_queue(peer, send_time);
+    // A single check cannot show a queue, so it cannot show that the link has none either.
+    if (estimate.has_sample_series()) budgets.local->record_timely_peer(peer, now);
   }
 }
 

@@ -67,7 +67,10 @@ class LocalBudget : public LinkBudget {
   /// may be the link's.
   bool record_queue(DeviceId peer, TimePoint send_time, TimePoint now);
   /// Records that a packet sent to `peer` at `send_time` met none.
-  void record_empty_queue(DeviceId peer, TimePoint send_time, TimePoint now);
+  void record_empty_queue(DeviceId peer, TimePoint send_time);
+  /// Records that several packets in a row to `peer` met none, so that the recent queues to a
+  /// single other peer were beyond the link.
+  void record_timely_peer(DeviceId peer, TimePoint now);
   /// Returns whether the recent queues to `peer` have proven to be beyond the link.
   [[nodiscard]] bool is_slow_peer(DeviceId peer, TimePoint now) const;
   /// Returns for how long every packet has met a queue, if they went to several peers, or else 0.

@@ -101,6 +101,19 @@ TEST(LinkBudgetTest, QueueToOnePeerStopsLimitingAPeerThatMeetsNone) {
   }
 }
 
+TEST(LinkBudgetTest, OneCheckOfASilentPeerDoesNotRestoreTheShareOfTheLink) {
+  LocalBudget local_budget;
+  SimulatedPath talking_path{.peer = DeviceId{1}, .local_budget = &local_budget};
+  SimulatedPath silent_path{.peer = DeviceId{2}, .local_budget = &local_budget};
+  talking_path.add_packets(1s);
+  talking_path.add_packets(500ms, 2ms, 2ms);
+  talking_path.add_packets(500ms, 50ms, -2ms);
+  silent_path.send_time = silent_path.now = talking_path.now;
+  silent_path.add_packet({});
+  EXPECT_FALSE(local_budget.is_slow_peer(talking_path.peer, silent_path.now));
+  EXPECT_LT(silent_path.get_share(), 0.5);
+}
+
 TEST(LinkBudgetTest, RefusesShortTalkspurtsToSeveralPeersBehindOneQueue) {
   LocalBudget local_budget;
   std::array<SimulatedPath, 6> paths;
