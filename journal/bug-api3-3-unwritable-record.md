@@ -8,5 +8,5 @@
   copy-on-write disk), or no record exists. Otherwise the transfer fails with `source_unreadable` and the disk's error.
 - **Test:** `SenderStorageTest.UnansweredCancellationAdmitsADeliveryWithoutARecordUpdate`,
   `QueuedFileOnAReadOnlyDiskIsDeliveredOnlyAfterARestart`, `test_file_cancelled_after_a_read_only_disk_is_not_delivered`.
-- **Cost:** A file that was queued before the disk became read-only is delivered only once the disk is writable. With an offline
+- **Cost:** A file that was queued before the disk became read-only is delivered only once the disk is writable (see fix5-1, fix5-2). With an offline
   receiver, cancelling a record of an earlier run takes 3 s.

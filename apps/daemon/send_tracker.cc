@@ -29,14 +29,16 @@ void SendTracker::handle_failure() {
 void SendTracker::confirm_transfers() {
   const std::vector ids(ids_.begin(), ids_.end());
   ids_.clear();
-  core_.update_core(
-      [&](EndpointCore& core, TimePoint now) { core.get_transfers().confirm_transfers(ids, now); });
+  core_.update_core([&](EndpointCore& core, TimePoint /*now*/) {
+    *confirmation_result_ = make_error(ErrorCode::kClosed, "the Endpoint has closed");
+    core.get_transfers().try_confirm_files(
+        ids, [stored = confirmation_result_](Result<void> result) { *stored = std::move(result); });
+  });
 }
 
 Result<void> SendTracker::check_confirmations() {
-  return core_.read_core([](EndpointCore& core, TimePoint /*now*/) {
-    return core.get_transfers().check_confirmations();
-  });
+  return core_.read_core(
+      [this](EndpointCore& /*core*/, TimePoint /*now*/) { return *confirmation_result_; });
 }
 
 }  // namespace roamlink

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 
@@ -21,13 +22,16 @@ class SendTracker {
   void handle_failure();
   /// Records that all of the transfers have completed.
   void confirm_transfers();
-  /// Fails if a confirmation that precedes the last sync is not durable.
+  /// Returns the result of the `confirm_transfers` that precedes the last sync. After a failure,
+  /// the transfers stay unconfirmed, so that the repeated command makes no second copies.
   [[nodiscard]] Result<void> check_confirmations();
   [[nodiscard]] bool follows_transfer(TransferId id) const { return ids_.contains(id); }
 
  private:
   GuardedCore& core_;
   std::set<TransferId> ids_;
+  /// Guarded by `core_`.
+  std::shared_ptr<Result<void>> confirmation_result_ = std::make_shared<Result<void>>();
   bool has_failure_ = false;
 };
 

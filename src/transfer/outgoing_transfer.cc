@@ -77,6 +77,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       saved_record_(std::move(loaded.record)),
       input_{.written_size = record_.size, .is_finished = record_.is_size_final},
       is_source_unread_(true),
+      has_submission_(record_.is_resubmitted),
       was_stored_(true),
       may_have_unsaved_offer_(!record_.is_offered),
       has_waited_(true) {
@@ -638,10 +639,10 @@ void OutgoingTransfer::release_digest(const Result<void>& flag_result, TimePoint
   if (!flag_result) {
     // After a restart, the outdated record would let a cancellation deny the delivery.
     record_.may_be_delivered = false;
-    return fail(
-        {TransferFailure::kSourceUnreadable,
-         "its record in the state directory is not writable: " + flag_result.error().message},
-        /*tells_peer=*/true, now);
+    return fail({.reason = TransferFailure::kSourceUnreadable,
+                 .detail = flag_result.error().message,
+                 .is_record_unwritable = true},
+                /*tells_peer=*/true, now);
   }
   attempt_->is_digest_released = true;
   attempt_->message_time = now;
@@ -655,7 +656,12 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   if (record_.phase == RecordPhase::kCompleted && error.reason == TransferFailure::kCancelled) {
     record_.is_offered = record_.may_be_delivered = true;
   } else if (record_.phase == RecordPhase::kCompleted) {
-    raise_event(make_failed_event(record_, error));
+    // Without a submission, the delivery is the only result, as after a late cancellation.
+    if (has_submission_ || !error.is_source_missing) {
+      raise_event(make_failed_event(record_, error));
+    } else {
+      raise_started_event();
+    }
     // The submission withdrew that event. A source that still exists may be a newer version.
     is_completion_due_ = error.is_source_missing && !is_confirmed_;
     // The record prevents a second copy for as long as the source is the one that was delivered.
@@ -682,7 +688,7 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
       cancellation_event_ = make_failed_event(record_, error);
     } else {
       raise_event(make_failed_event(record_, error));
-      record_.phase = RecordPhase::kSuspended;
+      if (!error.is_record_unwritable) record_.phase = RecordPhase::kSuspended;
     }
     return save_record(now);
   }

@@ -40,6 +40,7 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_running() const { return is_running_; }
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
+  [[nodiscard]] const std::shared_ptr<RecordFile>& get_record_file() const { return record_file_; }
   /// Confirms a completed file or directory, and leaves the removal of its record to the caller.
   /// Returns null, without any effect, if `confirm` must be used instead.
   [[nodiscard]] std::shared_ptr<RecordFile> detach_record();
@@ -169,7 +170,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool awaits_abort_confirmation_ = false;
   /// No attempt has opened the source since the latest submission, or since the record was loaded.
   bool is_source_unread_ = false;
-  bool has_submission_ = false;  ///< False while it has only resumed by itself.
+  /// False while it has only resumed by itself, unless it was loaded as resubmitted.
+  bool has_submission_ = false;
   bool is_confirmed_ = false;
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.

@@ -286,21 +286,21 @@ Result<void> RecordFile::save(FileSystem& file_system, const TransferRecord& rec
   unsynced_.reset();
   const Position next{durable_.sequence + 1, durable_.slot_size};
   const Bytes slot = encode_slot(next.sequence, store_->get_uptime(), record);
-  Result<Position> position = next;
-  if (next.slot_size == 0) {
-    position = create(file_system, path_, record, mode);
-    if (!position && position.error().code == ErrorCode::kLimitExceeded &&
-        is_outgoing_file(record) && store_->remove_spare_file(file_system)) {
-      position = create(file_system, path_, record, mode);
+  const auto write_record = [&]() -> Result<Position> {
+    if (next.slot_size == 0) return create(file_system, path_, record, mode);
+    if (slot.size() > next.slot_size) {
+      mode = SyncMode::kImmediate;
+      return enlarge(file_system, record);
     }
-  } else if (slot.size() > next.slot_size) {
-    position = enlarge(file_system, record);
-    mode = SyncMode::kImmediate;
-  } else {
-    position =
-        write_file(file_system, path_, next.sequence % 2 * next.slot_size, slot, mode).map([&] {
-          return next;
-        });
+    return write_file(file_system, path_, next.sequence % 2 * next.slot_size, slot, mode).map([&] {
+      return next;
+    });
+  };
+  Result<Position> position = write_record();
+  // On a copy-on-write file system, an overwrite needs space too.
+  if (!position && position.error().code == ErrorCode::kLimitExceeded && is_outgoing_file(record) &&
+      store_->remove_spare_file(file_system)) {
+    position = write_record();
   }
   // Until a slot is durable, each save overwrites it again, so that the other one stays valid.
   if (position && mode == SyncMode::kImmediate) {
@@ -352,9 +352,21 @@ Result<bool> RecordFile::remove_marker(FileSystem& file_system) {
   });
 }
 
-void RecordFile::mark_final() {
+bool RecordFile::mark_final() {
   const std::scoped_lock lock(*mutex_);
-  is_final_ = true;
+  return !std::exchange(is_final_, true);
+}
+
+void RecordFile::reopen(FileSystem& file_system) {
+  const std::scoped_lock lock(*mutex_);
+  is_final_ = false;
+  unsynced_.reset();
+  if (!is_stored()) return;
+  if (const Result<LoadedRecord> loaded = load_record(file_system, store_, path_)) {
+    durable_ = loaded->file.durable_;
+  } else if (loaded.error().code == ErrorCode::kNotFound) {
+    durable_ = {};
+  }
 }
 
 void RecordFile::mark_synced() {
@@ -428,7 +440,10 @@ Result<void> remove_records_atomically(FileSystem& file_system,
       return tl::unexpected(loaded.error());
     }
     stored_ids.push_back(id);
-    if (stored_ids.size() == 1 || loaded->record.commit_id) continue;
+    const std::optional<TransferId> commit_id = loaded->record.commit_id;
+    const bool is_committed =
+        commit_id && is_absent(file_system, make_store_path(*store, *commit_id, kRecordExtension));
+    if (stored_ids.size() == 1 || is_committed || commit_id == stored_ids.front()) continue;
     loaded->record.commit_id = stored_ids.front();
     if (auto saved = loaded->file.save(file_system, loaded->record, mode); !saved) return saved;
   }

@@ -93,8 +93,11 @@ class RecordFile {
   Result<void> store_delivery_marker(FileSystem& file_system, const TransferRecord& record);
   /// Reports that the whole file system was synced after a save with SyncMode::kDeferred.
   void mark_synced();
-  /// Makes all later saves have no effect.
-  void mark_final();
+  /// Makes all later saves have no effect. Returns whether they had one before.
+  bool mark_final();
+  /// Reverts `mark_final` after a failed `remove_records_atomically`, which may have rewritten or
+  /// deleted the file.
+  void reopen(FileSystem& file_system);
   Result<void> remove(FileSystem& file_system, SyncMode mode = SyncMode::kImmediate);
   /// Takes over the id marker that an earlier process left for `record`.
   void adopt_marker(const TransferRecord& record);
@@ -133,9 +136,9 @@ struct LoadedRecord {
   Duration save_uptime{};  ///< TransferStore::get_uptime when the record was last saved.
 };
 
-/// Deletes the outgoing records of `ids`, and needs no free space. After a failure or a crash at
-/// any instant, `load_records` returns all of them or none. Blocks. Precondition: no RecordFile of
-/// these records is in use.
+/// Deletes the outgoing records of `ids`, and needs free space only on a copy-on-write file system.
+/// After a failure or a crash at any instant, `load_records` returns all of them or none. Blocks.
+/// Precondition: no RecordFile of these records is in use.
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
                                        std::span<const TransferId> ids);

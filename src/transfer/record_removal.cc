@@ -55,4 +55,25 @@ void enqueue_confirmation(TransferContext& context, const Confirmation& confirma
        }});
 }
 
+void enqueue_confirmation_attempt(TransferContext& context, const Confirmation& confirmation,
+                                  std::function<void(const Result<void>&, TimePoint)> callback) {
+  // The batcher's result would include the failure of a sync that only other changes need.
+  const auto result = std::make_shared<Result<void>>();
+  context.batcher.add_change(
+      {nullptr,
+       [store = context.store, confirmation, result](FileSystem& file_system, SyncMode /*mode*/) {
+         std::vector<std::shared_ptr<RecordFile>> open_files;
+         for (const auto& file : confirmation.files) {
+           if (file->mark_final()) open_files.push_back(file);
+         }
+         *result = store_confirmation(file_system, store, confirmation);
+         if (!*result) {
+           for (const auto& file : open_files) file->reopen(file_system);
+         }
+         return result->map([] { return false; });
+       },
+       [callback = std::move(callback), result, token = context.sync_token](
+           const Result<void>& /*batch_result*/, TimePoint time) { callback(*result, time); }});
+}
+
 }  // namespace roamlink

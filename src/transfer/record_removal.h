@@ -14,4 +14,9 @@ void finish_removal(TransferContext& context, const RecordRemoval& removal,
 /// Stores `confirmation` in the next batch, or adds it to TransferContext::failed_confirmations.
 void enqueue_confirmation(TransferContext& context, const Confirmation& confirmation);
 
+/// Tries once to store `confirmation` in the next batch. After a failure, its files accept saves
+/// again.
+void enqueue_confirmation_attempt(TransferContext& context, const Confirmation& confirmation,
+                                  std::function<void(const Result<void>&, TimePoint)> callback);
+
 }  // namespace roamlink

@@ -34,11 +34,16 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
     {"the key of the sender or the receiver was revoked", "enroll the revoked device again"},
     {"the sender has used up its quota at the receiver", "raise the quota there, or send later"},
 }};
+constexpr FailureText kUnwritableRecordText{
+    "the sender cannot update its record in the state directory",
+    "make that writable or free space there, and send again or restart the sender"};
 
 }  // namespace
 
 TransferFailedEvent make_failed_event(const TransferRecord& record, const TransferError& error) {
-  const FailureText& text = kFailureTexts.at(to_underlying(error.reason));
+  const FailureText& text = error.is_record_unwritable
+                                ? kUnwritableRecordText
+                                : kFailureTexts.at(to_underlying(error.reason));
   std::string message = fmt::format(
       R"(transfer of "{}" {} {} failed: {})", escape_transfer_name(record.name),
       record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);

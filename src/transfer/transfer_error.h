@@ -11,6 +11,8 @@ struct TransferError {
   TransferFailure reason{};
   std::string detail;  ///< May be empty. May contain unescaped paths.
   bool is_source_missing = false;
+  /// The sender's record is the cause, not the source. The next start resumes the transfer.
+  bool is_record_unwritable = false;
 };
 
 template <typename Value>

@@ -448,6 +448,32 @@ void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoi
   if (!confirmation.ids.empty()) enqueue_confirmation(implementation_->get_context(), confirmation);
 }
 
+void TransferManager::try_confirm_files(std::span<const TransferId> ids, SyncCallback callback) {
+  Confirmation confirmation;
+  std::vector<std::shared_ptr<OutgoingTransfer>> transfers;
+  for (const TransferId id : ids) {
+    auto transfer = implementation_->get_table().find_transfer<OutgoingTransfer>(id);
+    if (!transfer || !transfer->is_confirmable()) continue;
+    if (transfer->get_record().kind == TransferKind::kStream) continue;
+    confirmation.ids.push_back(id);
+    confirmation.files.push_back(transfer->get_record_file());
+    transfers.push_back(std::move(transfer));
+  }
+  enqueue_confirmation_attempt(implementation_->get_context(), confirmation,
+                               [transfers = std::move(transfers), callback = std::move(callback)](
+                                   const Result<void>& result, TimePoint time) {
+                                 for (const auto& transfer : transfers) {
+                                   if (transfer->has_ended()) continue;
+                                   if (result) {
+                                     std::ignore = transfer->detach_record();
+                                   } else {
+                                     transfer->retry_save(time);  // Clears the stored commit id.
+                                   }
+                                 }
+                                 callback(result);
+                               });
+}
+
 Result<void> TransferManager::check_confirmations() const {
   return implementation_->check_confirmations();
 }

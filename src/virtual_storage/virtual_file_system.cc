@@ -17,6 +17,10 @@ tl::unexpected<Error> make_missing_error(const std::string& path) {
   return make_error(ErrorCode::kNotFound, fmt::format("{} does not exist", path));
 }
 
+tl::unexpected<Error> make_no_space_error() {
+  return make_error(ErrorCode::kLimitExceeded, "no space left on the virtual disk");
+}
+
 /// Returns what a power loss leaves of the unsynced writes to `node`.
 SparseContent tear_content(const VirtualFileSystem::Node& node, SeededRandom& random) {
   const SparseContent& current = node.content;
@@ -59,7 +63,7 @@ class VirtualFileSystem::OpenFile final : public File {
   Result<void> write(std::uint64_t offset, ByteView data) override {
     const std::uint64_t size = file_system_.is_copy_on_write_ ? offset : node_->content.get_size();
     if (offset + data.size() > size + file_system_.get_free_bytes({}).value()) {
-      return make_error(ErrorCode::kLimitExceeded, "no space left on the virtual disk");
+      return make_no_space_error();
     }
     return file_system_.begin_operation().map([&] {
       node_->content.write(offset, data);
@@ -98,6 +102,7 @@ Result<std::unique_ptr<File>> VirtualFileSystem::open_file(const std::string& pa
   if (auto readable = check_readable(path); !readable) return tl::unexpected(readable.error());
   if (!entries_.contains(path)) {
     if (mode == OpenMode::kRead) return make_missing_error(path);
+    if (empty_files_need_space_ && get_free_bytes({}).value() == 0) return make_no_space_error();
     const auto allowed = check_new_entry(path).and_then([&] { return begin_operation(); });
     if (!allowed) return tl::unexpected(allowed.error());
     change_entries({.added_path = path, .node = create_node(FileType::kRegular)});

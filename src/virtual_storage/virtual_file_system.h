@@ -71,6 +71,8 @@ class VirtualFileSystem final : public FileSystem {
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Makes overwriting need free space too, as on Btrfs.
   void set_copy_on_write(bool is_copy_on_write) { is_copy_on_write_ = is_copy_on_write; }
+  /// Makes the creation of an empty file need free space too, as on Btrfs with mixed block groups.
+  void set_empty_files_need_space(bool needs_space) { empty_files_need_space_ = needs_space; }
   /// Makes every modification and sync fail once `get_operation_count()` equals `limit`.
   void set_operation_limit(std::optional<std::uint64_t> limit) { operation_limit_ = limit; }
   /// Returns whether an operation failed because of the limit.
@@ -109,6 +111,7 @@ class VirtualFileSystem final : public FileSystem {
   std::string mount_prefix_;
   bool is_read_only_ = false;
   bool is_copy_on_write_ = false;
+  bool empty_files_need_space_ = false;
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;
   std::uint64_t operation_count_ = 0;

@@ -47,6 +47,25 @@ class SenderStorageTest : public TransferFixture {
     return id;
   }
 
+  Result<void> try_confirm_files(std::span<const TransferId> ids) {
+    std::optional<Result<void>> result;
+    alice.get_manager().try_confirm_files(
+        ids, [&](Result<void> outcome) { result = std::move(outcome); });
+    EXPECT_TRUE(network.run_until([&] { return result.has_value(); }, 1min));
+    return result.value();
+  }
+
+  /// Creates Alice's spare file, and then leaves no space for an overwrite or an empty file.
+  void fill_copy_on_write_disk() {
+    VirtualFileSystem& disk = alice.get_disk();
+    disk.set_capacity(kFileSize);
+    disk.set_copy_on_write(true);
+    disk.set_empty_files_need_space(true);
+    alice.get_manager().reserve_record_space(get_time());
+    network.run_for(1s);
+    create_source("filler", disk.get_free_bytes("/").value());
+  }
+
   std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
 };
 
@@ -553,6 +572,81 @@ TEST_F(SenderStorageTest, FailedConfirmationIsReportedAndRepeated) {
   EXPECT_THAT(sync_transfers(), IsOk());
   restart_after_power_loss();
   EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesTheFilesUnconfirmed) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
+  ASSERT_TRUE(wait_for_completion(2));
+  alice.get_disk().set_read_only(true);
+  EXPECT_THAT(try_confirm_files(ids), IsError(ErrorCode::kIo, "read-only"));
+  alice.get_disk().set_read_only(false);
+  network.run_for(10s);
+  EXPECT_EQ(send_file("0"), ids[0]);
+  ASSERT_TRUE(wait_for_completion(3));
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 2);
+  EXPECT_THAT(try_confirm_files(ids), IsOk());
+  EXPECT_EQ(count_transfers(), 0);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesNoCommitId) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
+                       create_and_send("2", 10)};
+  ASSERT_TRUE(wait_for_completion(3));
+  alice.get_disk().set_unreadable_prefix("/state/transfers/" + to_string(ids[2]));
+  EXPECT_THAT(try_confirm_files(ids), IsError(ErrorCode::kIo, "unreadable"));
+  alice.get_disk().set_unreadable_prefix("");
+  EXPECT_THAT(try_confirm_files(std::span(ids).first(1)), IsOk());
+  network.run_for(1s);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 2);
+}
+
+TEST_F(SenderStorageTest, ReservedSpaceStoresAConfirmationOnAFullCopyOnWriteDisk) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
+  ASSERT_TRUE(wait_for_completion(2));
+  fill_copy_on_write_disk();
+  alice.get_manager().confirm_transfers(ids, get_time());
+  EXPECT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(SenderStorageTest, ReservedSpaceDeliversTheQueueOfAFullCopyOnWriteDisk) {
+  bob.kill();
+  send_files(20);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  fill_copy_on_write_disk();
+  bob.start();
+  EXPECT_TRUE(wait_for_completion(20));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(SenderStorageTest, StartResumesAFileAfterAReadOnlyInterval) {
+  bob.kill();
+  create_and_send("map", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_disk().set_read_only(true);
+  bob.start();
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  alice.get_disk().set_read_only(false);
+  network.run_for(10s);
+  alice.close();
+  alice.start();
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(SenderStorageTest, LateCancellationOfADeletedSourceOnlyCompletes) {
+  const TransferId id = create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  restart_device(alice, [](auto& settings) { settings.resumes_stored_transfers = false; });
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_THAT(list_failures(alice), IsEmpty());
 }
 
 TEST_F(SenderStorageTest, CancellingManyActiveFilesFailsNoOther) {

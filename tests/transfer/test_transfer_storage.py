@@ -223,6 +223,23 @@ def test_file_cancelled_after_a_read_only_disk_is_not_delivered(alice, bob, outb
     assert not (bob.receive_directory / "map.bin").exists()
 
 
+@requires_root
+def test_send_after_a_failed_confirmation_makes_no_second_copy(alice, bob, outbox):
+    source = write_source(outbox / "map.bin", 10)
+    bob.start_receiver().terminate()
+    directory = alice.state_directory / "transfers"
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "mode=700", "tmpfs"):
+        alice.run_command("send", "bob", source, "--timeout=0.2", expected_status=1)
+        bob.start_receiver()
+        alice.start_up().wait_for_event("transfer_completed")
+        subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+        send = alice.run_command("send", "bob", source, expected_status=1)
+        assert "may not be recorded" in send.read_stderr()
+        subprocess.run(["mount", "-o", "remount,rw", directory], check=True)
+        alice.run_command("send", "bob", source)
+    assert [path.name for path in bob.receive_directory.glob("map*")] == ["map.bin"]
+
+
 @requires_loop_devices
 def test_exfat_stores_every_name(alice, bob, create_disk, outbox):
     names = ["12:30.jpg", "12?30.jpg", "a|b/c*.txt", "a|b/d\\e", "Map", "map", "Фото 📷", "x" * 255]

@@ -1,0 +1,12 @@
+# fix5-3: second copies after a confirmation that could not be stored
+
+- **Found by:** a tester of recent fixes (a model).
+- **Symptom:** `send` beside `up` exited with 1 because it could not store its confirmation. The repeated command delivered every file again.
+- **Cause:** The transfers ended in memory before the confirmation was stored, and a failed one was retried in the background.
+  On a full copy-on-write disk it failed because writing the commit ids needs space.
+- **Fix:** `send` uses `TransferManager::try_confirm_files`, which ends the transfers only once the confirmation is durable. After a
+  failure it saves their records again and retries nothing. An overwrite that does not fit deletes the spare file.
+- **Test:** `test_send_after_a_failed_confirmation_makes_no_second_copy`, `SenderStorageTest.FailedConfirmationAttempt*`,
+  `ReservedSpaceStoresAConfirmationOnAFullCopyOnWriteDisk`.
+- **Remainder:** Without the spare file, the confirmation still fails on a full Btrfs (see fix5-2), but the repeat makes no copies.
+  If a disk fails after the first record is deleted, and until the process ends, the confirmation may hold although `send` exited with 1.
