@@ -93,12 +93,17 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   Binding& binding = entry->second;
   if (is_new) devices_[request.device].bindings.push_back(id);
   const bool is_renewal = !is_new && has_address(binding, proof.flow);
+  const bool is_same_process = match.table != nullptr && match.table == binding.routes;
+  if (!is_new && !is_renewal && !is_same_process)
+    displaced_addresses_[id] = {binding.get_address(), binding.proof_time};
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
+  const bool repeats_cookie = is_renewal && proof.cookie_time == binding.cookie_time;
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
+             .new_cookie_time = repeats_cookie ? binding.new_cookie_time : proof.arrival_time,
              .device = request.device,
              .serial = request.serial,
              .route_revision = *revision,
@@ -123,6 +128,11 @@ std::vector<BoundAddress> BindingTable::list_addresses() const {
   return addresses;
 }
 
+std::optional<BoundAddress> BindingTable::take_displaced_address(const Binding& binding) {
+  const auto node = displaced_addresses_.extract(make_binding_id(binding.device, binding.link));
+  return node ? std::optional(node.mapped().address) : std::nullopt;
+}
+
 ByteView BindingTable::find_certificate(DeviceId device) const {
   const auto entry = devices_.find(device);
   return entry == devices_.end() ? ByteView() : entry->second.certificate;
@@ -139,6 +149,7 @@ void BindingTable::remove_binding(BindingId id) {
   ids.erase(std::ranges::find(ids, id));
   if (ids.empty()) devices_.erase(device);
   bindings_.erase(id);
+  displaced_addresses_.erase(id);
 }
 
 template <typename Predicate>
@@ -152,6 +163,8 @@ void BindingTable::remove_bindings_if(Predicate predicate) {
 
 void BindingTable::remove_expired(TimePoint now) {
   remove_bindings_if([&](const Binding& binding) { return now - binding.proof_time > kLifetime; });
+  absl::erase_if(displaced_addresses_,
+                 [&](const auto& entry) { return now - entry.second.proof_time > kLifetime; });
 }
 
 void BindingTable::remove_revoked(const PoolMap& pool_map) {

@@ -1,5 +1,6 @@
 #include "relay/relay_server.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -23,8 +24,13 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (binding.has_moved) return false;
   const std::optional<PacketHeader> header = decode_packet_header(packet);
   if (!header || !header->has_media) return true;
-  return binding.covers_route(header->connection_id) &&
-         now - binding.proof_time < (needs_recent_proof ? kRecentProofAge : kMediaLeaseDuration);
+  if (!binding.covers_route(header->connection_id)) return false;
+  if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
+  return now - binding.new_cookie_time < kRecentProofAge;
+}
+
+bool withdraws_certificate(const BindRequest& request) {
+  return std::ranges::equal(request.certificate, kWithdrawnCertificate);
 }
 
 std::int64_t get_report_period_index(TimePoint time) {
@@ -164,7 +170,7 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
-    send_proof_request(binding.get_address(), now);
+    send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {
     enqueue_datagram(request.sender_serial, {binding.flow, request.traffic_class, request.packet},
@@ -173,9 +179,12 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   return is_forwarded;
 }
 
-void RelayServer::send_proof_request(const BoundAddress& address, TimePoint now) {
+void RelayServer::send_proof_request(const BoundAddress& address, TimePoint now,
+                                     bool requires_cookie) {
   const SymmetricKey key = derive_binding_key(pool_secret_, address.serial, address.device);
-  const ByteView datagram = seal_relay_message(ProofRequest{address.link}, key, buffer_);
+  const ProofRequest request{address.link, cookies_.issue_cookie(address.serial, address.flow, now),
+                             requires_cookie};
+  const ByteView datagram = seal_relay_message(request, key, buffer_);
   enqueue_datagram(address.serial, {address.flow, TrafficClass::kCheck, datagram}, now);
 }
 
@@ -215,6 +224,11 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   response.timestamp = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   response.status =
       store_certificate(request) ? BindStatus::kProven : BindStatus::kProvenWithoutCertificate;
+  // The process that stops may have run on a copy of an online device's identity.
+  if (withdraws_certificate(request)) {
+    if (const auto address = bindings_.take_displaced_address(binding))
+      send_proof_request(*address, now);
+  }
   response.pool_map_epoch = pool_map_->get_epoch();
   response.covers_routes = binding.route_revision > 0;
   enqueue_datagram(request.serial,
@@ -235,6 +249,8 @@ bool RelayServer::store_certificate(const BindRequest& request) {
       request.certificate.empty() ? std::nullopt : decode_certificate(request.certificate);
   if (certificate && certificate->serial == request.serial) {
     bindings_.store_certificate(request.device, request.certificate);
+  } else if (withdraws_certificate(request)) {
+    bindings_.store_certificate(request.device, {});
   }
   return !bindings_.find_certificate(request.device).empty();
 }
