@@ -239,6 +239,31 @@ TEST_F(CallLifecycleTest, OfflinePeerIsReportedUnreachable) {
   EXPECT_THAT(alice.core->get_status(network.now).peers, IsEmpty());
 }
 
+TEST_F(CallLifecycleTest, CallWaitsForTheKeepaliveOfAPeerThatVanished) {
+  network.start_pool();
+  network.run_for(30s);
+  bob.set_connectivity(false);
+  ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+  network.run_for(29s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(), IsEmpty());
+  network.run_for(2s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+}
+
+TEST_F(CallLifecycleTest, CallDoesNotWaitForTheKeepaliveOfAPeerThatStopped) {
+  network.start_pool();
+  network.run_for(30s);
+  bob.core->close_connections(network.now);
+  network.run_for(1ms);
+  bob.set_connectivity(false);
+  network.run_for(1s);
+  ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+  network.run_for(11s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+}
+
 TEST_F(CallLifecycleTest, RefusesInvalidArguments) {
   EndpointCore& core = *alice.core;
   EXPECT_THAT(core.open_call("alice", {}, network.now),
@@ -286,6 +311,30 @@ TEST_F(CallLifecycleTest, ReplayedTruncatedAndCorruptDatagramsChangeNothing) {
   EXPECT_GT(drops.malformed_count, 0);
   EXPECT_GT(drops.unauthenticated_count, 0);
   EXPECT_GE(drops.replayed_count, 20);
+}
+
+TEST_F(CallLifecycleTest, ReplayedControlDatagramsAreCountedAndNotAnswered) {
+  network.start_pool();
+  network.run_for(10s);
+  alice.core->close_call(network.connect(alice, bob), network.now);
+  network.run_for(15s);
+  const auto history = network.history;
+  // An initiation, a bind response and a proof request.
+  for (const std::uint8_t type : {0x40, 0x69, 0x6a}) {
+    SCOPED_TRACE(type);
+    const auto transit = std::ranges::find_if(history, [&](const LocalNetwork::Transit& each) {
+      return each.receiver == &bob && each.datagram.payload.front() == type;
+    });
+    ASSERT_NE(transit, history.end());
+    const auto count_replays = [&] {
+      return bob.core->get_status(network.now).dropped_datagrams.replayed_count;
+    };
+    const std::uint64_t initial_count = count_replays();
+    Bytes payload = transit->datagram.payload;
+    bob.core->handle_datagram(transit->datagram.route, payload, network.now);
+    EXPECT_EQ(count_replays(), initial_count + 1);
+    EXPECT_THAT(bob.sink.take_datagrams(), IsEmpty());
+  }
 }
 
 TEST(SimultaneousOpenTest, MergesIntoOneConnectionAtAnyOffset) {

@@ -383,6 +383,22 @@ TEST_F(RelayServerTest, CloneWithTheDevicesKeysGetsNoMediaOfItsRoutes) {
   EXPECT_THAT(get_recipients(bob_.get_binding_id(), other_media_), ElementsAre(clone.address));
 }
 
+TEST_F(RelayServerTest, AsksTheDisplacedAddressForAProofWhenACloneStops) {
+  Member clone = bob_;
+  clone.address = parse_address("198.51.100.99:4000");
+  clone.route_key.reset();
+  clone.route_update.clear();
+  bind_member(bob_);
+  now_ += 1s;
+  bind_member(clone);
+
+  clone.request.certificate = kWithdrawnCertificate;
+  const auto sent = exchange_datagram(clone.address, create_bind_request(clone));
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[0].flow.remote, bob_.address);
+  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+}
+
 TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   bind_member(bob_);
   needs_recent_proof_ = true;
@@ -392,6 +408,23 @@ TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
   EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+  bob_.request.cookie = decode_as<ProofRequest>(sent[0]).cookie;
+  now_ += 60ms;
+  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+}
+
+TEST_F(RelayServerTest, ProofThatRepeatsACookieIsNotRecent) {
+  bind_member(bob_);
+  needs_recent_proof_ = true;
+  for (int index = 0; index < 2; ++index) {
+    now_ += kRecentProofAge;
+    exchange_datagram(bob_.address, create_bind_request(bob_));
+  }
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
+  ASSERT_THAT(sent, SizeIs(1));
+  const auto request = decode_as<ProofRequest>(sent[0]);
+  EXPECT_TRUE(request.requires_cookie);
+  bob_.request.cookie = request.cookie;
   now_ += 60ms;
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
