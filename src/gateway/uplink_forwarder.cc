@@ -19,6 +19,8 @@ constexpr Duration kBindRetryDelay = 110ms;
 constexpr Duration kAdaptationInterval = 400ms;
 // Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
 constexpr Duration kOwnVoiceMemory = 5s;
+// A standby carries a few copies after each burst of loss, so it has only short pauses to move in.
+constexpr Duration kMinVoicePause = 1s;
 // While a client has voice and a choice of uplinks, each is measured at most this often.
 constexpr Duration kMeasurementInterval = 1500ms;
 // An uplink that has failed must work for this long before a client moves back by choice.
@@ -131,8 +133,8 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel, TimePo
   };
   const Uplink& best = *std::ranges::min_element(usable, {}, [&](const Uplink& uplink) {
     // The client chose an uplink that does not fail with its other route.
-    const bool returns_to_choice =
-        !client.has_voice && uplink.offer.kind == client.preferred.kind && !may_flap(uplink);
+    const bool returns_to_choice = now - client.voice_time > kMinVoicePause &&
+                                   uplink.offer.kind == client.preferred.kind && !may_flap(uplink);
     return std::tuple(
         is_slow(uplink), client.has_voice && may_flap(uplink), has_files && uplink.offer.is_metered,
         !returns_to_choice, !keeps_previous || previous->id != uplink.id,

@@ -294,11 +294,14 @@ TEST(GatewayTest, StandbyDoesNotRunOverTheUplinkThatItBacksUp) {
 }
 
 TEST(GatewayTest, StandbyReturnsToItsIndependentUplinkAfterAnOutage) {
-  const TestRun run(make_shared_wifi_overrides(
-      {"links.wifi.isolation_share=1",
-       make_fault("a", "link_failure",
-                  "indexes=[1], links=['lte'], start_s=8, duration_s=1, signal_delay_s=0")}));
-  EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap);
+  // Each burst of loss sends a few reports and copies over the standby.
+  for (const std::string loss : {"0", "0.005"}) {
+    const TestRun run(make_shared_wifi_overrides(
+        {"links.wifi={isolation_share=1, max_loss_burst_ms=40, loss=" + loss + "}",
+         make_fault("a", "link_failure",
+                    "indexes=[1], links=['lte'], start_s=8, duration_s=1, signal_delay_s=0")}));
+    EXPECT_LE(find_longest_gap(run, kAfterFault), kMaxGap) << "loss " << loss;
+  }
 }
 
 TEST(GatewayTest, IdlePhoneIsReachableAfterItsGatewayVanishes) {
