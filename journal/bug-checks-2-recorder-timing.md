@@ -7,12 +7,4 @@
   searched `/proc` for its process, so pauses began up to 1.9 s after their record, which also lengthened the excused outages.
 - **Fix:** Applications write to a file and time their own events. `Process` keeps the result of the search.
 - **Test:** `tests/lab/test_promise_applications.py`; both tests fail without the fix.
-- **Remaining:** The third run had five violations of `p2.needless_loss`, whose causes in the product are not traced:
-
-| Time | Stream | Lost frames | Time since the last fault began |
-|---|---|---|---|
-| 8.8 s | member3 to member1 | 1 | 0.74 s, the receiver's Wi-Fi, with a server |
-| 10.6 s | member1 to member0 | 1 | 2.6 s, the Wi-Fi of both, with a server |
-| 17.2 s | member1 to member2 | 3 | 0.54 s, a server's pause |
-| 27.5 s | member2 to member0 | 1 | 0.65 s, the sender's Wi-Fi |
-| 129.0 s | phone0 to phone2 | 2 | 0.35 s, a UDP block on the sender's Wi-Fi; a wait for a CPU of just under 30 ms |
+- **Remaining:** The third run had five violations; see [checks-3](bug-checks-3-needless-loss.md).
