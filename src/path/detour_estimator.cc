@@ -48,8 +48,7 @@ void DetourEstimator::record_packet(const Packet& packet) {
   packets_.push_back(packet);
 }
 
-void DetourEstimator::record_probed_delay(ServerId relay, Duration delay) {
-  probed_relay_ = relay;
+void DetourEstimator::record_probed_delay(Duration delay) {
   probed_delay_ = std::max(delay, Duration{});
 }
 

@@ -42,7 +42,6 @@ class DetourEstimator {
   [[nodiscard]] std::optional<Duration> get_excess_delay(ServerId relay, ServerId server) const;
   /// Returns the hop's delay from `relay` to `server`, or else that of the last probed hop, if any.
   [[nodiscard]] std::optional<Duration> get_delay(ServerId relay, ServerId server) const;
-  [[nodiscard]] bool is_probed_from(ServerId relay) const { return probed_relay_ == relay; }
   [[nodiscard]] HopState get_state(ServerId relay, const RelayRoute& route) const;
   /// Returns when the hop last seemed too slow for a packet.
   [[nodiscard]] TimePoint get_slow_hop_time() const { return slow_hop_time_; }
@@ -53,7 +52,7 @@ class DetourEstimator {
   void record_unshared_packet(const RelayRoute& route, TimePoint now) { unshared_ = {route, now}; }
   void record_slow_hop(TimePoint now) { slow_hop_time_ = now; }
 
-  void record_probed_delay(ServerId relay, Duration delay);
+  void record_probed_delay(Duration delay);
   void record_answer(const Packet& packet);
   void record_loss(const Packet& packet);
   /// The same for whichever packet was sent on `route` at `send_time`.
@@ -82,7 +81,6 @@ class DetourEstimator {
   std::vector<Sample> samples_;
   std::pair<RelayRoute, TimePoint> unshared_;
   std::optional<Duration> probed_delay_;
-  std::optional<ServerId> probed_relay_;
   std::optional<Failure> failure_;
   TimePoint answered_send_time_ = kDistantPast;  ///< Of the packets that crossed a hop.
   TimePoint slow_hop_time_ = kDistantPast;

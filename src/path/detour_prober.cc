@@ -74,7 +74,7 @@ void DetourProber::handle_response(const ChallengeResponse& response, PeerTime s
     probe_->reference_arrival_time = send_time - response.delay;
   }
   if (!probe_->arrival_time || !probe_->reference_arrival_time) return;
-  detour.record_probed_delay(probe_->packet.relay, probe_->arrival_time->since_origin -
+  detour.record_probed_delay(probe_->arrival_time->since_origin -
                              probe_->reference_arrival_time->since_origin);
   probe_.reset();
   unanswered_count_ = 0;

@@ -121,7 +121,8 @@ void FanOutSender::flush(TimePoint now) {
 std::optional<Duration> FanOutSender::get_best_slack(const Batch& batch, ServerId server) {
   std::optional<Duration> slack;
   for (const Packet* packet : batch) {
-    if (packet->destination.route.server == server) slack = std::max(slack, std::optional(packet->destination.slack));
+    if (packet->destination.route.server == server)
+      slack = std::max(slack, std::optional(packet->destination.slack));
   }
   return slack;
 }
@@ -132,7 +133,8 @@ ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
   // The relay's own listeners show that it works while those of another one recover.
   std::ptrdiff_t confirmed_surplus = 0;
   for (const Packet* packet : batch) {
-    if (packet->destination.route.server == choice.relay) confirmed_surplus += packet->is_recovering ? -1 : 1;
+    if (packet->destination.route.server == choice.relay)
+      confirmed_surplus += packet->is_recovering ? -1 : 1;
   }
   if (2 * recovering_count > choice.entry_count && choice.relay && confirmed_surplus <= 0 &&
       now - choice.time > kMinRelayTrial) {
@@ -159,7 +161,9 @@ ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
     choice.relay = relay;
     choice.time = now;
   }
-  const auto get_slack = [&](ServerId server) { return get_best_slack(batch, server).value_or(Duration{}); };
+  const auto get_slack = [&](ServerId server) {
+    return get_best_slack(batch, server).value_or(Duration{});
+  };
   if (const ServerId nearest = std::ranges::max(confirmed_relays, {}, get_slack);
       choice.is_distant && get_slack(nearest) > get_slack(*choice.relay) + kDetourTolerance) {
     choice.relay = nearest;
@@ -235,7 +239,6 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
   }
   assumed_hop_delay_ = shortest_hop.value_or(assumed_hop_delay_);
   const Relays spare_relays = select_spare_relays(batch, relay, now);
-  const std::optional<Duration> relay_slack = get_best_slack(batch, relay);
   std::size_t late_count = 0;
   std::map<ServerId, Batch> batches;
   for (Packet* packet : batch) {
@@ -243,9 +246,7 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
     const ServerId server = destination.route.server;
     DetourEstimator& detour = *destination.detour;
     const Duration max_delay = std::max(kDetourTolerance, destination.slack - kDetourTolerance);
-    // The relay's distance may be what slows its own listeners, and a detour covers it twice.
-    const bool may_be_distant = relay_slack && server != relay && !detour.is_probed_from(relay) && 2 * (destination.slack - *relay_slack) > max_delay;
-    const bool is_late = may_be_distant || get_hop_delay(destination).value_or(assumed_hop_delay_) > max_delay;
+    const bool is_late = get_hop_delay(destination).value_or(assumed_hop_delay_) > max_delay;
     late_count += is_late && server != relay ? 1 : 0;
     const bool takes_hop =
         server != relay && !is_late &&
@@ -255,7 +256,9 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
     if (is_late || detour.get_excess_delay(relay, server) > max_delay) detour.record_slow_hop(now);
     batches[takes_hop ? relay : server].push_back(packet);
   }
-  if (batch.size() > 1) choices_.at(to_underlying(batch.front()->destination.route.link)).is_distant = 2 * late_count > batch.size();
+  if (batch.size() > 1)
+    choices_.at(to_underlying(batch.front()->destination.route.link)).is_distant =
+        2 * late_count > batch.size();
   for (const auto& [server, each] : batches) send_batch(each, server);
 }
 

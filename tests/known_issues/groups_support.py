@@ -88,6 +88,10 @@ class Application:
             if frame.origin == speaker.name and start_time <= frame.send_time < end_time
         ]
 
+    def get_delivery_ratio(self, speaker, start_time, end_time):
+        frame_count = len(self.get_frames(speaker, start_time, end_time))
+        return round(frame_count / ((end_time - start_time) * FRAMES_PER_S), 3)
+
     def get_gap_ms(self, speaker, start_time, end_time):
         """Return the longest interval of send times without a delivered frame of `speaker`."""
         frames = self.get_frames(speaker, start_time, end_time)
@@ -102,6 +106,10 @@ class Application:
             f"frames of {speaker.name} at {self.name}",
             timeout_s,
         )
+
+
+def add_application(fleet, name, wait_for="Registered", **networks):
+    return Application(fleet.add_phone(name, start=False, **networks), wait_for)
 
 
 def start_applications(phones):

@@ -17,13 +17,13 @@ std::string make_link(int delay_ms, std::string_view nat) {
 }
 
 /// One crew on separate cellular networks, in which one member talks all the time.
-TestRun run_channel(std::size_t listener_count, Overrides overrides = {}) {
+TestRun run_channel(std::size_t listener_count, Overrides overrides = {}, std::uint64_t seed = 1) {
   overrides.insert(overrides.begin(),
                    {fmt::format("populations.phone={{count={0}, crew_size={0}, links=['lte']}}",
                                 listener_count + 1),
                     "calls.pair={from='phone', pairing='crew', start_s=1, channel_talk_share=1}",
                     "voice.start_s=5", "links.lte.ipv6_share=0"});
-  return TestRun(overrides);
+  return TestRun(overrides, seed);
 }
 
 /// Returns the IP bytes per second that the busiest phone sends after `fault_s`.
@@ -102,12 +102,13 @@ TEST(ChannelTest, FirstTalkspurtIsOnTimeThroughDistantRelays) {
 }
 
 TEST(ChannelTest, RelayCrashDoesNotFloodTheUplinkOfALargeGroup) {
-  for (int server = 0; server < 3; ++server) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     const TestRun run = run_channel(
         15,
         {make_link(25, "port_restricted"), kUseAccessLink, "links.access.uplink_rate_mbit_s=1",
-         fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=11}}", server)});
-    EXPECT_GE(get_on_time_ratio(run), 0.975) << server;
+         fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=12}}", seed % 3)},
+        seed);
+    EXPECT_LE(std::ranges::max(list_values(run.summary, "impaired_span_not_hit_ms")), 300) << seed;
   }
 }
 
