@@ -1,6 +1,7 @@
 #include "directory/base_rtt_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -19,9 +20,11 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
                                   TimePoint now) {
   rtt_ = std::min(rtt_, rtt);
   lowest_rtt_ = std::min(lowest_rtt_, rtt);
-  if (!timestamp) return;
+  if (!timestamp || now - rtt < discontinuity_time_.value_or(kDistantPast)) return;
   const auto offset =
       static_cast<std::uint16_t>(*timestamp - (now - rtt / 2).time_since_epoch() / 1ms);
+  if (std::exchange(discontinuity_time_, std::nullopt) && reference_time_)
+    verify_reference(rtt, offset, now);
   discard_stepped_reference(rtt, offset, now);
   update_rtt(rtt, offset, now);
   const Duration excess = std::max(rtt - rtt_, Duration{});
@@ -37,7 +40,22 @@ void BaseRttEstimator::add_sample(Duration rtt, std::optional<std::uint16_t> tim
   excess_ = {uplink,
              {excess - uplink.max, excess - uplink.min},
              now,
-             reference_time_.value_or(kDistantPast)};
+             reference_time_ ? std::max(*reference_time_, verified_time_) : kDistantPast};
+}
+
+void BaseRttEstimator::verify_reference(Duration rtt, std::uint16_t offset, TimePoint now) {
+  if (rtt <= rtt_ + kRttJitter) {
+    reference_time_.reset();  // This sample replaces it.
+    return;
+  }
+  // A step changes the apparent delay of both directions, so there was none if a queue continues in
+  // one direction, and the other still has its base delay.
+  const Duration shift = get_shift(offset);
+  const bool is_one_way = std::chrono::abs(rtt - rtt_ - 2 * std::chrono::abs(shift)) <= kRttJitter;
+  const auto [queued, idle] = shift > Duration{} ? std::pair(excess_->uplink, excess_->downlink)
+                                                 : std::pair(excess_->downlink, excess_->uplink);
+  is_reference_doubted_ |= !is_one_way || queued.min <= kRttJitter || idle.min > kRttJitter / 2;
+  if (!is_reference_doubted_) verified_time_ = now;
 }
 
 void BaseRttEstimator::discard_stepped_reference(Duration rtt, std::uint16_t offset,
@@ -71,6 +89,7 @@ void BaseRttEstimator::update_rtt(Duration rtt, std::uint16_t offset, TimePoint 
   if (rtt <= rtt_ + kRttJitter) {
     reference_time_ = now;
     reference_offset_ = offset;
+    is_reference_doubted_ = false;
   }
   if (!reference_time_) return;
   const Duration symmetric_rtt = rtt - 2 * (shift + get_drift(now));

@@ -20,8 +20,12 @@ class BaseRttEstimator {
   [[nodiscard]] const std::optional<DelayExcess>& get_excess() const { return excess_; }
   /// `timestamp` is the answer's `BindResponse::timestamp`, if it has one.
   void add_sample(Duration rtt, std::optional<std::uint16_t> timestamp, TimePoint now);
+  /// The local clock has gained or lost an unknown time before `now`.
+  void handle_clock_discontinuity(TimePoint now) { discontinuity_time_ = now; }
 
  private:
+  /// Compares the first sample after a discontinuity with the last one before it.
+  void verify_reference(Duration rtt, std::uint16_t offset, TimePoint now);
   /// Discards the reference if `offset` shows a step of either clock, as after the relay's reboot.
   void discard_stepped_reference(Duration rtt, std::uint16_t offset, TimePoint now);
   void update_rtt(Duration rtt, std::uint16_t offset, TimePoint now);
@@ -36,6 +40,11 @@ class BaseRttEstimator {
   /// middle, in milliseconds.
   std::optional<TimePoint> reference_time_;
   std::uint16_t reference_offset_ = 0;
+  /// The local clock has not stepped between the reference and this time.
+  TimePoint verified_time_ = kDistantPast;
+  std::optional<TimePoint> discontinuity_time_;  ///< Until the next sample.
+  bool is_reference_doubted_ =
+      false;  ///< A discontinuity since the reference may have been a step.
   /// Since when every sample has shown a slower route of about `slower_rtt_`.
   std::optional<TimePoint> slower_time_;
   Duration slower_rtt_{};

@@ -61,6 +61,7 @@ class BindingState {
   [[nodiscard]] const std::optional<DelayExcess>& get_delay_excess() const {
     return base_rtt_.get_excess();
   }
+  void handle_clock_discontinuity(TimePoint now) { base_rtt_.handle_clock_discontinuity(now); }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.

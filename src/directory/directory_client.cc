@@ -169,6 +169,10 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
   implementation_->relays_.poll_relay(link, now);
 }
 
+void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
+  implementation_->relays_.handle_clock_discontinuity(now);
+}
+
 const LinkReachability& DirectoryClient::get_reachability(LinkId link) const {
   return implementation_->relays_.get_reachability(link);
 }

@@ -103,6 +103,8 @@ class DirectoryClient {
   void refresh_bindings(LinkId link, TimePoint now);
   /// Sends one proof on `link`, without repetitions, because nothing has been heard on it.
   void poll_relay(LinkId link, TimePoint now);
+  /// The local clock has gained or lost an unknown time before `now`.
+  void handle_clock_discontinuity(TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
   /// Lets the home relays forward the media that is addressed to `connection`, on every link.
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);

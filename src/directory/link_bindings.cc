@@ -309,6 +309,10 @@ void LinkBindings::refresh_bindings(TimePoint now) {
   }
 }
 
+void LinkBindings::handle_clock_discontinuity(TimePoint now) {
+  for (Slot& slot : slots_) slot.state.handle_clock_discontinuity(now);
+}
+
 void LinkBindings::poll_relay(TimePoint now) {
   if (slots_.empty() || is_isolated()) return;
   const auto get_rank = [this](const Slot& slot) {

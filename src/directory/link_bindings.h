@@ -55,6 +55,7 @@ class LinkBindings {
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);
+  void handle_clock_discontinuity(TimePoint now);
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);

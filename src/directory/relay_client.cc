@@ -103,6 +103,12 @@ void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
 }
 
+void RelayClient::handle_clock_discontinuity(TimePoint now) {
+  for (const auto& bindings : links_) {
+    if (bindings) bindings->handle_clock_discontinuity(now);
+  }
+}
+
 const LinkReachability& RelayClient::get_reachability(LinkId link) const {
   static const LinkReachability kUnknown;
   const LinkBindings* bindings = find_link(link);

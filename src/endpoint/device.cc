@@ -128,6 +128,7 @@ void Device::remove_link(LinkId id, TimePoint now) {
 
 void Device::handle_clock_discontinuity(TimePoint now) {
   links_.get_input_clock().record_discontinuity(now);
+  directory_.handle_clock_discontinuity(now);
   update_connections([now](Connection& connection) { connection.handle_clock_discontinuity(now); });
 }
 

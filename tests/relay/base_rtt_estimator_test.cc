@@ -87,6 +87,31 @@ TEST(BaseRttEstimatorTest, RelayThatRebootedHidesNoDirectionThatAnotherKnows) {
   EXPECT_NEAR(excess.downlink.max / 1ms, 0, 1);
 }
 
+TEST(BaseRttEstimatorTest, KeepsASlowerRouteAcrossASuspendWithASmallClockError) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  probe.add_samples(3, 60ms, 60ms);
+  probe.estimator.handle_clock_discontinuity(probe.now);
+  probe.clock_offset += 30ms;
+  EXPECT_NEAR(probe.add_samples(5, 60ms, 60ms), 120, 2);
+}
+
+TEST(BaseRttEstimatorTest, QueueKeepsItsDirectionAcrossASuspendOnlyWithoutAClockError) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  probe.add_samples(1, 115ms, 25ms);
+  const auto is_direction_known_after_suspend = [&](Duration clock_error) {
+    const TimePoint resume_time = probe.now;
+    probe.estimator.handle_clock_discontinuity(resume_time);
+    probe.clock_offset += clock_error;
+    probe.add_samples(1, 105ms, 25ms);
+    return probe.estimator.get_excess().value().reference_time >= resume_time;
+  };
+  EXPECT_TRUE(is_direction_known_after_suspend(0ms));
+  EXPECT_FALSE(is_direction_known_after_suspend(-80ms));  // It looks like a downlink queue.
+  EXPECT_FALSE(is_direction_known_after_suspend(0ms));
+}
+
 TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
   for (const std::int64_t drift_ppm : {-100, 0, 100}) {
     RelayProbe probe{drift_ppm};
