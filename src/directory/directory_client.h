@@ -35,7 +35,8 @@ struct LinkReachability {
   absl::InlinedVector<RelayBinding, 3> bindings;
   /// The smoothed RTT to the nearest home server; absent until one has answered on this link.
   std::optional<Duration> server_rtt;
-  Duration min_server_rtt{};  ///< Its lowest sample, or zero.
+  Duration min_server_rtt{};        ///< Its lowest sample, or zero.
+  Duration sustained_server_rtt{};  ///< See SustainedRtt. Zero until a server has answered.
   /// False if servers answered on this link before and the last proofs all went unanswered.
   bool is_responsive = true;
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
@@ -73,6 +74,7 @@ struct CertificateFound {
   std::optional<Route> local_route;       ///< For a beacon: the peer's socket on that link.
   UplinkOffers uplinks;                   ///< For a beacon: what the peer offers as a gateway.
   std::optional<DeviceId> sought_member;  ///< For a beacon: whom the peer asks forwarding to.
+  bool is_bound = false;  ///< It comes from a relay, at which the peer therefore has a binding.
 };
 struct PoolMapChanged {};
 /// `is_revoked()` has become true.
@@ -123,6 +125,9 @@ class DirectoryClient {
   /// on those of crew gateways only if `uses_gateways`. Needs no registry quorum. The caller
   /// repeats the request.
   void request_certificate(DeviceId peer, bool uses_gateways, TimePoint now);
+
+  /// Tells the home relays that this device stops, so that its callers wait for no keepalive.
+  void withdraw_certificate();
 
   /// Asks only the local links for the certificate and the address of `peer`.
   void query_local_links(DeviceId peer, TimePoint now);

@@ -9,6 +9,7 @@
 #include "directory/directory_context.h"
 #include "directory/mapping_lifetime.h"
 #include "directory/route_registration.h"
+#include "directory/sustained_rtt.h"
 
 namespace roamlink {
 
@@ -56,10 +57,12 @@ class LinkBindings {
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);
   void handle_clock_discontinuity(TimePoint now);
+  /// Sends a last proof to each relay, which then forgets the device's certificate.
+  void withdraw_certificate();
 
   /// The messages must be authentic. Returns false if the link awaits no such response.
   bool handle_response(const BindResponse& response, TimePoint now);
-  void handle_proof_request(ServerId server, TimePoint now);
+  void handle_proof_request(ServerId server, const ProofRequest& request, TimePoint now);
 
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -117,6 +120,7 @@ class LinkBindings {
   void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
                            Duration rtt, TimePoint now);
   void handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now);
+  void update_sustained_rtt(Duration rtt, TimePoint now);
   void update_delays();
   void update_reachability();
 
@@ -134,6 +138,7 @@ class LinkBindings {
   unsigned probe_count_ = 0;
 
   MappingLifetime mapping_lifetime_;
+  SustainedRtt sustained_rtt_;
   TimePoint burst_time_;
   TokenBucket refresh_budget_;
   LinkReachability reachability_;

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "base/recent_values.h"
 #include "directory/link_bindings.h"
 
 namespace roamlink {
@@ -37,6 +38,7 @@ class RelayClient {
   void remove_route(ConnectionId connection);
 
   void request_certificate(DeviceId peer, bool uses_gateways);
+  void withdraw_certificate();
   bool forward_packet(LinkId link, ServerId server, ForwardRequest request);
   void send_fan_out(LinkId link, FanOutRequest request);
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
@@ -65,6 +67,7 @@ class RelayClient {
   RouteMap routes_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
+  RecentValues<AddressCookie, 1024> proof_request_cookies_;
   std::size_t certificate_request_count_ = 0;
   std::uint64_t reported_epoch_ = 0;
 };
