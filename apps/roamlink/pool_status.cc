@@ -47,7 +47,7 @@ std::vector<SocketAddress> list_silent_addresses(const ServerInfo& server, Serve
 
 /// Returns the ids of those of `servers` whose `port` is silent at every address, or at one that
 /// this machine can reach. It may lack that address's family.
-Result<std::vector<ServerId>> find_blocked_servers(const ServerIdentity& identity,
+std::vector<ServerId> find_blocked_servers(const ServerIdentity& identity,
                                                    std::span<const ServerInfo> servers,
                                                    ServerPort port,
                                                    std::span<const SocketAddress> silent_addresses,
@@ -62,10 +62,10 @@ Result<std::vector<ServerId>> find_blocked_servers(const ServerIdentity& identit
       partly_silent_servers.emplace_back(server).addresses = std::move(addresses);
     }
   }
-  return find_reachable_servers(identity, partly_silent_servers, timeout).map([&](const auto& ids) {
-    blocked_ids.insert(blocked_ids.end(), ids.begin(), ids.end());
-    return blocked_ids;
-  });
+  // This fails if the machine has no sockets of those addresses' family, and so reaches none.
+  if (const auto ids = find_reachable_servers(identity, partly_silent_servers, timeout))
+    blocked_ids.insert(blocked_ids.end(), ids->begin(), ids->end());
+  return blocked_ids;
 }
 
 Result<std::vector<ServerReport>> collect_reports(const ServerIdentity& identity,
@@ -81,9 +81,8 @@ Result<std::vector<ServerReport>> collect_reports(const ServerIdentity& identity
   for (const ServerPort port : kDevicePorts) {
     const auto blocked_ids =
         find_blocked_servers(identity, answering_servers, port, *silent_addresses, timeout);
-    if (!blocked_ids) return tl::unexpected(blocked_ids.error());
     for (ServerReport& report : reports) {
-      if (absl::c_linear_search(*blocked_ids, report.server.id)) {
+      if (absl::c_linear_search(blocked_ids, report.server.id)) {
         report.blocked_ports.push_back(report.server.get_port(port));
       }
     }

@@ -236,7 +236,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   // supported asymmetry is a queue.
   if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
                               trip.upper_bound > upper_bound_ + 2 * kAsymmetryMargin))
-    raise_upper_bound(trip);
+    raise_upper_bound(trip, baseline);
   has_symmetric_bounds_ |=
       !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
       (matches_pool_delay(rtt, baseline) || (baseline.is_direct && !trip.has_queue()));
@@ -284,7 +284,7 @@ bool ClockOffset::is_on_stable_plateau(const RoundTrip& trip) const {
   return inbound_plateau_.is_stable() && inbound_plateau_.contains(trip.upper_bound);
 }
 
-void ClockOffset::raise_upper_bound(const RoundTrip& trip) {
+void ClockOffset::raise_upper_bound(const RoundTrip& trip, const PathBaseline& baseline) {
   if (trip.has_queue()) return;
   const Duration offset = trip.lower_bound + trip.base_delay;
   const Duration increase = offset - get_estimate();
@@ -292,7 +292,9 @@ void ClockOffset::raise_upper_bound(const RoundTrip& trip) {
     max_verified_delay_ = std::max(max_verified_delay_, trip.base_delay);
   // A path that is slower than all that agreed with the estimate may have been queued from the
   // start.
-  const bool is_credible = trip.base_delay <= max_verified_delay_ + kJitter ||
+  // Between relays that only one end has measured, the two directions may differ.
+  const bool may_be_asymmetric = baseline.may_exceed_pool_delay && !baseline.is_direct;
+  const bool is_credible = (trip.base_delay <= max_verified_delay_ + kJitter && !may_be_asymmetric) ||
                            increase <= inbound_plateau_.get_duration() / kPlateauDivisor;
   if (increase > kJitter && is_credible && is_on_stable_plateau(trip))
     upper_bound_ = floor_ = std::min(2 * offset - lower_bound_, trip.upper_bound);

@@ -161,7 +161,7 @@ class ClockOffset {
   [[nodiscard]] bool is_on_stable_plateau(const RoundTrip& trip) const;
   /// Raises the estimate to that of `trip`, if it met no queue and no packet has lately confirmed
   /// `upper_bound_`. That bound then came from a faster path, or precedes a local clock step.
-  void raise_upper_bound(const RoundTrip& trip);
+  void raise_upper_bound(const RoundTrip& trip, const PathBaseline& baseline);
   /// Decides how much of the base delay of `trip` is in doubt, and makes it the `last_trip_`.
   void record_last_trip(RoundTrip trip, const PathBaseline& baseline);
   /// Removes a one-way queue from the bounds if the links' measurements add up to the round trip.

@@ -236,6 +236,18 @@ TEST(ClockOffsetQueueTest, CallThatStartsOppositeToAQueueIsAudibleWithinASecond)
   }
 }
 
+TEST(ClockOffsetQueueTest, AnswersThroughAMoreDistantRelayMakeNoFrameLateAtOnce) {
+  Listener listener;
+  listener.receive_frames(2s, make_symmetric_route(12ms, 65ms));
+  listener.change_path();
+  listener.receive_frames(1s, make_symmetric_route(70ms, 72ms));
+  listener.change_path();
+  Route route{make_constant(45ms), make_constant(89ms), 69ms, /*has_common_relay=*/false};
+  listener.receive_frames(1s, route);
+  route.get_inbound_delay = make_constant(110ms);
+  EXPECT_EQ(listener.receive_frames(300ms, route).late_count, 0);
+}
+
 TEST(ClockOffsetQueueTest, DelayThatALinkHasGainedIsTrustedWithinASecond) {
   for (const Duration inbound_excess : {0ms, 33ms}) {
     Listener listener;
