@@ -5,5 +5,5 @@
 - **Cause:** The rebooted relay could not tell the queue's direction, and the link reported the least that any relay knew.
 - **Fix:** A relay that knows only the sum no longer hides the direction that others know. Still open: clocks may drift by 200 ppm, so after
   minutes without an idle round trip no timestamp shows which direction has the queue. Assuming one would make frames late.
-- **Test:** `BaseRttEstimatorTest.RelayThatRebootedHidesNoDirectionThatAnotherKnows`.
+- **Test:** `BaseRttEstimatorTest.RelayThatRebootedHidesNoDirectionThatAnotherKnows`; for the remainder, `tests/known_issues/test_queue_without_direction.py`.
 - **Cost:** None measured.

@@ -48,10 +48,9 @@ std::vector<SocketAddress> list_silent_addresses(const ServerInfo& server, Serve
 /// Returns the ids of those of `servers` whose `port` is silent at every address, or at one that
 /// this machine can reach. It may lack that address's family.
 std::vector<ServerId> find_blocked_servers(const ServerIdentity& identity,
-                                                   std::span<const ServerInfo> servers,
-                                                   ServerPort port,
-                                                   std::span<const SocketAddress> silent_addresses,
-                                                   Duration timeout) {
+                                           std::span<const ServerInfo> servers, ServerPort port,
+                                           std::span<const SocketAddress> silent_addresses,
+                                           Duration timeout) {
   std::vector<ServerId> blocked_ids;
   std::vector<ServerInfo> partly_silent_servers;
   for (const ServerInfo& server : servers) {

@@ -294,8 +294,9 @@ void ClockOffset::raise_upper_bound(const RoundTrip& trip, const PathBaseline& b
   // start.
   // Between relays that only one end has measured, the two directions may differ.
   const bool may_be_asymmetric = baseline.may_exceed_pool_delay && !baseline.is_direct;
-  const bool is_credible = (trip.base_delay <= max_verified_delay_ + kJitter && !may_be_asymmetric) ||
-                           increase <= inbound_plateau_.get_duration() / kPlateauDivisor;
+  const bool is_credible =
+      (trip.base_delay <= max_verified_delay_ + kJitter && !may_be_asymmetric) ||
+      increase <= inbound_plateau_.get_duration() / kPlateauDivisor;
   if (increase > kJitter && is_credible && is_on_stable_plateau(trip))
     upper_bound_ = floor_ = std::min(2 * offset - lower_bound_, trip.upper_bound);
 }
