@@ -16,6 +16,9 @@
   `VoiceSchedulerTest.RecoveryRotatesOneCopyOverThePathsOfOnePairOfLinks` and
   `OverloadDetectorTest.ReportsTheOutboundQueueUntilItMayHaveDrained`.
 - **Cost:** If a relay fails together with the network, the working one is found a few frames later (seeds 219 and 1000084).
+  Of 12,000 fresh seeds, 80 failed, against 84 before, and 83 with the former rule for rescues, which raises the mean gap of the twelve calls from 270 to 680 ms.
 - **Tried:** Assuming the whole excess of the last round trip for 1 s failed 331 of 2,000 field seeds, against 295. Skipping up to one
   frame in four in a queue gained nothing in the peak.
 - **Open:** The burst before any feedback, and a link that the calls overfill: `tests/known_issues/test_crew_move_gap.py`.
+  On a thin link, the transmission time of a pair counts as a queue, so pairs continue although their first frames are late. Stopping them
+  below 15 ms of queue gained 0.009 there, and lost about as much in the peak.
