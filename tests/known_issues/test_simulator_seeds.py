@@ -11,9 +11,9 @@ pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, sim-9")
 @pytest.mark.parametrize(
     ("seed", "check"),
     [
-        pytest.param(3300427, "transfer_stuck", id="sim-4"),
+        pytest.param(3206368, "transfer_stuck", id="sim-4"),
         pytest.param(3000015, "unexplained_loss", id="sim-9"),
-        pytest.param(3100835, "slow_resume", id="sim-10"),
+        pytest.param(3100392, "slow_resume", id="sim-10"),
     ],
 )
 def test_seed_passes_check(run_program, seed, check):
