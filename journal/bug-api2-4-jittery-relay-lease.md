@@ -6,6 +6,6 @@
   time, against 98% in 0.2.0.
 - **Cause:** The limit for unanswered media followed the RTT without jitter. It stayed at 300 ms while feedback took about
   that long, so leases lapsed all the time. In 0.2.0 the next relay's own 300 ms hid that; the fix of calls-8 removed them.
-- **Fix:** For calls with a longer deadline, the limit follows the smoothed RTT of the last 5 s. That case now loses no frame.
+- **Fix:** For calls with a longer deadline, the limit follows the smoothed RTT (see also fix7-1).
 - **Test:** `SlowPathTest.RelayedCallWithALongDeadlineKeepsItsLeaseOnAJitteryLink`.
 - **Cost:** Such a call also gets P1's two further RTTs while a queue keeps its RTT above 220 ms.

@@ -10,6 +10,7 @@
 #include "path/detour_estimator.h"
 #include "path/lease.h"
 #include "path/local_links.h"
+#include "path/slow_rtt_filter.h"
 #include "path/unanswered_media.h"
 #include "roamlink/status.h"
 
@@ -67,6 +68,7 @@ struct Path {
   TimePoint overdue_send_time = kNever;
   Lease direct_lease;
   DelayEstimator estimate;
+  SlowRttFilter slow_rtt;
   LinkBudget budget;  ///< Of whatever bottleneck the path crosses, usually the peer's link.
   /// The connection's. Null until the path carries a shared packet or a probe for one.
   std::shared_ptr<DetourEstimator> detour;
@@ -180,8 +182,7 @@ struct Path {
 
   void record_media(TimePoint now, MediaKind kind) {
     Lease& lease = get_lease();
-    const bool is_rtt_current = now - estimate.get_sample_time() < kDirectLeaseDuration;
-    lease.record_media(now, kind, is_rtt_current ? estimate.get_rtt() : Duration{});
+    lease.record_media(now, kind, slow_rtt.update_rtt(estimate, now));
     if (!is_relayed()) remote->address_media.record_media(now, lease.get_limit());
     if (remote->link_media != nullptr) remote->link_media->record_media(now, lease.get_limit());
   }

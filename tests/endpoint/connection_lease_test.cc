@@ -63,6 +63,19 @@ TEST_P(ConnectionLeaseTest, FramesToANewOwnerStopAlthoughThePeerStillSendsFromTh
   EXPECT_LE(to_milliseconds(stray_times.back() - stray_times.front()), 300);
 }
 
+TEST_P(ConnectionLeaseTest, PauseOfThePeerDoesNotExtendTheLimitOfALongDeadlineCall) {
+  const CallId call = alice.core->open_call("bob", {.deadline = 300ms}, network.now).value();
+  network.talk(alice, call, 100);
+  bob.is_paused = true;
+  network.talk(alice, call, 100);
+  bob.is_paused = false;
+  network.run_for(500ms);
+  change_address_owner();
+  network.talk(alice, call, 200);
+  ASSERT_THAT(stray_times, testing::Not(testing::IsEmpty()));
+  EXPECT_LE(to_milliseconds(stray_times.back() - stray_times.front()), 300);
+}
+
 TEST_P(ConnectionLeaseTest, FileBytesToANewOwnerStopWithin300MsOverAllPaths) {
   start_transfer();
   change_address_owner();
