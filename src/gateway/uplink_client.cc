@@ -36,12 +36,14 @@ constexpr Duration kSelectionDelay = 25ms;
 constexpr std::size_t kMaxFailedNeighborCount = 4;
 
 // Costs of an offer. The random part spreads clients over equal gateways.
-constexpr unsigned kFailedCost = 1U << 14;
-constexpr unsigned kSlowCost = 1U << 13;
-constexpr unsigned kNoFilesCost = 1U << 12;
-constexpr unsigned kSameNetworkCost = 1U << 11;
-constexpr unsigned kSameCarrierCost = 1U << 10;
-constexpr unsigned kSameKindCost = 1U << 9;
+constexpr unsigned kFailedCost = 1U << 15;
+constexpr unsigned kSlowCost = 1U << 14;
+constexpr unsigned kNoFilesCost = 1U << 13;
+constexpr unsigned kSameNetworkCost = 1U << 12;
+constexpr unsigned kSameCarrierCost = 1U << 11;
+constexpr unsigned kSameKindCost = 1U << 10;
+// A slow standby may still meet the deadline, unlike one that fails with the first route.
+constexpr unsigned kSlowStandbyCost = 1U << 9;
 constexpr unsigned kMeteredCost = 1U << 8;
 
 bool is_open(const std::optional<GatewayLink>& link) { return link.has_value(); }
@@ -90,8 +92,14 @@ bool UplinkClient::is_file_route(const std::optional<GatewayLink>& link) const {
   return demand_.has_transfers && &link == &links_.at(primary_index_) && carries_files(link);
 }
 
+bool UplinkClient::shares_network(const UplinkOffer& offer) const {
+  return std::ranges::count(routes_, offer.network_hash, &UplinkOffer::network_hash) > 0;
+}
+
 bool UplinkClient::is_improvement(const UplinkOffer& offer) const {
-  return (lacks_file_route() && !offer.is_metered) || (lacks_voice_route_ && !offer.is_slow);
+  const bool is_dependent_standby = has_fast_route_ && shares_network(offer);
+  return (lacks_file_route() && !offer.is_metered) ||
+         (lacks_voice_route_ && !offer.is_slow && !is_dependent_standby);
 }
 
 UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
@@ -163,6 +171,9 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   const auto is_useful = [this](const std::optional<GatewayLink>& link) {
     return is_confirmed(link) && (!is_slow(link) || is_file_route(link));
   };
+  has_fast_route_ = !uplinks.empty() || std::ranges::any_of(links_, [](const auto& link) {
+    return is_confirmed(link) && !is_slow(link);
+  });
   lacks_voice_route_ = demand_.has_calls && std::ranges::any_of(links_, is_slow) &&
                        std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
 
@@ -222,11 +233,11 @@ bool UplinkClient::carries_route(LinkId id) const {
 unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) const {
   unsigned cost = generate_random<std::uint8_t>(context_.random);
   if (std::ranges::count(failed_neighbors_, neighbor) > 0) cost += kFailedCost;
-  if (std::ranges::count(routes_, offer.network_hash, &UplinkOffer::network_hash) > 0) {
+  if (shares_network(offer)) {
     cost += kSameNetworkCost;
   }
   if (std::ranges::count(routes_, offer.kind, &UplinkOffer::kind) > 0) cost += kSameKindCost;
-  if (offer.is_slow && demand_.has_calls) cost += kSlowCost;
+  if (offer.is_slow && demand_.has_calls) cost += has_fast_route_ ? kSlowStandbyCost : kSlowCost;
   if (offer.is_metered && lacks_file_route()) cost += kNoFilesCost;
   return offer.is_metered ? cost + kMeteredCost : cost;
 }

@@ -61,6 +61,7 @@ class UplinkClient {
   [[nodiscard]] bool lacks_file_route() const;
   /// Returns whether transfers depend on `link`.
   [[nodiscard]] bool is_file_route(const std::optional<GatewayLink>& link) const;
+  [[nodiscard]] bool shares_network(const UplinkOffer& offer) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;
   /// Returns whether the local link `id` is an uplink, or carries the tunnel to a gateway.
@@ -83,6 +84,7 @@ class UplinkClient {
   /// The link that is asked to carry files, and that is not the spare of an idle device.
   std::size_t primary_index_ = 0;
   Need need_ = Need::kNone;
+  bool has_fast_route_ = false;     ///< An own uplink, or a gateway that is not slow.
   bool lacks_voice_route_ = false;  ///< Calls rely on a link that is too slow for them.
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;

@@ -94,8 +94,12 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   if (is_new) devices_[request.device].bindings.push_back(id);
   const bool is_renewal = !is_new && has_address(binding, proof.flow);
   const bool is_same_process = match.table != nullptr && match.table == binding.routes;
-  if (!is_new && !is_renewal && !is_same_process)
-    displaced_addresses_[id] = {binding.get_address(), binding.proof_time};
+  if (!is_new && !is_renewal && !is_same_process) {
+    auto& [addresses, proof_time] = displaced_addresses_[id];
+    if (addresses.size() == DisplacedAddresses::kMaxCount) addresses.erase(addresses.begin());
+    addresses.push_back(binding.get_address());
+    proof_time = binding.proof_time;
+  }
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
   const bool repeats_cookie = is_renewal && proof.cookie_time == binding.cookie_time;
@@ -128,9 +132,9 @@ std::vector<BoundAddress> BindingTable::list_addresses() const {
   return addresses;
 }
 
-std::optional<BoundAddress> BindingTable::take_displaced_address(const Binding& binding) {
+std::vector<BoundAddress> BindingTable::take_displaced_addresses(const Binding& binding) {
   const auto node = displaced_addresses_.extract(make_binding_id(binding.device, binding.link));
-  return node ? std::optional(node.mapped().address) : std::nullopt;
+  return node ? node.mapped().addresses : std::vector<BoundAddress>{};
 }
 
 ByteView BindingTable::find_certificate(DeviceId device) const {

@@ -86,9 +86,9 @@ class BindingTable {
   /// Returns every binding, in ascending order of device and link.
   [[nodiscard]] std::vector<BoundAddress> list_addresses() const;
 
-  /// Returns and forgets the address that `binding` had before its current one, if another process
-  /// of the device may still be there.
-  [[nodiscard]] std::optional<BoundAddress> take_displaced_address(const Binding& binding);
+  /// Returns and forgets the addresses that `binding` had before its current one, at which other
+  /// processes of the device may still be.
+  [[nodiscard]] std::vector<BoundAddress> take_displaced_addresses(const Binding& binding);
 
   /// Returns an empty view if the certificate is unknown.
   [[nodiscard]] ByteView find_certificate(DeviceId device) const;
@@ -108,8 +108,10 @@ class BindingTable {
     Bytes certificate;
   };
 
-  struct DisplacedAddress {
-    BoundAddress address;
+  struct DisplacedAddresses {
+    static constexpr std::size_t kMaxCount = 8;
+
+    std::vector<BoundAddress> addresses;  ///< Oldest first.
     TimePoint proof_time;
   };
 
@@ -131,8 +133,8 @@ class BindingTable {
   std::size_t route_count_ = 0;  ///< Outlives the tables in `bindings_`.
   absl::flat_hash_map<BindingId, Binding> bindings_;
   absl::flat_hash_map<DeviceId, Device> devices_;
-  /// Each is kept for `kLifetime` from its last proof.
-  absl::flat_hash_map<BindingId, DisplacedAddress> displaced_addresses_;
+  /// Each entry is kept for `kLifetime` from the last proof of its newest address.
+  absl::flat_hash_map<BindingId, DisplacedAddresses> displaced_addresses_;
 };
 
 }  // namespace roamlink

@@ -226,8 +226,8 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
       store_certificate(request) ? BindStatus::kProven : BindStatus::kProvenWithoutCertificate;
   // The process that stops may have run on a copy of an online device's identity.
   if (withdraws_certificate(request)) {
-    if (const auto address = bindings_.take_displaced_address(binding))
-      send_proof_request(*address, now);
+    for (const BoundAddress& address : bindings_.take_displaced_addresses(binding))
+      send_proof_request(address, now);
   }
   response.pool_map_epoch = pool_map_->get_epoch();
   response.covers_routes = binding.route_revision > 0;

@@ -399,6 +399,23 @@ TEST_F(RelayServerTest, AsksTheDisplacedAddressForAProofWhenACloneStops) {
   EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
 }
 
+TEST_F(RelayServerTest, AsksEveryDisplacedAddressForAProofWhenASecondCloneStops) {
+  Member clone = bob_;
+  clone.route_key.reset();
+  clone.route_update.clear();
+  bind_member(bob_);
+  for (const std::string_view address : {"198.51.100.98:4000", "198.51.100.99:4000"}) {
+    now_ += 1s;
+    clone.address = parse_address(address);
+    bind_member(clone);
+  }
+
+  clone.request.certificate = kWithdrawnCertificate;
+  const auto sent = exchange_datagram(clone.address, create_bind_request(clone));
+  ASSERT_THAT(sent, SizeIs(3));
+  EXPECT_EQ(sent[0].flow.remote, bob_.address);
+}
+
 TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   bind_member(bob_);
   needs_recent_proof_ = true;

@@ -273,6 +273,12 @@ TEST(GatewayTest, TalkingGatewayDoesNotTakeASlowerRouteForAQueue) {
   }
 }
 
+TEST(GatewayTest, StandbyPrefersASlowerIndependentUplinkToTheSameTower) {
+  const Overrides faults = {"faults.no_lte.indexes=[1]", "links.wifi.delay_ms=55",
+                            make_fault("tower", "link_failure", "links=['lte'], start_s=30")};
+  EXPECT_LE(measure_gap(3, faults, kAfterFault), kMaxGap);
+}
+
 /// Two phones share a Wi-Fi and a mesh, and only phone 1 has LTE. The Wi-Fi fails at 30 s.
 Overrides make_shared_wifi_overrides(const Overrides& further) {
   Overrides overrides = {
