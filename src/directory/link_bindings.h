@@ -56,6 +56,7 @@ class LinkBindings {
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);
+  void handle_clock_discontinuity(TimePoint now);
   /// Sends a last proof to each relay, which then forgets the device's certificate.
   void withdraw_certificate();
 
