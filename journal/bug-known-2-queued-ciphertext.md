@@ -9,3 +9,5 @@
   then breaks any bound on arrival times. The packets are ciphertext, which the new owner cannot decrypt.
 - **Test:** `ConnectionLeaseTest` checks the bound on paths of equal delay.
 - **Cost:** None measured.
+- **Another case:** Fuzz seed 3207408 reports `stray_media`. A packet waits 662 ms in the sender's Wi-Fi queue and starts
+  the span, while later ones are answered over LTE. The sender stops 263 ms after the first packet that LTE left unanswered.

@@ -8,5 +8,6 @@
   now paced, and no run does.
 - **Test:** `ChannelTest.ListenersSurviveAPartitionBetweenRelays` and `SixListenersHearASpeakerWithAThinUplink`.
 - **Cost:** Up to four more requests per frame while a hop is in doubt.
-- **Remainder:** Fixed frames of 80 bytes for six listeners still fail on 128 kbit/s in two of three lab runs. A pair takes 23 ms
+- **Remainder:** Fixed frames of 80 bytes for six listeners still fail on 128 kbit/s: 89% are on time in
+  `group_call_on_slow_uplink.toml`. A pair takes 23 ms
   to send and misses the deadline, and single frames fill 88% of the link before checks. It needs smaller entries.

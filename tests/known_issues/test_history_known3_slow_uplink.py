@@ -8,6 +8,7 @@ simulator's rule `call_stuck`.
 
 import time
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from history_support import measure_delivery, start_application
@@ -16,6 +17,7 @@ from lab import LTE
 
 pytestmark = pytest.mark.xfail(reason="known-3")
 
+SCENARIO_PATH = Path(__file__).with_name("call_on_slow_link.toml")
 DELAYS_MS = (25, 40, 50)
 MIN_DELIVERED_RATIO = 0.9
 
@@ -44,3 +46,7 @@ def measure_lowest_ratio(lab, fleet, rate_mbit_s):
 
 def test_call_recovers_on_a_link_of_80_kbit_s(lab, fleet):
     assert measure_lowest_ratio(lab, fleet, rate_mbit_s=0.08) >= MIN_DELIVERED_RATIO
+
+
+def test_simulated_call_recovers_on_a_link_of_80_kbit_s(run_program):
+    run_program("roamlink-sim", "run", SCENARIO_PATH, "--runs=16", "--threads=2")
