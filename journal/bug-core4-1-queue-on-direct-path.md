@@ -6,5 +6,5 @@
 - **Fix:** On a direct path, the queues that the links measure to their relays are subtracted from the lowest RTT. A round trip whose
   outbound delay equals that of a relayed or idle one keeps that one's base delay.
 - **Test:** `ClockOffsetQueueTest.CallThatStartsBehindAQueueOnADirectPathHasNoLateFrame`.
-- **Cost:** A queue that has just drained, or that the direct path does not cross, can cost a new call on a path of over 55 ms its frames until the
-  link's next proof, up to 4 s later.
+- **Cost:** A one-way queue on the way to the relays that the direct path does not cross can silence a new call on a path of over 55 ms while it
+  lasts, and until the link's next proof, up to 4 s later.

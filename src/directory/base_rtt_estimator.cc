@@ -54,7 +54,9 @@ void BaseRttEstimator::verify_reference(Duration rtt, std::uint16_t offset, Time
   const bool is_one_way = std::chrono::abs(rtt - rtt_ - 2 * std::chrono::abs(shift)) <= kRttJitter;
   const auto [queued, idle] = shift > Duration{} ? std::pair(excess_->uplink, excess_->downlink)
                                                  : std::pair(excess_->downlink, excess_->uplink);
-  is_reference_doubted_ |= !is_one_way || queued.min <= kRttJitter || idle.min > kRttJitter / 2;
+  const bool has_same_size = std::chrono::abs(rtt - rtt_ - queued.max) <= kRttJitter;
+  is_reference_doubted_ |=
+      !is_one_way || !has_same_size || queued.min <= kRttJitter || idle.min > kRttJitter / 2;
   if (!is_reference_doubted_) verified_time_ = now;
 }
 

@@ -133,9 +133,10 @@ Duration ClockOffset::get_link_queue() const {
       route_key_ == link_queue_.route_key
           ? std::max(link_queue_.inbound_bound - inbound_bound_, Duration{})
           : Duration{};
-  const Duration forward_delay = link_queue_.excess.forward_delay - drained_delay;
-  // Only an inbound queue makes frames look younger than they are.
-  return forward_delay > kRttJitter ? forward_delay + link_queue_.excess.reverse_delay : Duration{};
+  // Delay that both directions have gained leaves the middle of a round trip where it is.
+  const Duration queue =
+      link_queue_.excess.forward_delay - link_queue_.excess.reverse_delay - drained_delay;
+  return queue > kRttJitter ? queue : Duration{};
 }
 
 Duration ClockOffset::get_max_base_delay(Duration bound, Duration rtt,
@@ -376,8 +377,7 @@ void ClockOffset::remove_link_excess() {
     return trip.pool_delay && std::chrono::abs(rtt - 2 * *trip.pool_delay - excess.forward_delay -
                                                excess.reverse_delay) <= kRttJitter;
   };
-  // Delay that both directions have gained leaves the middle where it is, and the margin covers a
-  // small difference.
+  // The margin covers a small difference between the directions.
   const LinkExcess& excess = link_queue_.excess;
   const Duration inbound_queue = excess.forward_delay - excess.reverse_delay;
   if (inbound_queue > 2 * kAsymmetryMargin && is_at_floor() &&

@@ -136,8 +136,8 @@ class ClockOffset {
   /// Returns the part of `link_excess_` that the outbound packet of `last_trip_` is known to have
   /// met.
   [[nodiscard]] Duration get_outbound_excess() const;
-  /// Returns the part of the last inbound packet's round trip that its links have measured as
-  /// excess.
+  /// Returns by how much the links' inbound excess exceeds their outbound one, less what has
+  /// drained.
   [[nodiscard]] Duration get_link_queue() const;
   /// Returns the most that the links' queues leave as base delay of a round trip with the lower
   /// `bound`.

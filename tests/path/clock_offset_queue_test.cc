@@ -248,6 +248,14 @@ TEST(ClockOffsetQueueTest, AnswersThroughAMoreDistantRelayMakeNoFrameLateAtOnce)
   EXPECT_EQ(listener.receive_frames(300ms, route).late_count, 0);
 }
 
+TEST(ClockOffsetQueueTest, EqualExcessInBothDirectionsCostsNoFrameOnADirectPath) {
+  Listener listener;
+  Route route = make_direct_route(40ms, LinkExcess{80ms, 80ms});
+  route.get_outbound_delay = route.get_inbound_delay;
+  listener.receive_frames(1s, route);
+  EXPECT_EQ(listener.receive_frames(10s, route).dropped_count, 0);
+}
+
 TEST(ClockOffsetQueueTest, DelayThatALinkHasGainedIsTrustedWithinASecond) {
   for (const Duration inbound_excess : {0ms, 33ms}) {
     Listener listener;

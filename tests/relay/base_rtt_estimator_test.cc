@@ -104,12 +104,23 @@ TEST(BaseRttEstimatorTest, QueueKeepsItsDirectionAcrossASuspendOnlyWithoutAClock
     const TimePoint resume_time = probe.now;
     probe.estimator.handle_clock_discontinuity(resume_time);
     probe.clock_offset += clock_error;
-    probe.add_samples(1, 105ms, 25ms);
+    probe.add_samples(1, 110ms, 25ms);
     return probe.estimator.get_excess().value().reference_time >= resume_time;
   };
   EXPECT_TRUE(is_direction_known_after_suspend(0ms));
-  EXPECT_FALSE(is_direction_known_after_suspend(-80ms));  // It looks like a downlink queue.
+  EXPECT_FALSE(is_direction_known_after_suspend(-85ms));  // It looks like a downlink queue.
   EXPECT_FALSE(is_direction_known_after_suspend(0ms));
+}
+
+TEST(BaseRttEstimatorTest, AnotherQueueAfterASuspendHasNoKnownDirection) {
+  RelayProbe probe;
+  probe.add_samples(1, 25ms, 25ms);
+  probe.add_samples(1, 85ms, 25ms);
+  const TimePoint resume_time = probe.now;
+  probe.estimator.handle_clock_discontinuity(resume_time);
+  probe.clock_offset += 100ms;  // The downlink's queue looks like one in the uplink.
+  probe.add_samples(1, 25ms, 125ms);
+  EXPECT_LT(probe.estimator.get_excess().value().reference_time, resume_time);
 }
 
 TEST(BaseRttEstimatorTest, IgnoresAQueueInOneDirection) {
