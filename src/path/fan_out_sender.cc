@@ -18,6 +18,7 @@ constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMinMtuContentSize = 576 - 48 - kMaxFanOutHeaderSize;
 constexpr std::size_t kMaxEntryHeaderSize = 17;
 constexpr std::size_t kMaxEntrySize = kMaxEntryHeaderSize + kMaxTrailerSize;
+constexpr std::size_t kMinEntrySize = 15 + 1 + kSharedTagSize;
 // These three are for one frame on one link.
 constexpr std::size_t kMaxDirectCopyCount = 8;
 constexpr std::size_t kMaxCopiedRecoveryCount = 3;
@@ -117,10 +118,25 @@ void FanOutSender::flush(TimePoint now) {
   loads_.fill({});
 }
 
+std::optional<Duration> FanOutSender::get_best_slack(const Batch& batch, ServerId server) {
+  std::optional<Duration> slack;
+  for (const Packet* packet : batch) {
+    if (packet->destination.route.server == server)
+      slack = std::max(slack, std::optional(packet->destination.slack));
+  }
+  return slack;
+}
+
 ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
   RelayChoice& choice = choices_.at(to_underlying(batch.front()->destination.route.link));
   const std::size_t recovering_count = std::ranges::count_if(batch, &Packet::is_recovering);
-  if (2 * recovering_count > choice.entry_count && choice.relay &&
+  // The relay's own listeners show that it works while those of another one recover.
+  std::ptrdiff_t confirmed_surplus = 0;
+  for (const Packet* packet : batch) {
+    if (packet->destination.route.server == choice.relay)
+      confirmed_surplus += packet->is_recovering ? -1 : 1;
+  }
+  if (2 * recovering_count > choice.entry_count && choice.relay && confirmed_surplus <= 0 &&
       now - choice.time > kMinRelayTrial) {
     choice.suspect = std::exchange(choice.relay, std::nullopt);
     choice.time = now;
@@ -144,6 +160,13 @@ ServerId FanOutSender::select_relay(const Batch& batch, TimePoint now) {
     if (batch.size() == 1) return relay;
     choice.relay = relay;
     choice.time = now;
+  }
+  const auto get_slack = [&](ServerId server) {
+    return get_best_slack(batch, server).value_or(Duration{});
+  };
+  if (const ServerId nearest = std::ranges::max(confirmed_relays, {}, get_slack);
+      choice.is_distant && get_slack(nearest) > get_slack(*choice.relay) + kDetourTolerance) {
+    choice.relay = nearest;
   }
   choice.entry_count = batch.size();
   return *choice.relay;
@@ -216,6 +239,7 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
   }
   assumed_hop_delay_ = shortest_hop.value_or(assumed_hop_delay_);
   const Relays spare_relays = select_spare_relays(batch, relay, now);
+  std::size_t late_count = 0;
   std::map<ServerId, Batch> batches;
   for (Packet* packet : batch) {
     const Destination& destination = packet->destination;
@@ -223,6 +247,7 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
     DetourEstimator& detour = *destination.detour;
     const Duration max_delay = std::max(kDetourTolerance, destination.slack - kDetourTolerance);
     const bool is_late = get_hop_delay(destination).value_or(assumed_hop_delay_) > max_delay;
+    late_count += is_late && server != relay ? 1 : 0;
     const bool takes_hop =
         server != relay && !is_late &&
         detour.get_state(relay, destination.route) != HopState::kFailed &&
@@ -231,6 +256,9 @@ void FanOutSender::route_batch(const Batch& batch, TimePoint now) {
     if (is_late || detour.get_excess_delay(relay, server) > max_delay) detour.record_slow_hop(now);
     batches[takes_hop ? relay : server].push_back(packet);
   }
+  if (batch.size() > 1)
+    choices_.at(to_underlying(batch.front()->destination.route.link)).is_distant =
+        2 * late_count > batch.size();
   for (const auto& [server, each] : batches) send_batch(each, server);
 }
 
@@ -285,7 +313,7 @@ void FanOutSender::send_batch(const Batch& batch, ServerId relay) {
   DatagramBuffer entry_buffer;
   ByteWriter entries(entry_buffer);
   const std::size_t max_size =
-      body.size() + kMaxEntrySize <= kMinMtuContentSize ? kMinMtuContentSize : kMaxContentSize;
+      body.size() + kMinEntrySize <= kMinMtuContentSize ? kMinMtuContentSize : kMaxContentSize;
   for (Packet* packet : batch) {
     const std::size_t entry_size = kMaxEntryHeaderSize + packet->trailer.size();
     if (entries.get_size() > 0 && body.size() + entries.get_size() + entry_size > max_size) {
