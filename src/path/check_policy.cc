@@ -58,9 +58,12 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
   if (path.is_relayed()) return plan_relay_check(path);
   // Opening two NATs takes several round trips, so it cannot wait for a failure.
   if (selector_.replaces_slow_relays(path)) {
-    const bool is_first_attempt = path.unanswered_challenge_count < 2 && !path.has_silent_link();
+    const bool is_first_attempt = path.unanswered_challenge_count < 2 && !has_failed_link(path);
     const CheckPurpose first_purpose =
         demand_.has_voice ? CheckPurpose::kUrgent : CheckPurpose::kHolePunch;
+    const TimePoint pool_loss_time = table_.get_pool_loss_time();
+    if (pool_loss_time != kNever && path.challenge_time + kRenewalInterval < pool_loss_time)
+      return {now_, first_purpose};
     return {plan_exploration(path), is_first_attempt ? first_purpose : CheckPurpose::kExploration};
   }
   const CheckPurpose purpose =
@@ -70,6 +73,10 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
   const bool is_local = path.priority == PairPriority::kHigh || !path.local->reaches_pool();
   return {is_local ? plan_exploration(path) : defer_exploration(path, plan_exploration(path)),
           purpose};
+}
+
+bool CheckPolicy::has_failed_link(const Path& path) const {
+  return path.has_silent_link() && table_.get_pool_loss_time() == kNever;
 }
 
 TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const {
@@ -167,7 +174,7 @@ PlannedCheck CheckPolicy::plan_relay_check(const Path& path) const {
 
 TimePoint CheckPolicy::plan_exploration(const Path& path) const {
   const std::size_t attempt_count = path.unanswered_challenge_count;
-  if (path.has_silent_link()) {
+  if (has_failed_link(path)) {
     return path.was_answered()
                ? std::max(plan_retry(path, demand_), path.challenge_time + kSilentLinkRetryInterval)
                : kNever;

@@ -95,14 +95,20 @@ void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint no
 }
 
 void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
-  const bool is_heard = now - link.receive_time < kRecentReceptionAge ||
-                        link.budget.is_congested(now) || link.overload.is_overloaded(now);
-  const bool is_rare = is_heard || is_gateway_link(link.get_id());
+  const bool lacks_capacity = link.budget.is_congested(now) || link.overload.is_overloaded(now) ||
+                              is_gateway_link(link.get_id());
+  const bool is_rare = lacks_capacity || now - link.receive_time < kRecentReceptionAge;
   const Duration interval =
       link.receive_time > link.probe_time ? kAnsweredProbeInterval : kMinProbeInterval;
   if (now - link.probe_time < (is_rare ? kHeardProbeInterval : interval)) {
     if (!is_rare && link.receive_time > link.probe_time)
       link.deferred_probe_time = link.probe_time + interval;
+    // Packets from the LAN, or from a peer that knows the new address, also arrive after a rebind.
+    if (is_rare && !lacks_capacity &&
+        now - std::max(link.probe_time, link.poll_time) >= kAnsweredProbeInterval) {
+      link.poll_time = now;
+      directory_.poll_relay(link.get_id(), now);
+    }
     return;
   }
   link.probe_time = now;
@@ -231,6 +237,12 @@ CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
   return change;
 }
 
+bool LocalLinks::is_pool_unresponsive() const {
+  return has_reached_pool() && std::ranges::none_of(links_, [this](const LocalLink* link) {
+           return link->reaches_pool() && directory_.get_reachability(link->get_id()).is_responsive;
+         });
+}
+
 CandidateChange LocalLinks::advance(TimePoint now) {
   if (!is_stale_ && now < get_next_timeout()) return CandidateChange::kNone;
   for (LocalLink* link : links_) {
@@ -247,6 +259,7 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     change = std::max(change, update_candidates(*link, now));
     candidate_set_.links.push_back(link->candidates);
   }
+  pool_loss_time_ = is_pool_unresponsive() ? std::min(pool_loss_time_, now) : kNever;
   if (change != CandidateChange::kNone) {
     ++candidate_set_.version;
     // Links that reach the pool come first, so that the size limit drops the others.

@@ -94,6 +94,10 @@ class LocalLinks {
         links_, [](const LocalLink* link) { return link->candidates.pool_delay != Duration{}; });
   }
 
+  /// Returns since when no relay answers on any link, or `kNever`. Meanwhile, a silent link may
+  /// still reach peers.
+  [[nodiscard]] TimePoint get_pool_loss_time() const { return pool_loss_time_; }
+
   /// Returns whether a link that has returned since `time` is overloaded.
   [[nodiscard]] bool has_overloaded_return(TimePoint time, TimePoint now) const;
 
@@ -136,6 +140,7 @@ class LocalLinks {
                                                           DelayExcess::Range reverse,
                                                           TimePoint now) const;
   [[nodiscard]] LinkCandidates describe_link(const LocalLink& link, TimePoint now) const;
+  [[nodiscard]] bool is_pool_unresponsive() const;
   /// Replaces the candidates of `link` with its current description, and returns how they changed.
   [[nodiscard]] CandidateChange update_candidates(LocalLink& link, TimePoint now);
 
@@ -151,6 +156,7 @@ class LocalLinks {
   /// When a link on which only peers were heard is examined again.
   TimePoint evidence_timeout_ = kNever;
   TimePoint loss_time_ = kDistantPast;
+  TimePoint pool_loss_time_ = kNever;
   TimePoint rebind_time_ = kDistantPast;
 };
 

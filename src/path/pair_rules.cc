@@ -55,9 +55,10 @@ std::optional<PairPriority> rate_public_address(const LocalLink& link, const Soc
   const bool is_translated =
       std::ranges::find(remote.host_addresses, address) == remote.host_addresses.end();
   if (address.get_family() == AddressFamily::kIpv6 || !is_translated) return PairPriority::kNormal;
-  if (remote.has_symmetric_nat) return std::nullopt;
-  // From behind a symmetric NAT, only a peer whose NAT does not filter by port is reachable.
-  return link.candidates.has_symmetric_nat ? PairPriority::kLow : PairPriority::kNormal;
+  // A symmetric NAT reaches only a NAT that does not filter by port. If that one filters by IP
+  // address, a check of the symmetric NAT's mapping opens it, although the check itself is dropped.
+  if (link.candidates.has_symmetric_nat != remote.has_symmetric_nat) return PairPriority::kLow;
+  return remote.has_symmetric_nat ? std::nullopt : std::optional(PairPriority::kNormal);
 }
 
 }  // namespace

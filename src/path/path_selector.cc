@@ -387,7 +387,8 @@ bool PathSelector::replaces_slow_relays(const Path& path) const {
   bool has_relay = false;
   for (const Path& other : table_.get_paths()) {
     if (!other.is_relayed() || !other.has_same_links(path)) continue;
-    if (!is_near_delay_limit(other.get_route_delay())) return false;
+    if (table_.get_pool_loss_time() == kNever && !is_near_delay_limit(other.get_route_delay()))
+      return false;
     has_relay = true;
   }
   return has_relay;

@@ -25,6 +25,7 @@ class PathTable {
   [[nodiscard]] Path* find_path(PathId id) const;
   [[nodiscard]] const CandidateSet& get_remote_set() const { return remote_set_; }
   [[nodiscard]] const InputClock& get_input_clock() const { return links_.get_input_clock(); }
+  [[nodiscard]] TimePoint get_pool_loss_time() const { return links_.get_pool_loss_time(); }
   /// Changes whenever a path is added or removed, or its links change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
