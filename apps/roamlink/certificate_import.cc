@@ -141,11 +141,13 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
                                 fmt::join(found->unanswered_names, ", ")));
 }
 
-void store_pending_tombstones(const std::string& fleet_directory) {
+void store_pending_tombstones(const std::string& fleet_directory, const PoolSnapshot& pool) {
+  if (!pool.has_accepting_server()) return;
   const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
   if (!fleet || fleet->revocations.empty() || !is_writable(fleet_directory)) return;
   std::ignore = compare_with_pool(*fleet).and_then([&](Verification verification) {
     for (const std::string& name : verification.missed_names) verification.stored_names.erase(name);
+    if (!pool.check_directory_is_current()) verification.stored_names.clear();
     return record_verification(fleet_directory, *fleet, verification.registered_certificates,
                                std::move(verification.stored_names));
   });

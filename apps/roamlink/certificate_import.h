@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "map_distribution.h"
 #include "roamlink/error.h"
 
 // A restored fleet directory lacks the certificates that were issued after its backup. The pool has
@@ -17,8 +18,9 @@ namespace roamlink {
 /// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It
 /// stays unverified until a majority has answered and stored them.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
-/// Does the same for a command that has given the servers the map in passing. A revocation that
-/// fails stays unverified, so that `verify_revocations` reports it.
-void store_pending_tombstones(const std::string& fleet_directory);
+/// Does the same for a command that has given the servers the map in passing, if one of `pool`
+/// accepts it. A revocation that fails stays unverified, so that `verify_revocations` reports it.
+/// The caller must not hold the directory's lock.
+void store_pending_tombstones(const std::string& fleet_directory, const PoolSnapshot& pool);
 
 }  // namespace roamlink

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "certificate_import.h"
 #include "common/output.h"
 #include "crypto/random_sources.h"
 #include "fleet_command.h"
@@ -104,11 +103,8 @@ Result<void> issue_certificates(const EnrollOptions& options) {
 }
 
 Result<void> run_enroll(const EnrollOptions& options) {
-  return issue_certificates(options).and_then([&]() -> Result<void> {
-    if (options.is_replacement) return publish_revocation(options);
-    if (!options.skips_publication) store_pending_tombstones(options.fleet_directory);
-    return {};
-  });
+  return issue_certificates(options).and_then(
+      [&] { return options.is_replacement ? publish_revocation(options) : Result<void>(); });
 }
 
 void add_enroll_command(CLI::App& fleet) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/time_util.h"
+#include "certificate_import.h"
 #include "common/output.h"
 
 namespace roamlink {
@@ -12,6 +13,12 @@ namespace {
 
 /// Counts from the last progress of a download, which takes one round trip per 1,100 bytes.
 constexpr Duration kDeliveryTimeout = 5s;
+
+bool accepts_map(const RegistryStatus& status, const PoolMap& map) {
+  return status.map_fingerprint == map.get_fingerprint() ||
+         (status.epoch < map.get_epoch() &&
+          status.refused_map.fingerprint != map.get_fingerprint());
+}
 
 }  // namespace
 
@@ -22,11 +29,7 @@ ServerIdentity get_operator_identity(const FleetAuthority& authority) {
 Result<void> PoolSnapshot::check_directory_is_current() const {
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     const std::optional<RegistryStatus>& status = statuses[index];
-    if (!status || status->map_fingerprint == map->get_fingerprint()) continue;
-    if (status->epoch < map->get_epoch() &&
-        status->refused_map.fingerprint != map->get_fingerprint()) {
-      continue;
-    }
+    if (!status || accepts_map(*status, *map)) continue;
     return make_error(
         ErrorCode::kAlreadyExists,
         fmt::format(
@@ -40,6 +43,11 @@ Result<void> PoolSnapshot::check_directory_is_current() const {
 
 bool PoolSnapshot::has_any_status() const {
   return std::ranges::any_of(statuses, [](const auto& status) { return status.has_value(); });
+}
+
+bool PoolSnapshot::has_accepting_server() const {
+  return std::ranges::any_of(
+      statuses, [&](const auto& status) { return status && accepts_map(*status, *map); });
 }
 
 bool PoolSnapshot::is_map_stored(std::size_t index) const {
@@ -74,6 +82,7 @@ Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Du
   if (!authority) return tl::unexpected(authority.error());
   Result<PoolSnapshot> pool = distribute_map(*authority, timeout);
   if (!pool) return tl::unexpected(pool.error());
+  store_pending_tombstones(fleet_directory, *pool);
   const Result<RegisteredCertificates> found = find_registered_certificates(
       get_operator_identity(*authority), pool->statuses, names, timeout);
   if (!found) return tl::unexpected(found.error());
@@ -90,7 +99,8 @@ Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory, Du
 
 Result<MapDelivery> deliver_map(const std::string& fleet_directory) {
   const Result<PoolSnapshot> pool = distribute_map(fleet_directory, kDeliveryTimeout);
-  return pool.and_then(&PoolSnapshot::check_directory_is_current).map([&] {
+  if (!pool) return tl::unexpected(pool.error());
+  Result<MapDelivery> result = pool->check_directory_is_current().map([&] {
     MapDelivery delivery{.epoch = pool->map->get_epoch(), .has_any_status = pool->has_any_status()};
     for (std::size_t index = 0; index < pool->statuses.size(); ++index) {
       const ServerInfo& server = pool->map->get_servers()[index];
@@ -100,6 +110,8 @@ Result<MapDelivery> deliver_map(const std::string& fleet_directory) {
     }
     return delivery;
   });
+  if (!result || result->confirmed_names.empty()) store_pending_tombstones(fleet_directory, *pool);
+  return result;
 }
 
 Result<void> deliver_revocation(const std::string& fleet_directory, bool is_json) {

@@ -20,6 +20,8 @@ struct PoolSnapshot {
   /// Fails if a server has a map that `map` does not equal or succeed.
   [[nodiscard]] Result<void> check_directory_is_current() const;
   [[nodiscard]] bool has_any_status() const;
+  /// Returns whether a server has `map`, or an older one and has not refused `map`.
+  [[nodiscard]] bool has_accepting_server() const;
   /// Returns whether the server with `index` has `map` on its disk.
   [[nodiscard]] bool is_map_stored(std::size_t index) const;
 };
@@ -32,7 +34,8 @@ struct PoolSnapshot {
 
 /// Opens the directory for a change. Fails if a server that answers within `timeout` shows that it
 /// is outdated. Also records the certificates that the pool has registered for `names`,
-/// which another copy of the directory may have issued.
+/// which another copy of the directory may have issued. The check delivers any unpublished
+/// revocation, so this stores its tombstones before the change can fail.
 [[nodiscard]] Result<FleetDirectory> open_current_fleet(const std::string& fleet_directory,
                                                         Duration timeout,
                                                         std::span<const std::string> names = {});
@@ -46,7 +49,7 @@ struct MapDelivery {
 };
 
 /// Distributes the map of `fleet_directory` until every server has it, or for a few seconds. Fails
-/// if the directory is outdated.
+/// if the directory is outdated. If a server confirms the map, call `verify_revocations`.
 [[nodiscard]] Result<MapDelivery> deliver_map(const std::string& fleet_directory);
 
 /// Delivers a map that revokes a device, and prints the result. Fails if no server confirms it.

@@ -123,8 +123,13 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
   const TimePoint deadline = read_clock() + membership.timeout_s * 1s;
   std::vector<std::string> reported_names;
   Duration query_timeout = kQueryTimeout;
+  std::uint64_t delivered_epoch = 0;
   while (true) {
     const Result<PoolSnapshot> pool = query_pool(options, query_timeout);
+    if (pool && pool->has_accepting_server() && delivered_epoch != pool->map->get_epoch()) {
+      delivered_epoch = pool->map->get_epoch();
+      store_pending_tombstones(options.fleet_directory, *pool);
+    }
     if (auto result = pool.and_then(&PoolSnapshot::check_directory_is_current); !result)
       return result;
     if (Result<void> result = check_change_is_in_map(change, *pool->map); !result) return result;
@@ -133,7 +138,6 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
     const std::vector<std::string> blocking_names =
         is_final ? list_servers_without_final_map(*pool) : list_blocking_servers(*pool);
     if (is_final && blocking_names.empty()) {
-      store_pending_tombstones(options.fleet_directory);
       print_record(
           options.is_json,
           {{"event", "membership_changed"},

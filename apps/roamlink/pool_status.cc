@@ -210,6 +210,7 @@ Result<void> run_pool_status(const PoolOptions& options) {
         return collect_reports(get_operator_identity(authority), *pool,
                                kQueryTimeout + (read_clock() - start_time));
       });
+  store_pending_tombstones(options.fleet_directory, *pool);
   if (!reports) return tl::unexpected(reports.error());
   const PoolMap& pool_map = *pool->map;
   const std::vector<ServerInfo>& servers = pool_map.get_servers();
@@ -235,8 +236,7 @@ Result<void> run_pool_status(const PoolOptions& options) {
                       "no server answered within 1 s; start them with 'roamlink pool up' or "
                       "'roamlink-server', and check that UDP reaches their ports");
   }
-  return pool->check_directory_is_current().map(
-      [&] { store_pending_tombstones(options.fleet_directory); });
+  return pool->check_directory_is_current();
 }
 
 }  // namespace roamlink

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,8 +10,9 @@ import pytest
 
 @pytest.fixture
 def run_current(loopback_pool, run_roamlink):
-    def run(*arguments):
-        return run_roamlink(*arguments, "--json", f"--fleet-dir={loopback_pool.fleet_directory}")
+    def run(*arguments, **options):
+        directory = loopback_pool.fleet_directory
+        return run_roamlink(*arguments, "--json", f"--fleet-dir={directory}", **options)
 
     return run
 
@@ -19,7 +21,11 @@ def run_current(loopback_pool, run_roamlink):
 def run_restored(loopback_pool, run_roamlink, tmp_path):
     ignored = shutil.ignore_patterns("data")
     backup = shutil.copytree(loopback_pool.fleet_directory, tmp_path / "backup", ignore=ignored)
-    return lambda *arguments: run_roamlink(*arguments, "--json", f"--fleet-dir={backup}")
+
+    def run(*arguments, **options):
+        return run_roamlink(*arguments, "--json", f"--fleet-dir={backup}", **options)
+
+    return run
 
 
 def list_revoked_names(run_command):
@@ -36,12 +42,32 @@ def test_concurrent_revocations_succeed_and_leave_tombstones(run_current, run_re
     assert list_revoked_names(run_restored) == set(names)
 
 
-@pytest.mark.parametrize("command", ["pool status", "fleet enroll dave", "pool finish"])
-def test_every_command_that_delivers_a_revocation_stores_it(run_current, run_restored, command):
+@pytest.mark.parametrize(
+    ("command", "expected_status"),
+    [
+        ("pool status", 0),
+        ("fleet enroll dave", 0),
+        ("pool finish", 0),
+        ("pool add --no-wait new=127.0.0.1:{port}", 0),
+        ("pool remove --no-wait server2", 0),
+        ("fleet enroll carol", 1),
+        ("fleet enroll --replace nobody", 1),
+        ("fleet revoke nobody", 1),
+        ("pool add --timeout=0 new=127.0.0.1:{port}", 1),
+        ("pool remove nobody", 1),
+    ],
+)
+def test_every_command_that_delivers_a_revocation_stores_it(
+    run_current, run_restored, command, expected_status
+):
     run_current("fleet", "enroll", "carol")
     run_current("fleet", "revoke", "--no-publish", "carol")
-    run_current(*command.split())
-    run_restored("pool", "sync")
+    # The test owns the replication port of the added server, which never confirms a map.
+    with socket.socket(type=socket.SOCK_DGRAM) as replication_socket:
+        replication_socket.bind(("127.0.0.1", 0))
+        arguments = command.format(port=replication_socket.getsockname()[1] - 2).split()
+        run_current(*arguments, expected_status=expected_status)
+        run_restored("pool", "sync", expected_status=int("add" in arguments))
     assert list_revoked_names(run_restored) == {"carol"}
 
 
