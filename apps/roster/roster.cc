@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "crypto/certificate.h"
 #include "roster/csv_reader.h"
@@ -99,6 +101,8 @@ bool is_summary_label(std::string_view cell) {
 
 bool is_number(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isdigit); }
 
+bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
 std::size_t count_filled_cells(const CsvRow& row) {
   return row.cells.size() - std::ranges::count(row.cells, "");
 }
@@ -133,8 +137,15 @@ std::string_view get_cell(const CsvRow& row, std::size_t index) {
   return index < row.cells.size() ? row.cells[index] : std::string_view();
 }
 
-// Tells whether a cell that has the text of the name column's header is an ordinary value of
-// another column. As the header of a later list, it would be followed by new and distinct names.
+// Returns whether `text` has lowercase letters, and whether it has uppercase ones.
+std::pair<bool, bool> get_letter_cases(std::string_view text) {
+  return {std::ranges::any_of(text, absl::ascii_islower),
+          std::ranges::any_of(text, absl::ascii_isupper)};
+}
+
+// Tells whether a label, which is a cell with the text of the name column's header, is an ordinary
+// value of another column. As the header of a later list, it would be followed by new and distinct
+// names.
 class LabelClassifier {
  public:
   LabelClassifier(std::string_view text, const Header& header)
@@ -145,16 +156,23 @@ class LabelClassifier {
     });
     columns_.erase(header.name_indexes[0]);
     if (columns_.empty()) return;
+    std::size_t row_index = 0;
+    std::size_t list_index = 0;
     read_csv_rows(text, header.delimiter, [&](const CsvRow& row) {
-      if (row.number <= header.row.number) return;
+      if (row.number <= header.row.number || row.cells == header.row.cells) {
+        ++list_index;
+        return;
+      }
       for (std::size_t index = 0; index < row.cells.size(); ++index) {
-        if (const auto column = columns_.find(index); column != columns_.end()) {
-          const std::string& cell = row.cells[index];
-          column->second.add_cell(cell, row.number, normalize_label(cell) == label);
+        const std::string& cell = row.cells[index];
+        if (const auto column = columns_.find(index); column != columns_.end() && !cell.empty()) {
+          column->second.cells.push_back(
+              {cell, row.number, row_index, list_index, normalize_label(cell) == label});
         }
       }
+      ++row_index;
     });
-    for (auto& [index, column] : columns_) column.accept_previous_label();
+    for (auto& [index, column] : columns_) column.collect_evidence(row_index);
   }
 
   [[nodiscard]] bool is_value(const CsvRow& row, std::size_t index) const {
@@ -164,35 +182,68 @@ class LabelClassifier {
     // A second header usually has the spelling of the first, so that needs more evidence.
     return row.cells[index] == header_cell_
                ? column.has_repeated_cell && column.value_row_numbers.contains(row.number)
-               : column.value_spellings.contains(row.cells[index]);
+               : column.value_spellings.contains(row.cells[index]) &&
+                     !column.header_row_numbers.contains(row.number);
   }
 
  private:
+  struct Cell {
+    std::string text;
+    std::size_t row_number = 0;
+    std::size_t row_index = 0;   // Without empty rows and repeated headers.
+    std::size_t list_index = 0;  // Each repeated header increments it.
+    bool is_label = false;
+  };
+
   struct Column {
-    void add_cell(const std::string& cell, std::size_t row_number, bool is_label) {
-      if (!cells.insert(cell).second) accept_previous_label();
-      previous_label.reset();
-      if (!cell.empty() && !cells_since_label.empty()) {
-        has_repeated_cell |= !cells_since_label.insert(cell).second;
+    [[nodiscard]] bool find_repeated_cell() const {
+      absl::flat_hash_set<std::string> texts_since_label;
+      std::size_t list_index = 0;
+      for (const Cell& cell : cells) {
+        if (std::exchange(list_index, cell.list_index) != cell.list_index)
+          texts_since_label.clear();
+        if (!texts_since_label.empty() && !texts_since_label.insert(cell.text).second) return true;
+        if (cell.is_label) texts_since_label = {cell.text};
       }
-      if (!is_label) return;
-      previous_label = {cell, row_number};
-      cells_since_label = {cell};
+      return false;
     }
 
-    void accept_previous_label() {
-      if (!previous_label) return;
-      value_spellings.insert(previous_label->first);
-      value_row_numbers.insert(previous_label->second);
+    void collect_evidence(std::size_t row_count) {
+      has_repeated_cell = find_repeated_cell();
+      absl::flat_hash_map<std::string, std::size_t> counts;
+      for (const Cell& cell : cells) ++counts[cell.text];
+      const auto may_be_name = [&](std::size_t index) {
+        return index < cells.size() && cells[index].row_index == cells[index - 1].row_index + 1 &&
+               counts[cells[index].text] == 1;
+      };
+      absl::flat_hash_set<std::string> earlier_texts;
+      std::set<std::pair<bool, bool>> earlier_letter_cases;
+      for (std::size_t index = 0; index < cells.size(); ++index) {
+        const Cell& cell = cells[index];
+        earlier_texts.insert(cell.text);
+        const bool has_new_letter_case =
+            earlier_letter_cases.insert(get_letter_cases(cell.text)).second;
+        if (!cell.is_label) continue;
+        const bool is_last = index + 1 == cells.size();
+        const bool precedes_empty_cell =
+            cell.row_index + 1 < (is_last ? row_count : cells[index + 1].row_index);
+        if (precedes_empty_cell ||
+            (is_last ? !has_new_letter_case
+                     : has_repeated_cell && earlier_texts.contains(cells[index + 1].text))) {
+          value_spellings.insert(cell.text);
+          value_row_numbers.insert(cell.row_number);
+        } else if (may_be_name(index + 1) && may_be_name(index + 2)) {
+          header_row_numbers.insert(cell.row_number);
+        }
+      }
     }
 
-    absl::flat_hash_set<std::string> cells;
-    absl::flat_hash_set<std::string> cells_since_label;
-    bool has_repeated_cell = false;  // Among some `cells_since_label`.
-    std::optional<std::pair<std::string, std::size_t>> previous_label;  // With its row number.
-    // Of the labels that end the column or precede a cell that it already had.
+    std::vector<Cell> cells;         // Without the empty ones.
+    bool has_repeated_cell = false;  // From a label to the next one, or to the end of its list.
+    // Of the labels that no list of names follows.
     absl::flat_hash_set<std::string> value_spellings;
     absl::flat_hash_set<std::size_t> value_row_numbers;
+    absl::flat_hash_set<std::size_t> header_row_numbers;  // Of those that two unique cells follow.
   };
 
   std::string header_cell_;
@@ -316,7 +367,9 @@ class RosterBuilder {
     const std::vector<std::size_t> indexes = find_columns(row, label_);
     if (indexes.empty()) return false;
     const auto is_value = [&](std::size_t index) { return label_classifier_.is_value(row, index); };
-    return !std::ranges::all_of(indexes, is_value) ||
+    const bool has_unusual_name =
+        !enrollments_.empty() && !has_name_without_digit_ && !has_digit(name);
+    return !std::ranges::all_of(indexes, is_value) || has_unusual_name ||
            !find_columns(header_.row, normalize_label(name)).empty();
   }
 
@@ -368,6 +421,7 @@ class RosterBuilder {
       enrollment.public_key = *key;
     }
     has_numeric_name_ |= is_number(enrollment.name);
+    has_name_without_digit_ |= !has_digit(enrollment.name);
     enrollments_.push_back(std::move(enrollment));
     return {};
   }
@@ -382,6 +436,7 @@ class RosterBuilder {
   std::size_t last_row_number_ = 0;
   std::size_t last_list_row_number_ = 0;  // Of the last row that is no title of a later list.
   bool has_numeric_name_ = false;
+  bool has_name_without_digit_ = false;
   std::size_t error_count_ = 0;
   std::string errors_;
 };

@@ -36,6 +36,7 @@ TEST(RosterTest, IgnoresHeaderTextAmongValuesOfAnotherColumn) {
            "Radio,Type\na,phone\nb,tablet\nc,radio\n",
            "Radio,Type\na,radio\nb,radio\nc,phone\n",
            "Radio,Type\na,Radio\nb,Radio\nc,Radio\n",
+           "Radio,Note\na,Spare\nb,radio\nc,\n",
            "Type,Radio\nradio,a\nphone,b\nradio,c\n",
        }) {
     const auto enrollments = parse_roster(text, "Radio");
@@ -62,6 +63,23 @@ TEST(RosterTest, RefusesSecondHeaderBesideValuesOfItsColumn) {
            "Radio,Type\na,Radio\nb,Radio\nKind,Radio\nphone,c\ntablet,d\n",
            "Radio,Buddy\na,b\nc,d\nId,Radio\nx1,b\nx2,d\n",
            "Radio,Crew\na,North\nb,North\nTeam,Radio\n",
+       }) {
+    EXPECT_THAT(parse_roster(text, "Radio"),
+                IsError(ErrorCode::kCorruptData, "row 4: it looks like a header"))
+        << text;
+  }
+}
+
+TEST(RosterTest, RefusesSecondHeaderInAnotherLetterCase) {
+  for (const char* text : {
+           "Radio,Type\na,radio\nb,radio\nkind,radio\nphone,c\ntablet,d\n",
+           "Radio,Buddy\na,b\nc,d\nID,RADIO\nx1,b\nx2,d\n",
+           "Radio,Buddy\na,b\nc,d\nid,radio\nx1,b\nx2,d\n",
+           "Radio,Buddy\na,b\nc,d\nid,radio\nx1,b\nRadio,Buddy\ne,a\nf,a\n",
+           "Radio,Type\nn1,radio\nn2,radio\nkind,radio\nphone,n3\n",
+           "Radio,Crew\na,North\nb,North\nTEAM,RADIO\n",
+           "Radio,Crew\na,North\nb,North\nteam,radio\n",
+           "Radio,Crew\na,North\nb,North\nRADIO,CREW\nc,South\n",
        }) {
     EXPECT_THAT(parse_roster(text, "Radio"),
                 IsError(ErrorCode::kCorruptData, "row 4: it looks like a header"))

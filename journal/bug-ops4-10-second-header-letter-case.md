@@ -1,0 +1,12 @@
+# A roster's second header in another letter case was enrolled as a device
+
+- **Found by:** the operator tools tester (a model), as a lead
+- **How it showed:** `TEAM,RADIO` or `kind,radio` below `Radio,Type` enrolled `TEAM` or `kind`, and the cells below it.
+- **Cause:** In another spelling than the header's, one cell that ended its column or preceded a known value made all
+  cells of that spelling values.
+- **Fix:** That evidence now needs a repeated cell below a label, or at the column's end the letter case of an earlier
+  cell. A row is always refused if two unique cells follow its label, or if its name is the first without a digit.
+- **Test:** `RosterTest.RefusesSecondHeaderInAnotherLetterCase`.
+- **Cost:** More short rosters that have the header's text in another column are refused as ambiguous.
+- **Remainder:** A last list of at most one device is still misread if its header has other columns and looks like the
+  rows above it in both cells. That file has the same form as a valid roster.
