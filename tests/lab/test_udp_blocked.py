@@ -8,6 +8,8 @@ from call_checks import assert_call_continues
 from network_checks import add_remote_peer, assert_call_and_files_continue, get_link_names
 
 from lab import Fleet, wait_until
+from lab.fleet import SERVER_PORT
+from lab.sandbox import find_program
 
 TLS_PORT = 443
 TLS_HANDSHAKE_RECORD = 22
@@ -82,6 +84,37 @@ def test_firewall_that_admits_only_tls(lab):
     ]
     assert payloads[0][0] == TLS_HANDSHAKE_RECORD
     assert not any(b"roamlink" in payload for payload in payloads)
+
+
+@pytest.mark.parametrize("open_port", [SERVER_PORT, TLS_PORT])
+def test_phone_registers_after_every_server_was_replaced_at_its_address(lab, open_port):
+    fleet = Fleet(lab, tls_port=TLS_PORT)
+    fleet.start_servers()
+    operator = lab.add_host("operator", wired=lab.internet)
+
+    def run_pool_command(*arguments):
+        operator.start_process(
+            find_program("roamlink"), "pool", *arguments, "--fleet-dir", fleet.directory
+        ).wait_for_success(60)
+
+    alice = add_blocked_phone(fleet)
+    alice.wifi.network.router.run_script(
+        f"nft insert rule inet router forward iifname lan tcp dport != {open_port} drop"
+    )
+    alice.start()
+    wait_until((alice.state_directory / "cache" / "pool-keys-1").exists, "the cached pool keys")
+    alice.process.terminate()
+    for server in fleet.servers:
+        name = f"new-{server.name}"
+        run_pool_command("remove", server.name)
+        server.process.terminate()
+        run_pool_command(
+            "add", "--no-wait", f"{name}={server.wired.ipv4}:{SERVER_PORT},tls_port={TLS_PORT}"
+        )
+        server.state_directory = fleet.directory / "servers" / name
+        server.start()
+        run_pool_command("finish")
+    start_phone(alice)
 
 
 @pytest.mark.parametrize("stall_s", [1.5, 6])

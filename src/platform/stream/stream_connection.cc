@@ -73,7 +73,10 @@ bool StreamConnection::deliver_frames() {
       const std::optional<std::uint8_t> version = decode_preface_version(remaining);
       if (version && *version != kWireVersion && listener_.on_version_mismatch) {
         listener_.on_version_mismatch(*version);
+      } else if (version == kWireVersion && listener_.on_key_mismatch) {
+        listener_.on_key_mismatch(remaining.first(expected_preface_.size()));
       }
+      flush();  // Over TLS, the own preface may still be unsent, and the peer needs it too.
       return false;
     }
     remaining = remaining.subspan(std::exchange(expected_preface_, {}).size());

@@ -26,6 +26,8 @@ class StreamConnection {
     std::function<bool()> defer_input;
     /// Optional. Runs before `on_close` if the peer's preface names another wire version.
     std::function<void(std::uint8_t version)> on_version_mismatch;
+    /// Optional. Runs before `on_close` if the peer's preface differs only in the server's key.
+    std::function<void(ByteView preface)> on_key_mismatch;
   };
 
   /// `socket` may still be connecting. Both ends must have the same `preface`.

@@ -41,7 +41,8 @@ bool ServerStream::serves_server(const ServerInfo& server) const {
 }
 
 bool ServerStream::has_ended(TimePoint now) const {
-  return active_ == nullptr && reconnect_time_ == kNever && now - connect_time_ > kConnectTimeout;
+  return active_ == nullptr && reconnect_time_ == kNever &&
+         now - std::max(connect_time_, successor_time_) > kConnectTimeout;
 }
 
 std::optional<ServerStream::WireAddresses> ServerStream::find_wire_addresses(
@@ -70,21 +71,57 @@ void ServerStream::start_attempt(const SocketAddress& ip, bool uses_tls, TimePoi
     return each.ip == ip && each.transport == transport;
   };
   if (std::ranges::any_of(attempts_, is_same)) return;
+  Attempt& attempt = attempts_.emplace_back(ip, *addresses, transport, now);
+  open_connection(attempt, encode_stream_preface(server_.public_key),
+                  {.on_frames = [this, &attempt](auto frames) { handle_frames(attempt, frames); },
+                   .on_close = [this, &attempt] { handle_failure(attempt, read_clock()); },
+                   .on_key_mismatch =
+                       [this, &attempt](ByteView preface) {
+                         connect_to_successor(attempt, preface, read_clock());
+                       }},
+                  attempt.connection);
+  if (!attempt.connection) attempts_.pop_back();
+}
+
+void ServerStream::open_connection(const Attempt& attempt, Bytes preface,
+                                   StreamConnection::Listener listener,
+                                   std::optional<StreamConnection>& connection) {
+  const bool uses_tls = attempt.transport.second;
   Result<FileDescriptor> socket = connect_tcp_socket(
-      addresses->remote.with_port(uses_tls ? server_.tls_port : server_.base_port),
-      addresses->source, context_.link.interface_index, context_.max_segment_size);
+      attempt.addresses.remote.with_port(uses_tls ? server_.tls_port : server_.base_port),
+      attempt.addresses.source, context_.link.interface_index, context_.max_segment_size);
   if (!socket) return;
 
   std::optional<TlsSession> tls;
   if (uses_tls) {
     tls = TlsSession::create_client(context_.tls, has_host_name(server_) ? server_.host : "");
   }
-  Attempt& attempt = attempts_.emplace_back(ip, *addresses, transport, now);
-  attempt.connection.emplace(
-      context_.loop, std::move(*socket), std::move(tls), encode_stream_preface(server_.public_key),
-      StreamConnection::Listener{
-          .on_frames = [this, &attempt](auto frames) { handle_frames(attempt, frames); },
-          .on_close = [this, &attempt] { handle_failure(attempt, read_clock()); }});
+  connection.emplace(context_.loop, std::move(*socket), std::move(tls), std::move(preface),
+                     std::move(listener));
+}
+
+void ServerStream::connect_to_successor(const Attempt& attempt, ByteView preface, TimePoint now) {
+  if (active_ != nullptr || (successor_ && now - successor_time_ <= kConnectTimeout)) return;
+  successor_time_ = now;
+  open_connection(attempt, Bytes(preface.begin(), preface.end()),
+                  {.on_frames = [this](auto frames) { handle_successor_frames(frames); },
+                   .on_close = [this] { successor_.reset(); }},
+                  successor_);
+}
+
+void ServerStream::handle_successor_frames(std::span<const StreamFrame> frames) {
+  successor_time_ = read_clock();
+  std::vector<ReceivedDatagram> datagrams;
+  for (const StreamFrame& frame : frames) {
+    if (frame.channel == StreamChannel::kRegistry) datagrams.push_back(make_datagram(frame));
+  }
+  if (frames.empty() || !datagrams.empty()) context_.deliver_datagrams(datagrams);
+}
+
+ReceivedDatagram ServerStream::make_datagram(const StreamFrame& frame) const {
+  const SocketAddress& ip = service_ips_.at(to_underlying(frame.channel));
+  return {.remote = ip.with_port(get_channel_port(server_, frame.channel)),
+          .payload = frame.payload};
 }
 
 void ServerStream::select_attempt(Attempt& selected) {
@@ -94,6 +131,7 @@ void ServerStream::select_attempt(Attempt& selected) {
                                                           failure_counts[selected.transport]);
   });
   active_ = &selected;
+  successor_.reset();
   reconnect_time_ = kNever;
 }
 
@@ -114,9 +152,7 @@ void ServerStream::handle_frames(Attempt& attempt, std::span<const StreamFrame> 
     if (!payload.empty() && classify_datagram(payload.front()) == DatagramProtocol::kConnection) {
       session_time_ = now;
     }
-    const SocketAddress& ip = service_ips_.at(to_underlying(channel));
-    datagrams.push_back(
-        {.remote = ip.with_port(get_channel_port(server_, channel)), .payload = payload});
+    datagrams.push_back(make_datagram({channel, payload}));
   }
   if (now - session_time_ < kSessionTimeout) {
     ping_time_ = now + kSessionPingDelay;
@@ -165,6 +201,10 @@ void ServerStream::send_datagram(const SocketAddress& ip, StreamChannel channel,
     if (active_ != nullptr && &attempt != active_) continue;
     attempt.connection->queue_frame(channel, priority, payload, queue_time);
     attempt.connection->flush();
+  }
+  if (successor_ && channel == StreamChannel::kRegistry) {
+    successor_->queue_frame(channel, priority, payload, queue_time);
+    successor_->flush();
   }
   if (active_ != nullptr && ping_time_ == kNever && stall_time_ == kNever) {
     ping_time_ = send_time_ + kPingDelay;

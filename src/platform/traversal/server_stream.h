@@ -17,6 +17,9 @@ namespace roamlink {
 ///
 /// It is opened on demand, to all addresses of the server over TCP and TLS at once. The first to be
 /// established is used, until one follows whose transport has failed less often.
+///
+/// While there is none, registry datagrams go to a server with another key at one of the addresses.
+/// It may be a successor, which has the pool map that removes this server.
 class ServerStream {
  public:
   /// An address family, and whether TLS is used.
@@ -74,6 +77,12 @@ class ServerStream {
   };
 
   [[nodiscard]] std::optional<WireAddresses> find_wire_addresses(const SocketAddress& ip) const;
+  /// Leaves `connection` unchanged if no socket can be opened.
+  void open_connection(const Attempt& attempt, Bytes preface, StreamConnection::Listener listener,
+                       std::optional<StreamConnection>& connection);
+  void connect_to_successor(const Attempt& attempt, ByteView preface, TimePoint now);
+  void handle_successor_frames(std::span<const StreamFrame> frames);
+  [[nodiscard]] ReceivedDatagram make_datagram(const StreamFrame& frame) const;
   void start_attempt(const SocketAddress& ip, bool uses_tls, TimePoint now);
   void select_attempt(Attempt& selected);
   void handle_frames(Attempt& attempt, std::span<const StreamFrame> frames);
@@ -86,7 +95,9 @@ class ServerStream {
   /// By StreamChannel, the server's address to which the last datagram was sent.
   std::array<SocketAddress, 2> service_ips_;
   std::list<Attempt> attempts_;
-  Attempt* active_ = nullptr;  ///< The one established connection.
+  Attempt* active_ = nullptr;                  ///< The one established connection.
+  std::optional<StreamConnection> successor_;  ///< Only while `active_` is null.
+  TimePoint successor_time_ = kDistantPast;    ///< When it was opened, or a frame last arrived.
   TimePoint connect_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
   TimePoint session_time_ = kDistantPast;  ///< When a peer's packet last arrived.
