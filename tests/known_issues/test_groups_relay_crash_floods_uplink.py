@@ -7,9 +7,11 @@ network fails, and the speaker's uplink has 2.5 times the capacity that the call
 
 import dataclasses
 import time
+from pathlib import Path
 
 import pytest
 from groups_support import open_group, start_applications
+from simulator_support import run_scenario
 
 from lab import LTE, Direction, Nat
 
@@ -17,6 +19,8 @@ pytestmark = pytest.mark.xfail(reason="groups-19")
 
 PHONE_COUNT = 16
 MAX_GAP_MS = 300
+SCENARIO_PATH = Path(__file__).with_name("relay_crash_on_thin_uplink.toml")
+MIN_ON_TIME_RATIO = 0.975
 
 
 def run_call(lab, fleet, uplink_mbit_s):
@@ -47,3 +51,10 @@ def run_call(lab, fleet, uplink_mbit_s):
 
 def test_listeners_fail_over_in_time_when_a_relay_crashes(lab, fleet):
     run_call(lab, fleet, uplink_mbit_s=0.5)
+
+
+@pytest.mark.parametrize("server_index", range(3))
+def test_simulated_relay_crash_does_not_flood_the_uplink(server_index):
+    crash = f"faults.crash={{type='server_crash', indexes=[{server_index}], start_s=11}}"
+    _, summary = run_scenario(SCENARIO_PATH, "--set", crash)
+    assert summary["on_time_ratio"] >= MIN_ON_TIME_RATIO

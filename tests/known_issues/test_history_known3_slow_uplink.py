@@ -12,12 +12,12 @@ from pathlib import Path
 
 import pytest
 from history_support import measure_delivery, start_application
+from simulator_support import run_scenario
 
 from lab import LTE
 
-pytestmark = pytest.mark.xfail(reason="known-3")
-
 SCENARIO_PATH = Path(__file__).with_name("call_on_slow_link.toml")
+KNOWN_CHECKS = ("call_stuck", "impaired_audio", "slow_resume", "unexplained_loss")
 DELAYS_MS = (25, 40, 50)
 MIN_DELIVERED_RATIO = 0.9
 
@@ -44,9 +44,22 @@ def measure_lowest_ratio(lab, fleet, rate_mbit_s):
     return min(report.delivered_ratio for report in reports)
 
 
+@pytest.mark.xfail(reason="known-3")
 def test_call_recovers_on_a_link_of_80_kbit_s(lab, fleet):
     assert measure_lowest_ratio(lab, fleet, rate_mbit_s=0.08) >= MIN_DELIVERED_RATIO
 
 
-def test_simulated_call_recovers_on_a_link_of_80_kbit_s(run_program):
-    run_program("roamlink-sim", "run", SCENARIO_PATH, "--runs=16", "--threads=2")
+@pytest.fixture(scope="module")
+def violated_checks():
+    violations, _ = run_scenario(SCENARIO_PATH, "--runs=16")
+    return {violation["check"] for violation in violations}
+
+
+def test_simulated_call_violates_no_other_check(violated_checks):
+    assert violated_checks <= set(KNOWN_CHECKS)
+
+
+@pytest.mark.parametrize("check", KNOWN_CHECKS)
+@pytest.mark.xfail(reason="known-3")
+def test_simulated_call_recovers_on_a_link_of_80_kbit_s(violated_checks, check):
+    assert check not in violated_checks
