@@ -50,6 +50,10 @@ class Channel {
   /// Returns whether the peer has a mesh link, and every path is too slow for the frames or carries
   /// no file bytes of the transfers.
   [[nodiscard]] bool lacks_usable_path(TimePoint now) const;
+  /// Returns whether paths work, but neither the active one nor a standby meets the deadline.
+  [[nodiscard]] bool lacks_timely_path(TimePoint now) const {
+    return paths_.get_selector().exceeds_delay_limit() && !has_timely_standby(now);
+  }
   /// Returns when the current recovery counts as a hold, or `kNever`.
   [[nodiscard]] TimePoint get_hold_time() const;
 

@@ -46,6 +46,9 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
   [[nodiscard]] bool has_transfers() const { return is_retained_; }
   [[nodiscard]] bool has_calls() const { return !calls_.is_empty(); }
+  [[nodiscard]] bool has_late_calls(TimePoint now) const {
+    return has_calls() && channel_ && channel_->lacks_timely_path(now);
+  }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
   /// Returns whether a session is connecting or held, or needs a path over the mesh.
   [[nodiscard]] bool needs_path(TimePoint now) const {

@@ -80,15 +80,14 @@ void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   const TimePoint timeout = connection.advance(now);
   Entry& entry = entries_[index];
   entry.is_requested = false;
-  session_connection_count_ -= entry.has_sessions ? 1 : 0;
-  entry.has_sessions = connection.has_sessions();
-  session_connection_count_ += entry.has_sessions ? 1 : 0;
-  call_connection_count_ -= entry.has_calls ? 1 : 0;
-  entry.has_calls = connection.has_calls();
-  call_connection_count_ += entry.has_calls ? 1 : 0;
-  transfer_connection_count_ -= entry.has_transfers ? 1 : 0;
-  entry.has_transfers = connection.has_transfers();
-  transfer_connection_count_ += entry.has_transfers ? 1 : 0;
+  const auto update_count = [](std::size_t& count, bool& is_counted, bool has_property) {
+    count -= std::exchange(is_counted, has_property) ? 1 : 0;
+    count += has_property ? 1 : 0;
+  };
+  update_count(session_connection_count_, entry.has_sessions, connection.has_sessions());
+  update_count(call_connection_count_, entry.has_calls, connection.has_calls());
+  update_count(late_call_connection_count_, entry.has_late_calls, connection.has_late_calls(now));
+  update_count(transfer_connection_count_, entry.has_transfers, connection.has_transfers());
   timers_.set_timeout(index, connection.is_finished() ? kNever : timeout);
   if (connection.is_finished()) {
     by_peer_.erase(connection.get_peer());

@@ -29,6 +29,7 @@ class ConnectionTable {
   [[nodiscard]] std::size_t get_count() const { return by_serial_.size(); }
   [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
   [[nodiscard]] bool has_calls() const { return call_connection_count_ > 0; }
+  [[nodiscard]] bool has_late_calls() const { return late_call_connection_count_ > 0; }
   [[nodiscard]] bool has_transfers() const { return transfer_connection_count_ > 0; }
   /// Returns all connections, oldest first.
   [[nodiscard]] std::vector<Connection*> list_connections() const;
@@ -75,6 +76,7 @@ class ConnectionTable {
     bool is_requested = false;
     bool has_sessions = false;
     bool has_calls = false;
+    bool has_late_calls = false;
     bool has_transfers = false;
   };
 
@@ -99,6 +101,7 @@ class ConnectionTable {
   std::vector<std::uint32_t> requested_indices_;
   std::size_t session_connection_count_ = 0;
   std::size_t call_connection_count_ = 0;
+  std::size_t late_call_connection_count_ = 0;
   std::size_t transfer_connection_count_ = 0;
   std::uint32_t last_serial_ = 0;
 };

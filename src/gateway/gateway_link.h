@@ -24,8 +24,9 @@ class GatewayLink {
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   /// Returns whether it is confirmed, and the neighbor forwards file bytes on it.
   [[nodiscard]] bool carries_files() const { return is_confirmed_ && !uplink_.is_metered; }
-  /// Returns whether the route through the neighbor has become too slow for voice.
-  [[nodiscard]] bool is_slow() const;
+  /// Returns the sustained RTT to the pool, or 0 until it is confirmed.
+  [[nodiscard]] Duration get_rtt() const;
+  [[nodiscard]] bool was_offered_as_slow() const { return was_offered_as_slow_; }
   /// Returns when it last sent a frame, feedback or a call's state.
   [[nodiscard]] TimePoint get_voice_time() const { return voice_time_; }
   /// Returns whether the neighbor has refused, or it or the servers have stopped answering.
@@ -62,6 +63,7 @@ class GatewayLink {
   TunnelId tunnel_;
   DeviceId neighbor_;
   UplinkOffer uplink_;
+  bool was_offered_as_slow_;
   tunnel::UplinkPurpose purpose_{};
   TimePoint voice_time_ = kDistantPast;
   TimePoint refresh_time_ = kDistantPast;  ///< When a link for files last repeated its request.

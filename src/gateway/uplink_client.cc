@@ -34,22 +34,31 @@ constexpr std::uint8_t kMaxSolicitationCount = 10;
 // The offers of one local link arrive within this time of each other.
 constexpr Duration kSelectionDelay = 25ms;
 constexpr std::size_t kMaxFailedNeighborCount = 4;
+// A link with a longer RTT misses the default deadline to every peer.
+constexpr Duration kMaxUsableLinkRtt = 190ms;
 
 // Costs of an offer. The random part spreads clients over equal gateways.
-constexpr unsigned kFailedCost = 1U << 15;
-constexpr unsigned kSlowCost = 1U << 14;
-constexpr unsigned kNoFilesCost = 1U << 13;
-constexpr unsigned kSameNetworkCost = 1U << 12;
-constexpr unsigned kSameCarrierCost = 1U << 11;
-constexpr unsigned kSameKindCost = 1U << 10;
+constexpr unsigned kFailedCost = 1U << 16;
+constexpr unsigned kSlowCost = 1U << 15;
+constexpr unsigned kNoFilesCost = 1U << 14;
+constexpr unsigned kSameNetworkCost = 1U << 13;
+constexpr unsigned kSameCarrierCost = 1U << 12;
 // A slow standby may still meet the deadline, unlike one that fails with the first route.
-constexpr unsigned kSlowStandbyCost = 1U << 9;
+constexpr unsigned kSlowStandbyCost = 1U << 11;
+// Another public address of the same kind may or may not be on another tower.
+constexpr unsigned kSameKindCost = 1U << 10;
+// A slow standby that leaves a slot for a fast one.
+constexpr unsigned kSlowFirstStandbyCost = 1U << 9;
 constexpr unsigned kMeteredCost = 1U << 8;
 
 bool is_open(const std::optional<GatewayLink>& link) { return link.has_value(); }
 bool is_confirmed(const std::optional<GatewayLink>& link) { return link && link->is_confirmed(); }
-bool is_slow(const std::optional<GatewayLink>& link) { return link && link->is_slow(); }
+bool is_unusable(const std::optional<GatewayLink>& link) { return link && link->get_rtt() > kMaxUsableLinkRtt; }
 bool carries_files(const std::optional<GatewayLink>& link) { return link && link->carries_files(); }
+
+bool shares_network(const UplinkOffers& routes, const UplinkOffer& offer) {
+  return std::ranges::count(routes, offer.network_hash, &UplinkOffer::network_hash) > 0;
+}
 
 LinkId get_link_id(std::size_t index) {
   return static_cast<LinkId>(to_underlying(kFirstGatewayLinkId) + index);
@@ -77,9 +86,11 @@ std::ptrdiff_t UplinkClient::count_required_links(const Uplinks& uplinks) const 
            !is_virtual_link(link->get_id());
   });
   if (!context_.settings.uses_neighbors || !has_local_link) return 0;
+  Uplinks usable_uplinks;
+ std::ranges::copy_if(uplinks, std::back_inserter(usable_uplinks), [this](const Uplink& uplink) { return !is_slow_without_queue(uplink.id); });
   // Dependent uplinks may all run over one link, which may be among the others.
   const std::ptrdiff_t own_count = std::max<std::ptrdiff_t>(
-      std::ranges::count(uplinks, false, &Uplink::is_dependent), uplinks.empty() ? 0 : 1);
+      std::ranges::count(usable_uplinks, false, &Uplink::is_dependent), usable_uplinks.empty() ? 0 : 1);
   // An idle device notices only at its next burst that a gateway has vanished, so it has a spare.
   return std::max<std::ptrdiff_t>((demand_.has_sessions || uplinks.empty() ? 2 : 1) - own_count, 0);
 }
@@ -92,14 +103,41 @@ bool UplinkClient::is_file_route(const std::optional<GatewayLink>& link) const {
   return demand_.has_transfers && &link == &links_.at(primary_index_) && carries_files(link);
 }
 
-bool UplinkClient::shares_network(const UplinkOffer& offer) const {
-  return std::ranges::count(routes_, offer.network_hash, &UplinkOffer::network_hash) > 0;
+bool UplinkClient::is_slow(const std::optional<GatewayLink>& link) const {
+  if (!link) return false;
+  // The local hop alone can put a fast uplink above the lower limit, and its replacement too.
+  // Between the limits, a link is closed for another only if a call is late.
+  const bool has_lower_limit = link->was_offered_as_slow() && (demand_.has_late_calls || !std::ranges::all_of(links_, is_open));
+  return link->get_rtt() > (has_lower_limit ? kMaxVoiceUplinkRtt : kMaxVoiceLinkRtt);
+}
+
+bool UplinkClient::is_slow(const Uplink& uplink) const {
+  return is_slow_without_queue(uplink.id) ||
+         (demand_.has_late_calls && uplink.server_rtt > kMaxVoiceUplinkRtt);
+}
+
+bool UplinkClient::is_slow_without_queue(LinkId id) const {
+  return demand_.has_calls && context_.directory.get_reachability(id).min_server_rtt > kMaxVoiceLinkRtt;
+}
+
+std::size_t UplinkClient::select_slot() const {
+  // A free slot, or else that of the slowest link, or of the one which calls have used less recently.
+  const auto* const slot = std::ranges::min_element(links_, {}, [this](const auto& link) {
+    return std::tuple(is_open(link), is_file_route(link), !is_unusable(link), !is_slow(link),
+                      link ? link->get_voice_time() : kDistantPast);
+  });
+  return static_cast<std::size_t>(slot - links_.begin());
+}
+
+bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) const {
+  const std::optional<GatewayLink>& link = links_.at(select_slot());
+  return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) && !shares_network(fast_routes_, offer) &&
+         (link ? is_unusable(link) : std::ranges::any_of(links_, is_unusable));
 }
 
 bool UplinkClient::is_improvement(const UplinkOffer& offer) const {
-  const bool is_dependent_standby = has_fast_route_ && shares_network(offer);
   return (lacks_file_route() && !offer.is_metered) ||
-         (lacks_voice_route_ && !offer.is_slow && !is_dependent_standby);
+         (lacks_voice_route_ && !offer.is_slow && !shares_network(fast_routes_, offer));
 }
 
 UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
@@ -110,11 +148,9 @@ UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
   }
   // Unlike a slow route, a queue may be that of a whole crew's recovery, which must not be rushed.
   const auto is_route = [this](std::size_t index) {
-    const LinkReachability& reachability = context_.directory.get_reachability(get_link_id(index));
-    return is_confirmed(links_.at(index)) &&
-           !(demand_.has_calls && reachability.min_server_rtt > kMaxVoiceLinkRtt);
+    return is_confirmed(links_.at(index)) && !is_slow_without_queue(get_link_id(index));
   };
-  if (uplinks.empty() &&
+  if (std::ranges::all_of(uplinks, [this](LinkId id) { return is_slow_without_queue(id); }, &Uplink::id) &&
       std::ranges::none_of(std::views::iota(std::size_t{0}, links_.size()), is_route)) {
     return demand_.has_sessions && routes_.empty() ? Need::kUrgentWithSessions : Need::kUrgent;
   }
@@ -154,16 +190,21 @@ void UplinkClient::close_failed_links(TimePoint now) {
 
 void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand, TimePoint now) {
   const bool lacked_file_route = lacks_file_route();
-  demand_ = {demand.has_sessions, demand.has_transfers && uplinks.empty(), demand.has_calls};
+  demand_ = demand;
+ demand_.has_transfers &= uplinks.empty();
   close_failed_links(now);
   UplinkOffers routes;
+  fast_routes_.clear();
   for (const Uplink& uplink : uplinks) {
     if (uplink.is_confirmed) routes.push_back(uplink.offer);
+    if (!is_slow(uplink)) fast_routes_.push_back(uplink.offer);
   }
   for (std::optional<GatewayLink>& link : links_) {
     if (!link) continue;
     link->update_confirmation();
-    if (link->is_confirmed()) routes.push_back(link->get_uplink());
+    if (!link->is_confirmed()) continue;
+    routes.push_back(link->get_uplink());
+    if (!is_slow(link)) fast_routes_.push_back(link->get_uplink());
   }
   if (routes.size() < routes_.size()) loss_time_ = now;
   routes_ = std::move(routes);
@@ -171,11 +212,12 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   const auto is_useful = [this](const std::optional<GatewayLink>& link) {
     return is_confirmed(link) && (!is_slow(link) || is_file_route(link));
   };
-  has_fast_route_ = !uplinks.empty() || std::ranges::any_of(links_, [](const auto& link) {
-    return is_confirmed(link) && !is_slow(link);
-  });
-  lacks_voice_route_ = demand_.has_calls && std::ranges::any_of(links_, is_slow) &&
+  lacks_voice_route_ = demand_.has_calls && std::ranges::any_of(links_, [this](const auto& link) { return is_slow(link); }) &&
                        std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
+  if (!demand_.has_calls || need_ == Need::kNone) tried_neighbors_.clear();
+  for (const std::optional<GatewayLink>& link : links_) {
+    if (link && lacks_voice_route_) tried_neighbors_.insert(link->get_neighbor());
+  }
 
   // A link that never worked leaves the need and its backoff as they are, so that a broken neighbor
   // causes no loop.
@@ -185,7 +227,7 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   if (lacks_file_route() && !lacked_file_route) {
     solicitation_time_ = std::min(solicitation_time_, now + kMaxReplacementSolicitationInterval);
   }
-  release_time_ = std::ranges::count_if(links_, is_open) > count_required_links(uplinks)
+  release_time_ = has_surplus_link(uplinks)
                       ? std::min(release_time_, now + kReleaseDelay)
                       : kNever;
 }
@@ -233,11 +275,10 @@ bool UplinkClient::carries_route(LinkId id) const {
 unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) const {
   unsigned cost = generate_random<std::uint8_t>(context_.random);
   if (std::ranges::count(failed_neighbors_, neighbor) > 0) cost += kFailedCost;
-  if (shares_network(offer)) {
-    cost += kSameNetworkCost;
-  }
+  if (shares_network(routes_, offer)) cost += kSameNetworkCost;
   if (std::ranges::count(routes_, offer.kind, &UplinkOffer::kind) > 0) cost += kSameKindCost;
-  if (offer.is_slow && demand_.has_calls) cost += has_fast_route_ ? kSlowStandbyCost : kSlowCost;
+  if (offer.is_slow && demand_.has_calls && fast_routes_.empty()) cost += kSlowCost;
+if (offer.is_slow) cost += std::ranges::any_of(links_, is_open) ? kSlowStandbyCost : kSlowFirstStandbyCost;
   if (offer.is_metered && lacks_file_route()) cost += kNoFilesCost;
   return offer.is_metered ? cost + kMeteredCost : cost;
 }
@@ -258,7 +299,7 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
   if (!is_seeking() || solicitation_count_ == 0) return;
   const unsigned carrier_cost = carries_route(beacon.local_route->link) ? kSameCarrierCost : 0;
   for (const UplinkOffer& offer : beacon.uplinks) {
-    if (need_ == Need::kReplacement && !is_improvement(offer)) continue;
+    if (need_ == Need::kReplacement && !is_improvement(offer) && !needs_trial(neighbor, offer)) continue;
     const unsigned cost = rate_offer(neighbor, offer) + carrier_cost;
     if (best_candidate_ && best_candidate_->cost <= cost) continue;
     best_candidate_ = Candidate{beacon.certificate, *beacon.local_route, offer, cost};
@@ -268,13 +309,11 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
 
 void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   if (!is_seeking() || context_.links.find_link(candidate.route.link) == nullptr) return;
-  // A free slot, or else that of a slow link, or of the one which calls have used less recently.
-  auto* const slot = std::ranges::min_element(links_, {}, [this](const auto& link) {
-    return std::tuple(is_open(link), is_file_route(link), !is_slow(link),
-                      link ? link->get_voice_time() : kDistantPast);
-  });
-  std::optional<GatewayLink>& link = *slot;
-  if (link &&
+  const std::size_t slot = select_slot();
+  std::optional<GatewayLink>& link = links_.at(slot);
+  const DeviceId neighbor = compute_device_id(candidate.certificate.name);
+  const bool is_trial = needs_trial(neighbor, candidate.offer);
+  if (link && !is_trial &&
       (!is_improvement(candidate.offer) || now - replacement_time_ < kMinReplacementInterval)) {
     return;
   }
@@ -286,18 +325,34 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
     const auto route = std::ranges::find(routes_, link->get_uplink());
     if (route != routes_.end()) routes_.erase(route);
     link->close(now);
-    replacement_time_ = now;
+    if (!is_trial) replacement_time_ = now;
   }
-  link.emplace(context_, tunnels_, get_link_id(static_cast<std::size_t>(slot - links_.begin())),
+  if (is_trial) tried_neighbors_.insert(neighbor);
+  link.emplace(context_, tunnels_, get_link_id(slot),
                *tunnels_.find_tunnel(*tunnel), candidate.offer);
   assign_purposes(now);
 }
 
-void UplinkClient::release_link(TimePoint now) {
-  // An unconfirmed link goes first, and then a slow one.
-  std::optional<GatewayLink>& link = *std::ranges::max_element(links_, {}, [](const auto& each) {
-    return std::tuple(is_open(each), !is_confirmed(each), is_slow(each));
+std::size_t UplinkClient::select_worst_link() const {
+  // An unconfirmed link, and else the slower one if it is slow for voice.
+  const auto* const worst = std::ranges::max_element(links_, {}, [](const auto& link) {
+    return std::tuple(is_open(link), !is_confirmed(link), std::max(link ? link->get_rtt() : Duration{}, kMaxVoiceUplinkRtt));
   });
+  return static_cast<std::size_t>(worst - links_.begin());
+}
+
+bool UplinkClient::has_surplus_link(const Uplinks& uplinks) const {
+  const std::ptrdiff_t required_count = count_required_links(uplinks);
+  // Calls keep a slow standby beside the fast one, if it is the only route of its kind.
+  const std::optional<GatewayLink>& link = links_.at(select_worst_link());
+  const bool is_second_standby = required_count > 0 && demand_.has_calls && link &&
+      link->get_rtt() > kMaxVoiceUplinkRtt && !is_unusable(link) &&
+      std::ranges::count(routes_, link->get_uplink().kind, &UplinkOffer::kind) == 1;
+  return !is_second_standby && std::ranges::count_if(links_, is_open) > required_count;
+}
+
+void UplinkClient::release_link(TimePoint now) {
+  std::optional<GatewayLink>& link = links_.at(select_worst_link());
   release_time_ = kNever;
   if (link) link->close(now);
   link.reset();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <optional>
 #include <vector>
@@ -13,6 +15,7 @@ struct RouteDemand {
   bool has_sessions = false;
   bool has_transfers = false;
   bool has_calls = false;
+  bool has_late_calls = false;  ///< No path of some call meets its deadline.
 
   friend bool operator==(const RouteDemand&, const RouteDemand&) = default;
 };
@@ -61,7 +64,18 @@ class UplinkClient {
   [[nodiscard]] bool lacks_file_route() const;
   /// Returns whether transfers depend on `link`.
   [[nodiscard]] bool is_file_route(const std::optional<GatewayLink>& link) const;
-  [[nodiscard]] bool shares_network(const UplinkOffer& offer) const;
+  /// These return whether a route is too slow for the calls.
+  [[nodiscard]] bool is_slow(const std::optional<GatewayLink>& link) const;
+  [[nodiscard]] bool is_slow(const Uplink& uplink) const;
+  [[nodiscard]] bool is_slow_without_queue(LinkId id) const;
+  /// Returns the index in `links_` that the next link takes.
+  [[nodiscard]] std::size_t select_slot() const;
+  /// Returns the index in `links_` of the link to release first.
+  [[nodiscard]] std::size_t select_worst_link() const;
+  [[nodiscard]] bool has_surplus_link(const Uplinks& uplinks) const;
+  /// Returns whether `neighbor` is untried, and its `offer` cannot be worse than the link that it
+  /// would replace. An offer does not show how slow its uplink is.
+  [[nodiscard]] bool needs_trial(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;
   /// Returns whether the local link `id` is an uplink, or carries the tunnel to a gateway.
@@ -84,10 +98,10 @@ class UplinkClient {
   /// The link that is asked to carry files, and that is not the spare of an idle device.
   std::size_t primary_index_ = 0;
   Need need_ = Need::kNone;
-  bool has_fast_route_ = false;     ///< An own uplink, or a gateway that is not slow.
   bool lacks_voice_route_ = false;  ///< Calls rely on a link that is too slow for them.
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;
+  UplinkOffers fast_routes_;  ///< Those that are not too slow for the calls.
   TimePoint loss_time_ = kDistantPast;  ///< When `routes_` last became shorter.
   TimePoint release_time_ = kNever;
   /// When a link was last closed for a neighbor that has not ended the need since.
@@ -99,6 +113,8 @@ class UplinkClient {
   TimePoint selection_time_ = kNever;
   /// The gateways that failed last, oldest first.
   std::vector<DeviceId> failed_neighbors_;
+  /// The neighbors that have been gateways since calls began to rely on a slow link.
+  absl::flat_hash_set<DeviceId> tried_neighbors_;
 };
 
 }  // namespace roamlink

@@ -81,10 +81,13 @@ class PathSelector {
   [[nodiscard]] bool replaces_slow_relays(const Path& path) const;
   /// Returns whether calls may need a direct path between some pair of links for that reason.
   [[nodiscard]] bool may_have_slow_relays() const;
-  /// Returns whether this device talks, and its frames miss their deadline even without a queue.
+  /// Returns whether frames on the active path would miss their deadline even without a queue.
+  [[nodiscard]] bool exceeds_delay_limit() const {
+    return get_active() != nullptr && active_->estimate.get_base_delay() > demand_.delay_limit;
+  }
+  /// Returns whether this device talks on such a path.
   [[nodiscard]] bool is_active_too_slow() const {
-    return demand_.is_talking && get_active() != nullptr &&
-           active_->estimate.get_base_delay() > demand_.delay_limit;
+    return demand_.is_talking && exceeds_delay_limit();
   }
   /// Returns a standby on other radio links with room for the voice that the active path's budget
   /// would refuse, or null. The next selection makes it active.

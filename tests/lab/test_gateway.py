@@ -13,7 +13,7 @@ from network_checks import (
     run_transfer,
 )
 
-from lab import LTE, Fleet, Nat, wait_until
+from lab import LTE, Fleet, LinkProfile, Nat, wait_until
 
 FILE_SIZE = 600_000
 
@@ -94,6 +94,31 @@ def test_standby_gateway_carries_the_call_when_the_last_uplink_dies(lab, fleet, 
     print_gaps(call, failure_time)
     assert_call_and_files_continue(call)
     alice.wait_for_path(bob, link="via-carol", role="active")
+
+
+@pytest.mark.parametrize(
+    ("own_delay_ms", "shares_tower"), [(120, True), (120, False), (15, False)]
+)
+def test_call_uses_the_fast_crewmate_beside_a_slow_wifi(lab, fleet, own_delay_ms, shares_tower):
+    mesh, tower = lab.add_mesh(), lab.add_lte()
+
+    def add_phone(name, kind, network, delay_ms, **networks):
+        phone = fleet.add_phone(name, start=False, **{kind: network}, **networks)
+        getattr(phone, kind).set_profile(LinkProfile(delay_ms=delay_ms))
+        phone.start()
+        return phone
+
+    add_phone("carol", "wifi", lab.add_wifi(), 55, mesh=mesh)
+    add_phone("dave", "lte", tower if shares_tower else lab.add_lte(), 15, mesh=mesh)
+    alice = add_phone("alice", "lte", tower, own_delay_ms, mesh=mesh)
+    bob = add_phone("bob", "lte", lab.add_lte(), 45)
+    call = alice.start_call(bob)
+    wait_until(lambda: "via-dave" in get_link_names(alice), "the fast gateway")
+    time.sleep(2)
+    failure_time = alice.lte.fail()
+    alice.wait_for_path(bob, link="via-dave", role="active")
+    call.wait_for_audio()
+    print_gaps(call, failure_time)
 
 
 def test_member_of_a_crew_of_seven_keeps_its_call_when_its_tower_fails(lab, fleet):

@@ -279,6 +279,122 @@ TEST(GatewayTest, StandbyPrefersASlowerIndependentUplinkToTheSameTower) {
   EXPECT_LE(measure_gap(3, faults, kAfterFault), kMaxGap);
 }
 
+/// The only uplink of a phone. Phones with the same `network` fail together.
+struct UplinkCase {
+  std::string network;
+  int rtt_ms = 0;
+};
+
+/// Phone N of a mesh has `uplinks[N]`. Phone 0 calls a dispatcher that is `peer_delay_ms` away.
+Overrides make_uplink_overrides(const std::vector<UplinkCase>& uplinks, int peer_delay_ms) {
+  Overrides overrides = {"faults.no_lte.enabled=false",
+                         "faults.no_wifi.enabled=false",
+                         // The phones of a network share its public address.
+"links.wifi={crew_lan_share=1, isolation_share=1}",
+"links.lte={crew_lan_share=1, isolation_share=1}",
+"links.lte2={like='lte'}",
+                         "populations.phone.links=['wifi', 'lte', 'lte2', 'mesh']",
+                         fmt::format("links.wired.delay_ms={}", peer_delay_ms)};
+  for (std::size_t index = 0; index < uplinks.size(); ++index) {
+    const auto& [network, rtt_ms] = uplinks[index];
+    std::vector<std::string> absent_links = {"wifi", "lte", "lte2"};
+    std::erase(absent_links, network);
+    overrides.insert(
+        overrides.end(),
+        {fmt::format("links.profile{}={{like='{}', delay_ms={}}}", index, network == "wifi" ? "wifi" : "lte", rtt_ms / 2),
+         make_fault(fmt::format("absent{}", index), "link_failure",
+                    fmt::format("indexes=[{}], links={}, start_s=0, signal_delay_s=0", index,
+                                absent_links)),
+         make_fault(fmt::format("delay{}", index), "link_change",
+                    fmt::format("indexes=[{0}], links=['{1}'], profile='profile{0}', start_s=0",
+                                index, network))});
+  }
+  return overrides;
+}
+
+/// Returns the failure of the network of phone 0.
+std::string make_network_failure(const std::vector<UplinkCase>& uplinks, int start_s) {
+  std::vector<std::string> profiles;
+  for (std::size_t index = 0; index < uplinks.size(); ++index) {
+    if (uplinks[index].network == uplinks[0].network)
+      profiles.push_back(fmt::format("profile{}", index));
+  }
+  return make_fault("network", "link_failure", fmt::format("links={}, start_s={}", profiles, start_s));
+}
+
+/// The parameters are the RTT of phone 0's LTE and the dispatcher's one-way delay, in ms.
+class StandbyChoiceTest : public testing::TestWithParam<std::tuple<int, int>> {};
+
+TEST_P(StandbyChoiceTest, CallUsesATimelyRouteBeforeAndAfterItsTowerFails) {
+  const int own_rtt_ms = std::get<0>(GetParam());
+  const int peer_delay_ms = std::get<1>(GetParam());
+  const auto is_timely = [&](const UplinkCase& uplink) {
+    return uplink.rtt_ms / 2 + peer_delay_ms <= 80;
+  };
+  const auto is_timely_after_fault = [&](const UplinkCase& uplink) {
+    return is_timely(uplink) && uplink.network != "lte";
+  };
+  std::vector<UplinkCase> cases;
+  for (const std::string network : {"lte", "lte2", "wifi"}) {
+    for (const int rtt_ms : {40, 120, 300}) cases.push_back({network, rtt_ms});
+  }
+  for (const UplinkCase& first : cases) {
+    for (const UplinkCase& second : cases) {
+      SCOPED_TRACE(fmt::format("crewmates on {} with {} ms and {} with {} ms", first.network,
+                               first.rtt_ms, second.network, second.rtt_ms));
+      const std::vector<UplinkCase> uplinks = {{"lte", own_rtt_ms}, first, second};
+      if (std::ranges::none_of(uplinks, is_timely)) continue;
+      Overrides overrides = make_uplink_overrides(uplinks, peer_delay_ms);
+      overrides.emplace_back("duration_s=14");
+      if (std::ranges::any_of(uplinks, is_timely_after_fault))
+        overrides.push_back(make_network_failure(uplinks, 10));
+      EXPECT_LE(measure_gap(3, overrides, {5s, 13s}) / 1ms, kMaxGap / 1ms);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(GatewayTest, StandbyChoiceTest,
+                         testing::Combine(testing::Values(40, 120, 300), testing::Values(5, 45)));
+
+TEST(GatewayTest, PhoneWithoutAnUplinkPrefersAFastStandbyOnAnotherTower) {
+  for (const int index : {1, 2}) {
+    Overrides overrides = make_uplink_overrides({{"wifi", 40}, {"lte", 40}, {"lte2", 40}, {"wifi", 120}}, 45);
+    overrides.insert(overrides.end(),
+                     {"duration_s=40", "faults.absent0.links=['wifi', 'lte', 'lte2']", "faults.delay0.enabled=false",
+                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    EXPECT_LE(measure_gap(4, overrides, kAfterFault), kMaxGap) << "phone " << index;
+  }
+}
+
+TEST(GatewayTest, LateCallMovesToAFastCrewmateThatAppears) {
+  for (const int rtt_ms : {120, 300}) {
+    for (const std::string network : {"lte", "lte2", "wifi"}) {
+      Overrides overrides =
+          make_uplink_overrides({{"lte", rtt_ms}, {network, 40}, {"wifi", rtt_ms}}, 45);
+      overrides.insert(overrides.end(), {kLateCrewmate, "duration_s=25"});
+      EXPECT_EQ(measure_gap(3, overrides, {20s, 24s}), 0ms) << rtt_ms << " ms, " << network;
+    }
+  }
+}
+
+TEST(GatewayTest, SlowStandbyIsReplacedByAFastCrewmateOnItsNetwork) {
+  const std::vector<UplinkCase> uplinks = {{"wifi", 120}, {"lte", 80}, {"lte", 300}};
+Overrides overrides = make_uplink_overrides(uplinks, 5);
+  overrides.insert(overrides.end(), {kLateCrewmate, "duration_s=40",
+                                     make_network_failure(uplinks, 30)});
+  EXPECT_LE(measure_gap(3, overrides, kAfterFault), kMaxGap);
+}
+
+TEST(GatewayTest, PhoneWithASlowUplinkHasAStandbyBesideItsGateway) {
+  for (const int index : {1, 2}) {
+    Overrides overrides = make_uplink_overrides({{"wifi", 300}, {"lte", 40}, {"lte", 40}}, 5);
+    overrides.insert(overrides.end(),
+                     {"duration_s=40",
+                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    EXPECT_LE(measure_gap(3, overrides, kAfterFault), kMaxGap) << "phone " << index;
+  }
+}
+
 /// Two phones share a Wi-Fi and a mesh, and only phone 1 has LTE. The Wi-Fi fails at 30 s.
 Overrides make_shared_wifi_overrides(const Overrides& further) {
   Overrides overrides = {
