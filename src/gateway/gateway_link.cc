@@ -44,7 +44,8 @@ GatewayLink::GatewayLink(const GatewayContext& context, TunnelTable& tunnels, Li
       id_(id),
       tunnel_(tunnel.id),
       neighbor_(tunnel.peer),
-      uplink_(offer), was_offered_as_slow_(std::exchange(uplink_.is_slow, false)) {}
+      uplink_(offer),
+      was_offered_as_slow_(std::exchange(uplink_.is_slow, false)) {}
 
 Duration GatewayLink::get_rtt() const {
   return context_.directory.get_reachability(id_).sustained_server_rtt;

@@ -53,7 +53,9 @@ constexpr unsigned kMeteredCost = 1U << 8;
 
 bool is_open(const std::optional<GatewayLink>& link) { return link.has_value(); }
 bool is_confirmed(const std::optional<GatewayLink>& link) { return link && link->is_confirmed(); }
-bool is_unusable(const std::optional<GatewayLink>& link) { return link && link->get_rtt() > kMaxUsableLinkRtt; }
+bool is_unusable(const std::optional<GatewayLink>& link) {
+  return link && link->get_rtt() > kMaxUsableLinkRtt;
+}
 bool carries_files(const std::optional<GatewayLink>& link) { return link && link->carries_files(); }
 
 bool shares_network(const UplinkOffers& routes, const UplinkOffer& offer) {
@@ -87,10 +89,12 @@ std::ptrdiff_t UplinkClient::count_required_links(const Uplinks& uplinks) const 
   });
   if (!context_.settings.uses_neighbors || !has_local_link) return 0;
   Uplinks usable_uplinks;
- std::ranges::copy_if(uplinks, std::back_inserter(usable_uplinks), [this](const Uplink& uplink) { return !is_slow_without_queue(uplink.id); });
+  std::ranges::copy_if(uplinks, std::back_inserter(usable_uplinks),
+                       [this](const Uplink& uplink) { return !is_slow_without_queue(uplink.id); });
   // Dependent uplinks may all run over one link, which may be among the others.
-  const std::ptrdiff_t own_count = std::max<std::ptrdiff_t>(
-      std::ranges::count(usable_uplinks, false, &Uplink::is_dependent), usable_uplinks.empty() ? 0 : 1);
+  const std::ptrdiff_t own_count =
+      std::max<std::ptrdiff_t>(std::ranges::count(usable_uplinks, false, &Uplink::is_dependent),
+                               usable_uplinks.empty() ? 0 : 1);
   // An idle device notices only at its next burst that a gateway has vanished, so it has a spare.
   return std::max<std::ptrdiff_t>((demand_.has_sessions || uplinks.empty() ? 2 : 1) - own_count, 0);
 }
@@ -107,7 +111,8 @@ bool UplinkClient::is_slow(const std::optional<GatewayLink>& link) const {
   if (!link) return false;
   // The local hop alone can put a fast uplink above the lower limit, and its replacement too.
   // Between the limits, a link is closed for another only if a call is late.
-  const bool has_lower_limit = link->was_offered_as_slow() && (demand_.has_late_calls || !std::ranges::all_of(links_, is_open));
+  const bool has_lower_limit = link->was_offered_as_slow() &&
+                               (demand_.has_late_calls || !std::ranges::all_of(links_, is_open));
   return link->get_rtt() > (has_lower_limit ? kMaxVoiceUplinkRtt : kMaxVoiceLinkRtt);
 }
 
@@ -117,11 +122,13 @@ bool UplinkClient::is_slow(const Uplink& uplink) const {
 }
 
 bool UplinkClient::is_slow_without_queue(LinkId id) const {
-  return demand_.has_calls && context_.directory.get_reachability(id).min_server_rtt > kMaxVoiceLinkRtt;
+  return demand_.has_calls &&
+         context_.directory.get_reachability(id).min_server_rtt > kMaxVoiceLinkRtt;
 }
 
 std::size_t UplinkClient::select_slot() const {
-  // A free slot, or else that of the slowest link, or of the one which calls have used less recently.
+  // A free slot, or else that of the slowest link, or of the one which calls have used less
+  // recently.
   const auto* const slot = std::ranges::min_element(links_, {}, [this](const auto& link) {
     return std::tuple(is_open(link), is_file_route(link), !is_unusable(link), !is_slow(link),
                       link ? link->get_voice_time() : kDistantPast);
@@ -131,7 +138,8 @@ std::size_t UplinkClient::select_slot() const {
 
 bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) const {
   const std::optional<GatewayLink>& link = links_.at(select_slot());
-  return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) && !shares_network(fast_routes_, offer) &&
+  return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) &&
+         !shares_network(fast_routes_, offer) &&
          (link ? is_unusable(link) : std::ranges::any_of(links_, is_unusable));
 }
 
@@ -150,7 +158,8 @@ UplinkClient::Need UplinkClient::compute_need(const Uplinks& uplinks) const {
   const auto is_route = [this](std::size_t index) {
     return is_confirmed(links_.at(index)) && !is_slow_without_queue(get_link_id(index));
   };
-  if (std::ranges::all_of(uplinks, [this](LinkId id) { return is_slow_without_queue(id); }, &Uplink::id) &&
+  if (std::ranges::all_of(
+          uplinks, [this](LinkId id) { return is_slow_without_queue(id); }, &Uplink::id) &&
       std::ranges::none_of(std::views::iota(std::size_t{0}, links_.size()), is_route)) {
     return demand_.has_sessions && routes_.empty() ? Need::kUrgentWithSessions : Need::kUrgent;
   }
@@ -191,7 +200,7 @@ void UplinkClient::close_failed_links(TimePoint now) {
 void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand, TimePoint now) {
   const bool lacked_file_route = lacks_file_route();
   demand_ = demand;
- demand_.has_transfers &= uplinks.empty();
+  demand_.has_transfers &= uplinks.empty();
   close_failed_links(now);
   UplinkOffers routes;
   fast_routes_.clear();
@@ -212,8 +221,10 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   const auto is_useful = [this](const std::optional<GatewayLink>& link) {
     return is_confirmed(link) && (!is_slow(link) || is_file_route(link));
   };
-  lacks_voice_route_ = demand_.has_calls && std::ranges::any_of(links_, [this](const auto& link) { return is_slow(link); }) &&
-                       std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
+  lacks_voice_route_ =
+      demand_.has_calls &&
+      std::ranges::any_of(links_, [this](const auto& link) { return is_slow(link); }) &&
+      std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
   if (!demand_.has_calls || need_ == Need::kNone) tried_neighbors_.clear();
   for (const std::optional<GatewayLink>& link : links_) {
     if (link && lacks_voice_route_) tried_neighbors_.insert(link->get_neighbor());
@@ -227,9 +238,7 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   if (lacks_file_route() && !lacked_file_route) {
     solicitation_time_ = std::min(solicitation_time_, now + kMaxReplacementSolicitationInterval);
   }
-  release_time_ = has_surplus_link(uplinks)
-                      ? std::min(release_time_, now + kReleaseDelay)
-                      : kNever;
+  release_time_ = has_surplus_link(uplinks) ? std::min(release_time_, now + kReleaseDelay) : kNever;
 }
 
 bool UplinkClient::is_seeking() const {
@@ -278,7 +287,8 @@ unsigned UplinkClient::rate_offer(DeviceId neighbor, const UplinkOffer& offer) c
   if (shares_network(routes_, offer)) cost += kSameNetworkCost;
   if (std::ranges::count(routes_, offer.kind, &UplinkOffer::kind) > 0) cost += kSameKindCost;
   if (offer.is_slow && demand_.has_calls && fast_routes_.empty()) cost += kSlowCost;
-if (offer.is_slow) cost += std::ranges::any_of(links_, is_open) ? kSlowStandbyCost : kSlowFirstStandbyCost;
+  if (offer.is_slow)
+    cost += std::ranges::any_of(links_, is_open) ? kSlowStandbyCost : kSlowFirstStandbyCost;
   if (offer.is_metered && lacks_file_route()) cost += kNoFilesCost;
   return offer.is_metered ? cost + kMeteredCost : cost;
 }
@@ -299,7 +309,8 @@ void UplinkClient::handle_offers(const directory_event::CertificateFound& beacon
   if (!is_seeking() || solicitation_count_ == 0) return;
   const unsigned carrier_cost = carries_route(beacon.local_route->link) ? kSameCarrierCost : 0;
   for (const UplinkOffer& offer : beacon.uplinks) {
-    if (need_ == Need::kReplacement && !is_improvement(offer) && !needs_trial(neighbor, offer)) continue;
+    if (need_ == Need::kReplacement && !is_improvement(offer) && !needs_trial(neighbor, offer))
+      continue;
     const unsigned cost = rate_offer(neighbor, offer) + carrier_cost;
     if (best_candidate_ && best_candidate_->cost <= cost) continue;
     best_candidate_ = Candidate{beacon.certificate, *beacon.local_route, offer, cost};
@@ -328,15 +339,16 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
     if (!is_trial) replacement_time_ = now;
   }
   if (is_trial) tried_neighbors_.insert(neighbor);
-  link.emplace(context_, tunnels_, get_link_id(slot),
-               *tunnels_.find_tunnel(*tunnel), candidate.offer);
+  link.emplace(context_, tunnels_, get_link_id(slot), *tunnels_.find_tunnel(*tunnel),
+               candidate.offer);
   assign_purposes(now);
 }
 
 std::size_t UplinkClient::select_worst_link() const {
   // An unconfirmed link, and else the slower one if it is slow for voice.
   const auto* const worst = std::ranges::max_element(links_, {}, [](const auto& link) {
-    return std::tuple(is_open(link), !is_confirmed(link), std::max(link ? link->get_rtt() : Duration{}, kMaxVoiceUplinkRtt));
+    return std::tuple(is_open(link), !is_confirmed(link),
+                      std::max(link ? link->get_rtt() : Duration{}, kMaxVoiceUplinkRtt));
   });
   return static_cast<std::size_t>(worst - links_.begin());
 }
@@ -345,8 +357,9 @@ bool UplinkClient::has_surplus_link(const Uplinks& uplinks) const {
   const std::ptrdiff_t required_count = count_required_links(uplinks);
   // Calls keep a slow standby beside the fast one, if it is the only route of its kind.
   const std::optional<GatewayLink>& link = links_.at(select_worst_link());
-  const bool is_second_standby = required_count > 0 && demand_.has_calls && link &&
-      link->get_rtt() > kMaxVoiceUplinkRtt && !is_unusable(link) &&
+  const bool is_second_standby =
+      required_count > 0 && demand_.has_calls && link && link->get_rtt() > kMaxVoiceUplinkRtt &&
+      !is_unusable(link) &&
       std::ranges::count(routes_, link->get_uplink().kind, &UplinkOffer::kind) == 1;
   return !is_second_standby && std::ranges::count_if(links_, is_open) > required_count;
 }

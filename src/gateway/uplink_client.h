@@ -101,7 +101,7 @@ class UplinkClient {
   bool lacks_voice_route_ = false;  ///< Calls rely on a link that is too slow for them.
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;
-  UplinkOffers fast_routes_;  ///< Those that are not too slow for the calls.
+  UplinkOffers fast_routes_;            ///< Those that are not too slow for the calls.
   TimePoint loss_time_ = kDistantPast;  ///< When `routes_` last became shorter.
   TimePoint release_time_ = kNever;
   /// When a link was last closed for a neighbor that has not ended the need since.

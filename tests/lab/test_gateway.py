@@ -96,9 +96,7 @@ def test_standby_gateway_carries_the_call_when_the_last_uplink_dies(lab, fleet, 
     alice.wait_for_path(bob, link="via-carol", role="active")
 
 
-@pytest.mark.parametrize(
-    ("own_delay_ms", "shares_tower"), [(120, True), (120, False), (15, False)]
-)
+@pytest.mark.parametrize(("own_delay_ms", "shares_tower"), [(120, True), (120, False), (15, False)])
 def test_call_uses_the_fast_crewmate_beside_a_slow_wifi(lab, fleet, own_delay_ms, shares_tower):
     mesh, tower = lab.add_mesh(), lab.add_lte()
 
@@ -116,6 +114,7 @@ def test_call_uses_the_fast_crewmate_beside_a_slow_wifi(lab, fleet, own_delay_ms
     wait_until(lambda: "via-dave" in get_link_names(alice), "the fast gateway")
     time.sleep(2)
     failure_time = alice.lte.fail()
+    time.sleep(2)
     alice.wait_for_path(bob, link="via-dave", role="active")
     call.wait_for_audio()
     print_gaps(call, failure_time)

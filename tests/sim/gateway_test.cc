@@ -287,12 +287,11 @@ struct UplinkCase {
 
 /// Phone N of a mesh has `uplinks[N]`. Phone 0 calls a dispatcher that is `peer_delay_ms` away.
 Overrides make_uplink_overrides(const std::vector<UplinkCase>& uplinks, int peer_delay_ms) {
-  Overrides overrides = {"faults.no_lte.enabled=false",
-                         "faults.no_wifi.enabled=false",
+  Overrides overrides = {"faults.no_lte.enabled=false", "faults.no_wifi.enabled=false",
                          // The phones of a network share its public address.
-"links.wifi={crew_lan_share=1, isolation_share=1}",
-"links.lte={crew_lan_share=1, isolation_share=1}",
-"links.lte2={like='lte'}",
+                         "links.wifi={crew_lan_share=1, isolation_share=1}",
+                         "links.lte={crew_lan_share=1, isolation_share=1}",
+                         "links.lte2={like='lte'}",
                          "populations.phone.links=['wifi', 'lte', 'lte2', 'mesh']",
                          fmt::format("links.wired.delay_ms={}", peer_delay_ms)};
   for (std::size_t index = 0; index < uplinks.size(); ++index) {
@@ -301,7 +300,8 @@ Overrides make_uplink_overrides(const std::vector<UplinkCase>& uplinks, int peer
     std::erase(absent_links, network);
     overrides.insert(
         overrides.end(),
-        {fmt::format("links.profile{}={{like='{}', delay_ms={}}}", index, network == "wifi" ? "wifi" : "lte", rtt_ms / 2),
+        {fmt::format("links.profile{}={{like='{}', delay_ms={}}}", index,
+                     network == "wifi" ? "wifi" : "lte", rtt_ms / 2),
          make_fault(fmt::format("absent{}", index), "link_failure",
                     fmt::format("indexes=[{}], links={}, start_s=0, signal_delay_s=0", index,
                                 absent_links)),
@@ -319,7 +319,8 @@ std::string make_network_failure(const std::vector<UplinkCase>& uplinks, int sta
     if (uplinks[index].network == uplinks[0].network)
       profiles.push_back(fmt::format("profile{}", index));
   }
-  return make_fault("network", "link_failure", fmt::format("links={}, start_s={}", profiles, start_s));
+  return make_fault("network", "link_failure",
+                    fmt::format("links={}, start_s={}", profiles, start_s));
 }
 
 /// The parameters are the RTT of phone 0's LTE and the dispatcher's one-way delay, in ms.
@@ -358,10 +359,13 @@ INSTANTIATE_TEST_SUITE_P(GatewayTest, StandbyChoiceTest,
 
 TEST(GatewayTest, PhoneWithoutAnUplinkPrefersAFastStandbyOnAnotherTower) {
   for (const int index : {1, 2}) {
-    Overrides overrides = make_uplink_overrides({{"wifi", 40}, {"lte", 40}, {"lte2", 40}, {"wifi", 120}}, 45);
-    overrides.insert(overrides.end(),
-                     {"duration_s=40", "faults.absent0.links=['wifi', 'lte', 'lte2']", "faults.delay0.enabled=false",
-                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    Overrides overrides =
+        make_uplink_overrides({{"wifi", 40}, {"lte", 40}, {"lte2", 40}, {"wifi", 120}}, 45);
+    overrides.insert(
+        overrides.end(),
+        {"duration_s=40", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+         "faults.delay0.enabled=false",
+         make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
     EXPECT_LE(measure_gap(4, overrides, kAfterFault), kMaxGap) << "phone " << index;
   }
 }
@@ -379,9 +383,9 @@ TEST(GatewayTest, LateCallMovesToAFastCrewmateThatAppears) {
 
 TEST(GatewayTest, SlowStandbyIsReplacedByAFastCrewmateOnItsNetwork) {
   const std::vector<UplinkCase> uplinks = {{"wifi", 120}, {"lte", 80}, {"lte", 300}};
-Overrides overrides = make_uplink_overrides(uplinks, 5);
-  overrides.insert(overrides.end(), {kLateCrewmate, "duration_s=40",
-                                     make_network_failure(uplinks, 30)});
+  Overrides overrides = make_uplink_overrides(uplinks, 5);
+  overrides.insert(overrides.end(),
+                   {kLateCrewmate, "duration_s=40", make_network_failure(uplinks, 30)});
   EXPECT_LE(measure_gap(3, overrides, kAfterFault), kMaxGap);
 }
 
@@ -389,8 +393,8 @@ TEST(GatewayTest, PhoneWithASlowUplinkHasAStandbyBesideItsGateway) {
   for (const int index : {1, 2}) {
     Overrides overrides = make_uplink_overrides({{"wifi", 300}, {"lte", 40}, {"lte", 40}}, 5);
     overrides.insert(overrides.end(),
-                     {"duration_s=40",
-                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+                     {"duration_s=40", make_fault("a", "power_off",
+                                                  fmt::format("indexes=[{}], start_s=30", index))});
     EXPECT_LE(measure_gap(3, overrides, kAfterFault), kMaxGap) << "phone " << index;
   }
 }
