@@ -115,7 +115,7 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
   link.deferred_probe_time = kNever;
   directory_.refresh_bindings(link.get_id(), now);
   const std::optional<Duration> rtt = directory_.get_reachability(link.get_id()).server_rtt;
-  if (rtt && !link.is_silent()) {
+  if (rtt && !link.is_silent() && pool_loss_time_ == kNever) {
     link.probe_timeout = std::min(link.probe_timeout, now + *rtt * 3 / 2 + kProbeMargin);
   }
 }
@@ -259,6 +259,7 @@ CandidateChange LocalLinks::advance(TimePoint now) {
     change = std::max(change, update_candidates(*link, now));
     candidate_set_.links.push_back(link->candidates);
   }
+  const bool had_pool = pool_loss_time_ == kNever;
   pool_loss_time_ = is_pool_unresponsive() ? std::min(pool_loss_time_, now) : kNever;
   if (change != CandidateChange::kNone) {
     ++candidate_set_.version;
@@ -267,7 +268,9 @@ CandidateChange LocalLinks::advance(TimePoint now) {
                                   [](const auto& link) { return !link.bindings.empty(); });
     encoded_candidate_set_ = encode_candidate_set(candidate_set_);
   }
-  return change;
+  // The bindings stay in the set, but connections must plan without them.
+  return had_pool && pool_loss_time_ != kNever ? std::max(change, CandidateChange::kRemoval)
+                                               : change;
 }
 
 TimePoint LocalLinks::get_next_timeout() const {

@@ -129,7 +129,8 @@ Duration PathSelector::get_cost(const Path& path, TimePoint now) const {
   if (last_failure_ && path.answered_send_time < last_failure_->time) {
     cost += last_failure_->domains.get_overlap(FailureDomains(path)) * kFailureOverlapCost;
   }
-  if (std::min(delay, delay_without_queue) > demand_.delay_limit - kDelayLimitMargin)
+  if (std::min(delay, delay_without_queue) > demand_.delay_limit - kDelayLimitMargin ||
+      has_lost_relay(path))
     cost += kLateCost;
   if (path.urgent_arrival_time >= get_recovery_time() && active_ != nullptr &&
       !path.has_same_links(*active_))
@@ -380,6 +381,11 @@ bool PathSelector::is_near_delay_limit(Duration delay) const {
   return delay + kTypicalJitter > demand_.delay_limit - kDelayLimitMargin;
 }
 
+bool PathSelector::has_lost_relay(const Path& path) const {
+  const TimePoint loss_time = table_.get_pool_loss_time();
+  return path.is_relayed() && loss_time != kNever && path.answered_send_time < loss_time;
+}
+
 bool PathSelector::replaces_slow_relays(const Path& path) const {
   if (path.is_relayed() || path.uses_neighbor() ||
       (path.was_answered() && is_near_delay_limit(path.get_route_delay())))
@@ -387,7 +393,7 @@ bool PathSelector::replaces_slow_relays(const Path& path) const {
   bool has_relay = false;
   for (const Path& other : table_.get_paths()) {
     if (!other.is_relayed() || !other.has_same_links(path)) continue;
-    if (table_.get_pool_loss_time() == kNever && !is_near_delay_limit(other.get_route_delay()))
+    if (!has_lost_relay(other) && !is_near_delay_limit(other.get_route_delay()))
       return false;
     has_relay = true;
   }

@@ -77,7 +77,7 @@ class PathSelector {
   /// Returns whether the first standby takes copies that guard against the loss of a radio link.
   [[nodiscard]] bool has_independent_standby() const;
   /// Returns whether calls can use the links of the direct `path` only directly, because every
-  /// relay path between them misses the deadline even without a queue.
+  /// relay path between them misses the deadline even without a queue, or the pool is unreachable.
   [[nodiscard]] bool replaces_slow_relays(const Path& path) const;
   /// Returns whether calls may need a direct path between some pair of links for that reason.
   [[nodiscard]] bool may_have_slow_relays() const;
@@ -154,6 +154,8 @@ class PathSelector {
   [[nodiscard]] Duration get_fan_out_cost(const Path& path) const;
   /// Returns whether a path with a base delay of `delay` leaves frames no room for jitter.
   [[nodiscard]] bool is_near_delay_limit(Duration delay) const;
+  /// Returns whether `path` is relayed, and unanswered since the pool became unreachable.
+  [[nodiscard]] bool has_lost_relay(const Path& path) const;
   [[nodiscard]] bool is_selection_current(const PathDemand& demand, TimePoint now) const;
   /// Forgets the selected paths that the table has removed since the last call.
   void drop_removed_paths() const {
