@@ -272,6 +272,8 @@ void PathTable::require_new_proofs(TimePoint now) {
     if (!path.has_lease(now)) continue;
     if (path.is_relayed()) {
       path.remote->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+      // The relay would hold the first frames for its proof. An answered challenge replaces that.
+      path.is_check_requested |= path.role != PathRole::kOther;
     } else {
       path.direct_lease.revoke();
       path.is_check_requested = true;

@@ -41,7 +41,10 @@ TEST(PairRulesTest, OverlappingSubnetBehindOtherNatHasLowPriority) {
 TEST(PairRulesTest, PrunesSymmetricNatOtherFamilyAndOtherScope) {
   LinkCandidates peer = make_link(LinkKind::kCellular, "100.64.0.3:9", "203.0.113.2:9");
   peer.has_symmetric_nat = true;
-  EXPECT_EQ(rate_pair(kWifi, peer, peer.reflexive_addresses[0]), std::nullopt);
+  LinkCandidates symmetric_wifi = kWifi;
+  symmetric_wifi.has_symmetric_nat = true;
+  EXPECT_EQ(rate_pair(symmetric_wifi, peer, peer.reflexive_addresses[0]), std::nullopt);
+  EXPECT_EQ(rate_pair(kWifi, peer, peer.reflexive_addresses[0]), PairPriority::kLow);
   EXPECT_EQ(rate_pair(kWifi, peer, peer.host_addresses[0]), std::nullopt);
   for (const char* address : {"[2001:db8::1]:9", "127.0.0.1:9", "239.1.1.1:9", "192.0.2.1:0"}) {
     EXPECT_EQ(rate_pair(kWifi, peer, parse_address(address)), std::nullopt) << address;
