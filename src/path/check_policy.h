@@ -15,7 +15,7 @@ inline constexpr Duration kFileUseDuration = 2s;
 enum class CheckPurpose : std::uint8_t {
   kRenewal,      ///< Keeps a selected path leased. Usually exempt from the budget.
   kUrgent,       ///< Voice depends on it. Exempt from the budget.
-  kHolePunch,    ///< Opens a direct path that the next talkspurt may need. Takes a token.
+  kHolePunch,    ///< Opens a direct path that the next talkspurt may need. Usually takes a token.
   kValidation,   ///< Confirms a path, or lifts the suspension of a relay lease.
   kExploration,  ///< Looks for a direct path.
 };

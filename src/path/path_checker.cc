@@ -135,7 +135,14 @@ ControlClass PathChecker::classify_check(const Path& path, CheckPurpose purpose,
   const bool is_hurried =
       demand.has_voice || (challenge_count_ < kInitialChallengeCount && !selector_.get_move());
   if (is_hurried && now >= path.get_spare_time()) return ControlClass::kUrgent;
-  if (purpose == CheckPurpose::kHolePunch) return ControlClass::kOverdue;
+  if (purpose == CheckPurpose::kHolePunch) {
+    // Only such a pair survives the loss of a network that both ends use, so it waits for no other.
+    const Path* active = selector_.get_active();
+    const bool is_independent = active != nullptr && !selector_.is_recovering() &&
+                                FailureDomains(path).get_overlap(FailureDomains(*active)) == 0;
+    return is_independent && path.unanswered_challenge_count == 0 ? ControlClass::kUrgent
+                                                                  : ControlClass::kOverdue;
+  }
   return purpose == CheckPurpose::kValidation ? ControlClass::kUpkeep : ControlClass::kExploration;
 }
 
