@@ -393,8 +393,7 @@ bool PathSelector::replaces_slow_relays(const Path& path) const {
   bool has_relay = false;
   for (const Path& other : table_.get_paths()) {
     if (!other.is_relayed() || !other.has_same_links(path)) continue;
-    if (!has_lost_relay(other) && !is_near_delay_limit(other.get_route_delay()))
-      return false;
+    if (!has_lost_relay(other) && !is_near_delay_limit(other.get_route_delay())) return false;
     has_relay = true;
   }
   return has_relay;

@@ -8,13 +8,13 @@ namespace {
 TEST(SuccessiveFaultsTest, LinkFailsDuringPoolOutage) {
   // After the faults, only the direct path from the phone's Wi-Fi to the guest's LTE works.
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    const TestRun run(
-        {"voice.talk_share=0.4", "duration_s=24", "measurement.fault_s=14",
-         "links.hotel={kind='wifi', delay_ms=14, nat.symmetric=1}", "populations.phone.count=1",
-         "populations.guest={links=['hotel', 'lte']}", "calls.pair.to='guest'",
-         "pool.server_count=3", "faults.pool={type='server_crash', count=3, start_s=7, duration_s=17}",
-         make_fault("lte", "link_failure", "links=['lte'], start_s=14")},
-        seed);
+    const TestRun run({"voice.talk_share=0.4", "duration_s=24", "measurement.fault_s=14",
+                       "links.hotel={kind='wifi', delay_ms=14, nat.symmetric=1}",
+                       "populations.phone.count=1", "populations.guest={links=['hotel', 'lte']}",
+                       "calls.pair.to='guest'", "pool.server_count=3",
+                       "faults.pool={type='server_crash', count=3, start_s=7, duration_s=17}",
+                       make_fault("lte", "link_failure", "links=['lte'], start_s=14")},
+                      seed);
     EXPECT_THAT(list_violations(run.world, run.summary), testing::IsEmpty()) << "seed " << seed;
   }
 }
