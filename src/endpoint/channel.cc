@@ -158,6 +158,8 @@ void Channel::announce_calls(TimePoint now) {
   if (const std::optional<CallList> list = calls_.poll_changed_list()) {
     paths_.get_announcer().set_call_list(*list, now);
   }
+  paths_.get_announcer().set_call_list_withheld(
+      calls_.has_expiring_offer(paths_.get_selector().get_answer_time(), now), now);
 }
 
 void Channel::update_selection(TimePoint now) {

@@ -71,6 +71,11 @@ void StateAnnouncer::set_call_list(const CallList& list, TimePoint now) {
   schedule_announcement(now);
 }
 
+void StateAnnouncer::set_call_list_withheld(bool is_withheld, TimePoint now) {
+  if (is_call_list_withheld_ && !is_withheld && has_new_calls()) schedule_announcement(now);
+  is_call_list_withheld_ = is_withheld;
+}
+
 void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowledgement) {
   if (acknowledgement.candidate_version > acknowledged_.candidate_version) {
     const CandidateSet& set = context_.links.get_candidate_set();
@@ -89,7 +94,7 @@ void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowle
 }
 
 void StateAnnouncer::send_call_list(Path& path, RealtimePayload& payload, TimePoint now) {
-  if (!has_new_calls()) return;
+  if (!has_new_calls() || is_call_list_withheld_) return;
   const bool is_required = std::ranges::any_of(payload.frames, [this](const VoiceFrame& frame) {
     return std::ranges::count(offered_numbers_, frame.call) > 0;
   });
@@ -104,7 +109,7 @@ void StateAnnouncer::send_call_list(Path& path, RealtimePayload& payload, TimePo
 }
 
 void StateAnnouncer::attach_call_list(RealtimePayload& payload) const {
-  if (has_new_calls() &&
+  if (has_new_calls() && !is_call_list_withheld_ &&
       estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize) {
     payload.call_list = call_list_;
   }

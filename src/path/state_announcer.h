@@ -21,6 +21,8 @@ class StateAnnouncer {
 
   void handle_candidate_change(CandidateChange change, TimePoint now);
   void set_call_list(const CallList& list, TimePoint now);
+  /// While `is_withheld`, packets omit the call list.
+  void set_call_list_withheld(bool is_withheld, TimePoint now);
   void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
   /// Returns whether the peer has not acknowledged the newest call list.
   [[nodiscard]] bool has_new_calls() const { return call_version_ > acknowledged_.call_version; }
@@ -63,6 +65,7 @@ class StateAnnouncer {
   std::uint32_t reachable_version_ = 0;  ///< The newest version with a new address.
   std::uint32_t call_version_ = 0;
   Bytes call_list_;
+  bool is_call_list_withheld_ = false;
   std::vector<CallNumber> offered_numbers_;  ///< The calls that `call_list_` opens.
   bool prefers_fan_out_ = false;
   /// Alternates while the call list and the candidate set do not fit every MTU together.

@@ -14,6 +14,8 @@ constexpr Duration kClosureMemory = 60s;
 constexpr std::size_t kMaxClosureCount = 4 * kMaxCallsPerPeer;
 // A list that has waited longer in a socket opens no call. A caller that still waits repeats it.
 constexpr Duration kMaxOfferWait = 1s;
+// Includes the delay of a path.
+constexpr Duration kMaxOfferAge = kMaxOfferWait + 500ms;
 // A call is in use for this long after a frame.
 constexpr Duration kMaxTalkPause = 10s;
 // Own, incoming and closing calls.
@@ -214,6 +216,13 @@ TimePoint CallTable::handle_peer_close(TimePoint now) {
 bool CallTable::is_new_call(const CallEntry& entry) const {
   return entry.is_offer && !is_own_number(entry.number) && find_call(entry.number) == nullptr &&
          to_underlying(entry.number) >= peer_number_limit_;
+}
+
+bool CallTable::has_expiring_offer(TimePoint answer_time, TimePoint now) const {
+  return now - answer_time > kMaxOfferAge &&
+         std::ranges::any_of(get_calls(), [now](const CallState& call) {
+           return call.is_connecting() && !call.is_accepted && call.close_time - now < kMaxOfferAge;
+         });
 }
 
 void CallTable::handle_offer(const CallEntry& entry) {

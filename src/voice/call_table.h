@@ -86,6 +86,9 @@ class CallTable {
   void extend_connect_timeouts(TimePoint time);
   /// Likewise for the calls of groups only.
   void extend_member_timeouts(TimePoint time);
+  /// Returns whether a paused peer that last answered at `answer_time` could accept an offer that
+  /// is sent `now` after its call has timed out.
+  [[nodiscard]] bool has_expiring_offer(TimePoint answer_time, TimePoint now) const;
   void set_deadline(CallState& call, Duration deadline);
   /// Shortens the initial deadline of a group's call to `deadline`.
   void limit_deadline(CallState& call, Duration deadline);

@@ -146,6 +146,30 @@ TEST_F(CloseReasonTest, FailedCallLeavesNoEventOnAPausedCallee) {
   EXPECT_THAT(bob.events, IsEmpty());
 }
 
+TEST_F(CloseReasonTest, CallLeavesNoEventOnACalleeThatResumesJustAfterItFailed) {
+  // The phases of the repetitions differ between the rounds.
+  for (int round = 0; round < 5; ++round) {
+    create_idle_connection();
+    bob.is_paused = true;
+    const CallId call = open_call(alice, "bob");
+    talk_until<CallClosedEvent>(alice, call);
+    ASSERT_THAT(list_close_reasons(alice), ElementsAre(CloseReason::kPeerUnreachable));
+    bob.is_paused = false;
+    network.run_for(5s);
+    EXPECT_THAT(bob.events, IsEmpty()) << round;
+  }
+}
+
+TEST_F(CloseReasonTest, CallReachesACalleeThatResumesJustBeforeItsTimeout) {
+  create_idle_connection();
+  bob.is_paused = true;
+  open_call(alice, "bob");
+  network.run_for(9500ms);
+  bob.is_paused = false;
+  network.run_for(1s);
+  EXPECT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
+}
+
 TEST_F(CloseReasonTest, FailedCallLeavesNoEventAfterASuspend) {
   create_idle_connection();
   bob.is_paused = true;
