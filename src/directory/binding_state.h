@@ -65,8 +65,8 @@ class BindingState {
   void handle_clock_discontinuity(TimePoint now) { base_rtt_.handle_clock_discontinuity(now); }
 
  private:
-  /// Covers a round trip of 4 s at the highest rate of retries and refreshes, about 8 per second.
-  static constexpr std::size_t kMaxRequestCount = 32;
+  /// Covers the requests that a new link sends during a round trip of a few seconds.
+  static constexpr std::size_t kMaxRequestCount = 8;
 
   void record_rtt(Duration rtt);
 
