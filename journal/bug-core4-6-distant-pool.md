@@ -6,4 +6,4 @@
 - **Fix.** `PathSelector::replaces_slow_relays` identifies a direct pair whose links have only relay paths that miss the deadline. Both ends check such a pair when it appears, and keep it as a standby. `may_have_slow_relays` lets the addresses be announced in silence.
 - **Cost.** With a distant pool, up to three direct standbys are renewed instead of one. A link that measures a queue as its delay to the pool gets the same checks, so that a call may select a direct pair on a very slow link sooner (known-3).
 - **Tests.** `DistantPoolTest` in `tests/sim/distant_pool_test.cc`.
-- **Open (explore-2).** A silent call paces its announcement and its first checks, which take about 1 s. If Wi-Fi fails 1 s after LTE came up and a talkspurt starts then, the gap was 340 ms in 1 of 600 simulated runs; with 2 s, it was never over 300 ms. Unpaced checks were not tried, because the silent calls of a whole crew would send them at once. `tests/known_issues/test_distant_pool_new_link.py` shows it.
+- **Remainder.** See [explore-2](bug-explore-2-paced-independent-pair.md).

@@ -122,9 +122,11 @@ void LocalLinks::probe_link(LocalLink& link, TimePoint now) {
 
 bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
   return std::ranges::any_of(links_, [&](const LocalLink* link) {
+    const LinkReachability& reachability = directory_.get_reachability(link->get_id());
+    // A full queue may drop every request, and then leaves no sample of its delay.
     return link->return_time > time && !link->is_silent() &&
-           (link->overload.is_overloaded(now) ||
-            directory_.get_reachability(link->get_id()).queueing_delay > kProbeMargin);
+           (link->overload.is_overloaded(now) || reachability.queueing_delay > kProbeMargin ||
+            !reachability.is_responsive);
   });
 }
 

@@ -15,9 +15,9 @@ TEST_P(CaseTest, ViolatesNothing) {
   EXPECT_THAT(list_new_violations(world, summary, name), testing::IsEmpty());
 }
 
-Summary run_case(const std::string& name) {
+Summary run_case(const std::string& name, std::uint64_t seed = 1) {
   const World world = unwrap(build_world(
-      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/" + name + ".toml")), 1));
+      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/" + name + ".toml")), seed));
   return analyze_run(world, run_simulation(world, {}).record);
 }
 
@@ -29,6 +29,14 @@ TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
 TEST(CrewMoveTest, RecoveryDoesNotSustainTheQueueOfANearlyFullLink) {
   const Summary summary = run_case("crew_fills_tower");
   EXPECT_LE(std::ranges::max(list_values(summary, "audio_gap_ms")), 600);
+}
+
+TEST(TowerReturnTest, HoldOutlastsAQueueThatDropsEveryProof) {
+  for (const std::uint64_t seed : {11U, 12U, 17U}) {
+    EXPECT_THAT(run_case("crowded_tower_return", seed).violations.get_examples(),
+                testing::IsEmpty())
+        << "seed " << seed;
+  }
 }
 
 TEST(ThinLinkTest, ShortDelayStartsNoRecoveryThatFillsTheLink) {

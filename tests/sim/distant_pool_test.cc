@@ -30,6 +30,16 @@ TEST(DistantPoolTest, CallWithPausesMovesToNewLinks) {
     expect_short_gaps(make_crew_move(2, "0.25"), seed);
 }
 
+TEST(DistantPoolTest, TalkspurtStartsAtFailureOneSecondAfterNewLinks) {
+  for (const std::uint64_t seed : {238U, 853U}) {
+    expect_short_gaps(
+        {"duration_s=45", "measurement.fault_s=30", "pool.core_delay_ms=40", "voice.talk_share=0.25",
+         make_fault("a", "link_failure", "links=['wifi'], start_s=30"),
+         make_fault("late", "link_failure", "links=['lte'], start_s=0, signal_delay_s=0, duration_s=29")},
+        seed);
+  }
+}
+
 TEST(DistantPoolTest, CallMovesToPairOfDifferentKinds) {
   expect_short_gaps({"pool.core_delay_ms=35", "links.wifi.delay_ms=8", "links.lte.delay_ms=30",
                      make_fault("a", "link_failure", "indexes=[1], links=['wifi'], start_s=10"),
