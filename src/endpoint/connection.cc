@@ -36,8 +36,8 @@ constexpr Duration kBindingEvidenceDuration = 7s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
 
-/// Returns false for the call of a group, which repeats its invitations by itself.
-bool awaits_keepalive(const CallState& call) { return call.is_connecting() && !call.member; }
+/// Returns false for most calls of a group, which repeats them by itself.
+bool awaits_keepalive(const CallState& call) { return call.is_connecting() && (!call.member || call.member->keepalive_timeout); }
 
 }  // namespace
 
@@ -346,7 +346,9 @@ TimePoint Connection::extend_to_keepalive(TimePoint start_time) {
   const TimePoint timeout =
       std::min(start_time + kRebindDuration, peer_binding_time_ + kBindingEvidenceDuration);
   for (CallState& call : calls_.get_calls()) {
-    if (awaits_keepalive(call)) call.close_time = std::max(call.close_time, timeout);
+    if (!awaits_keepalive(call)) continue;
+    call.close_time = std::max(call.close_time, timeout);
+    if (call.member) call.member->keepalive_timeout = timeout;
   }
   return timeout;
 }

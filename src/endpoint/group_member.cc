@@ -67,9 +67,15 @@ void GroupMember::set_state(MemberState state, std::optional<CloseReason> reason
   status_ = {status_.name, state, reason};
 }
 
-void GroupMember::handle_connect_timeout() {
-  if (status_.state == MemberState::kConnecting)
+TimePoint GroupMember::handle_connect_timeout(TimePoint now) {
+  const std::optional<OpenCall> open = find_call();
+  if (!open || status_.state != MemberState::kConnecting) return kNever;
+  const TimePoint timeout = open->call.member->keepalive_timeout.value_or(now);
+  if (timeout > now) return timeout;
+  // A handshake ends by itself, and with the exact reason.
+  if (open->connection.get_channel() != nullptr)
     set_state(MemberState::kDisconnected, CloseReason::kPeerUnreachable);
+  return kNever;
 }
 
 void GroupMember::detach_call(MemberState state, std::optional<CloseReason> reason) {

@@ -292,6 +292,9 @@ void GroupSession::open_call(Slot& slot, TimePoint now) {
       std::exchange(slot.dialed_number, slot.invitation_number) != slot.invitation_number;
   attach_call(slot, *call, /*awaits_join=*/!is_first_invitation);
   slot.connect_timeout = now + kConnectTimeout;
+  // An application may give up a new call when every first invitation has failed.
+  const std::optional<OpenCall> open = slot.member.find_call();
+  if (open && is_first_invitation && !has_connected_) open->call.member->keepalive_timeout = now;
 }
 
 void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now,
@@ -456,12 +459,7 @@ void GroupSession::advance(TimePoint now) {
   }
   for (auto& [name, slot] : slots_) {
     if (now >= slot.dial_time) open_call(slot, now);
-    if (now >= slot.connect_timeout) {
-      slot.connect_timeout = kNever;
-      // A handshake ends by itself, and with the exact reason.
-      const std::optional<OpenCall> open = slot.member.find_call();
-      if (open && open->connection.get_channel() != nullptr) slot.member.handle_connect_timeout();
-    }
+    if (now >= slot.connect_timeout) slot.connect_timeout = slot.member.handle_connect_timeout(now);
     if (name != definition_.owner) std::ignore = slot.member.poll_update(now);
     report_status(slot.member);
     // The member has not left, so `add_member` had nothing to do.

@@ -12,6 +12,9 @@ namespace roamlink {
 /// The additional state of a call that connects two members of a group call.
 struct MemberCall {
   GroupFields peer_fields;  ///< From the peer's newest call list.
+  /// Until when the peer may still be about to send its keepalive. Only the first invitations
+  /// of a group that has not connected yet wait for that.
+  std::optional<TimePoint> keepalive_timeout;
 
   /// The group has several listeners, so a packet through the pool may serve more than one.
   bool prefers_fan_out = false;

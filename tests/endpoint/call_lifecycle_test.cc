@@ -251,6 +251,29 @@ TEST_F(CallLifecycleTest, CallWaitsForTheKeepaliveOfAPeerThatVanished) {
               ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
 }
 
+TEST(GroupInvitationTest, WaitsForTheKeepaliveOfAMemberThatVanished) {
+  for (const bool has_idle_connection : {false, true}) {
+    SCOPED_TRACE(has_idle_connection);
+    LocalNetwork network;
+    Phone& alice = network.add_phone("alice");
+    Phone& bob = network.add_phone("bob");
+    network.start_pool();
+    if (has_idle_connection) {
+      const CallId call = alice.core->open_call("bob", {}, network.now).value();
+      network.run_for(1s);
+      alice.core->close_call(call, network.now);
+    }
+    network.run_for(30s);
+    bob.set_connectivity(false);
+    const CallId call =
+        alice.core->open_group_call(std::array<std::string, 1>{"bob"}, {}, network.now).value();
+    network.run_for(29s);
+    EXPECT_EQ(alice.core->list_members(call)->at(0).state, MemberState::kConnecting);
+    network.run_for(3s);
+    EXPECT_EQ(alice.core->list_members(call)->at(0).state, MemberState::kDisconnected);
+  }
+}
+
 TEST_F(CallLifecycleTest, CallDoesNotWaitForTheKeepaliveOfAPeerThatStopped) {
   network.start_pool();
   network.run_for(30s);

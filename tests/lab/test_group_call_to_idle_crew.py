@@ -5,11 +5,7 @@ Expected: the call connects, as a call to one of them does.
 
 import time
 
-import pytest
-
 from lab import Nat, wait_until
-
-pytestmark = pytest.mark.xfail(reason="fix7-3")
 
 
 def test_group_call_connects_after_the_members_rebind(lab, fleet):
