@@ -1,5 +1,7 @@
 #include "gateway/forwarding_limiter.h"
 
+#include <utility>
+
 namespace roamlink {
 namespace {
 
@@ -22,6 +24,9 @@ constexpr Duration kMaxQueueingDelay = 35ms;
 constexpr Duration kLevelDelayTolerance = 10ms;
 constexpr Duration kMaxRouteDelay = 100ms;
 constexpr double kDecreaseFactor = 0.6;
+constexpr double kBudgetDecreaseFactor = 0.8;
+// Longer than the refusal of a client's talkspurt, after which the overload returns.
+constexpr Duration kRefusalMemory = 10s;
 constexpr double kIncreaseFactor = 1.05;
 // Keeps the neighbors' checks and bindings alive.
 constexpr double kMinRate = 2000;
@@ -50,8 +55,10 @@ void ForwardingLimiter::charge_datagram(std::size_t size, TimePoint now) {
 bool ForwardingLimiter::admit_datagram(TrafficClass traffic_class, std::size_t size,
                                        TimePoint now) {
   if (get_admission_time(size, traffic_class == TrafficClass::kVoice ? kVoiceReserve : 0, now) >
-      now)
+      now) {
+    refusal_time_ = now;
     return false;
+  }
   charge_datagram(size, now);
   return true;
 }
@@ -81,8 +88,20 @@ TimePoint ForwardingLimiter::get_queued_send_time(TimePoint now) const {
                   get_admission_time(queued.datagram.size(), kFileReserve, now));
 }
 
+double ForwardingLimiter::take_recent_rate(TimePoint now) {
+  return std::exchange(admitted_byte_count_, 0) / to_seconds(now - std::exchange(measurement_time_, now) + 1ms);
+}
+
+void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
+  if (decrease_time <= budget_decrease_time_) return;
+  budget_decrease_time_ = decrease_time;
+  // Queues that recur at the lowest limit are jitter, or other traffic.
+  follows_budget_ &= rate_ > kMinRate && is_lowered();
+  if (follows_budget_ && now - refusal_time_ < kRefusalMemory) set_rate(rate_ * kBudgetDecreaseFactor, now);
+}
+
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
-  const double recent_rate = admitted_byte_count_ / to_seconds(now - measurement_time_ + 1ms);
+  const double recent_rate = take_recent_rate(now);
   route_delay_ = std::min(route_delay_, queueing_delay);
   if (queueing_delay - route_delay_ <= kMaxQueueingDelay) {
     decreases_.reset();
@@ -92,6 +111,7 @@ void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
   if (!decreases_ || std::chrono::abs(queueing_delay - decreases_->delay) > kLevelDelayTolerance)
     decreases_ = {rate_, queueing_delay};
   if (rate_ > kMinRate || decreases_->initial_rate <= kMinRate || queueing_delay > kMaxRouteDelay) {
+    follows_budget_ = true;
     set_rate(std::min(rate_, recent_rate) * kDecreaseFactor, now);
     return;
   }
@@ -102,14 +122,13 @@ void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
 
 void ForwardingLimiter::restore_rate(TimePoint now) {
   decreases_.reset();
+  take_recent_rate(now);
   set_rate(max_rate_, now);
 }
 
 void ForwardingLimiter::set_rate(double bytes_per_second, TimePoint now) {
   rate_ = std::clamp(bytes_per_second, kMinRate, max_rate_);
   bucket_.set_limits(rate_, compute_burst_size(rate_), now);
-  admitted_byte_count_ = 0;
-  measurement_time_ = now;
 }
 
 }  // namespace roamlink

@@ -32,6 +32,10 @@ class ForwardingLimiter {
   /// Lowers the limit below the recent rate if the uplink has a queue, and else raises it a little.
   /// A short delay that stays level down to the lowest limit is a slower route, and no queue.
   void adapt_rate(Duration queueing_delay, TimePoint now);
+  /// `decrease_time` is when a queue last lowered the uplink's budget, which happens long before
+  /// `adapt_rate` measures it. After a decrease by `adapt_rate`, a limit that datagrams exceed falls with that budget.
+  void follow_budget(TimePoint decrease_time, TimePoint now);
+  [[nodiscard]] bool is_lowered() const { return rate_ < max_rate_; }
   void restore_rate(TimePoint now);
 
  private:
@@ -53,12 +57,17 @@ class ForwardingLimiter {
   [[nodiscard]] TimePoint get_queued_send_time(TimePoint now) const;
   void send_queued_datagram(TimePoint now);
   void charge_datagram(std::size_t size, TimePoint now);
+  /// Returns the admitted rate since the last call.
+  double take_recent_rate(TimePoint now);
   void set_rate(double bytes_per_second, TimePoint now);
 
   double max_rate_;
   double rate_;
   std::optional<Decreases> decreases_;
   Duration route_delay_{};  ///< The part of the queueing delay that belongs to a slower route.
+  TimePoint refusal_time_ = kDistantPast;
+  TimePoint budget_decrease_time_ = kDistantPast;
+  bool follows_budget_ = false;
   TokenBucket bucket_;
   std::list<QueuedDatagram> queue_;
   std::size_t queued_byte_count_ = 0;

@@ -18,7 +18,8 @@ constexpr Duration kBindRetryDelay = 110ms;
 // While the gateway talks, it measures its uplink's queue this often.
 constexpr Duration kAdaptationInterval = 400ms;
 // Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
-constexpr Duration kOwnVoiceMemory = 5s;
+// A refused talkspurt sends nothing for up to 8 s.
+constexpr Duration kOwnVoiceMemory = 10s;
 // A standby carries a few copies after each burst of loss, so it has only short pauses to move in.
 constexpr Duration kMinVoicePause = 1s;
 // While a client has voice and a choice of uplinks, each is measured at most this often.
@@ -203,9 +204,15 @@ void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traff
   }
 }
 
-void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
+void UplinkForwarder::protect_own_voice(LinkId uplink, bool is_media, TimePoint now) {
+  const LocalLink* link = context_.links.find_link(uplink);
+  if (link == nullptr) return;
+  // The checks of clients whose calls are interrupted can fill a thin uplink by themselves.
+  if (!is_media && !outbound_limiter_.is_lowered() && !link->overload.is_overloaded(now)) return;
+  outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
   if (now - adaptation_time_ < kAdaptationInterval) return;
-  const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
+  // A slow round trip met jitter, or a queue that has drained, if later frames have met none.
+  const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval && link->budget.get_timely_time() <= adaptation_time_;
   adaptation_time_ = now;
   if (now - own_voice_time_ > kOwnVoiceMemory) {
     outbound_limiter_.restore_rate(now);
@@ -267,7 +274,7 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
   }
   const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
   const bool is_file = forward != nullptr && is_file_packet(forward->packet);
-  if (forward != nullptr && is_media_packet(forward->packet)) protect_own_voice(uplink.id, now);
+  protect_own_voice(uplink.id, forward != nullptr && is_media_packet(forward->packet), now);
   const TrafficClass traffic_class = carried.traffic_class;
   if (is_file) {
     const auto send = [this, relay = *route, channel = client->channel](ByteView datagram,

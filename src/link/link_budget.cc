@@ -161,7 +161,8 @@ void LocalBudget::record_empty_queue(DeviceId peer, TimePoint send_time) {
   queue_start_time_ = kNever;
 }
 
-void LocalBudget::record_timely_peer(DeviceId peer, TimePoint now) {
+void LocalBudget::record_timely_peer(DeviceId peer, TimePoint send_time, TimePoint now) {
+  timely_time_ = std::max(timely_time_, send_time);
   if (peer == queue_peer_ || is_queue_peer_slow_ || now - queue_time_ >= kQueueMemory ||
       now - shared_queue_time_ < kQueueMemory) {
     return;
@@ -207,7 +208,7 @@ void update_budgets(const PathBudgets& budgets, DelayEstimator& estimate, Device
     budgets.local->increase(now);
     budgets.local->record_empty_queue(peer, send_time);
     // A single check cannot show a queue, so it cannot show that the link has none either.
-    if (estimate.has_sample_series()) budgets.local->record_timely_peer(peer, now);
+    if (estimate.has_sample_series()) budgets.local->record_timely_peer(peer, send_time, now);
   }
 }
 

@@ -70,7 +70,9 @@ class LocalBudget : public LinkBudget {
   void record_empty_queue(DeviceId peer, TimePoint send_time);
   /// Records that several packets in a row to `peer` met none, so that the recent queues to a
   /// single other peer were beyond the link.
-  void record_timely_peer(DeviceId peer, TimePoint now);
+  void record_timely_peer(DeviceId peer, TimePoint send_time, TimePoint now);
+  /// Returns the latest `send_time` of such packets.
+  [[nodiscard]] TimePoint get_timely_time() const { return timely_time_; }
   /// Returns whether the recent queues to `peer` have proven to be beyond the link.
   [[nodiscard]] bool is_slow_peer(DeviceId peer, TimePoint now) const;
   /// Returns for how long every packet has met a queue, if they went to several peers, or else 0.
@@ -80,6 +82,7 @@ class LocalBudget : public LinkBudget {
   PeerWitnesses witnesses_;  ///< By the send times of packets that met no queue.
   DeviceId queue_peer_{};    ///< Of the last packet that met a queue.
   TimePoint queue_time_ = kDistantPast;
+  TimePoint timely_time_ = kDistantPast;
   TimePoint queue_start_time_ = kNever;         ///< Since when no packet has met an empty queue.
   TimePoint shared_queue_time_ = kDistantPast;  ///< When a second peer last met a queue.
   float previous_share_ = kFullShare;           ///< Before the queues to `queue_peer_`.

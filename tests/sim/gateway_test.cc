@@ -483,6 +483,14 @@ TEST(GatewayTest, KeepsToItsRateLimit) {
   EXPECT_GT(measure_bits_per_s(4'000'000), 2e6);
 }
 
+/// Returns how many of the frames from `start_time` on were lost.
+std::size_t count_lost_frames(const TestRun& run, Index stream, RunTime start_time) {
+  std::size_t lost_count = 0;
+  for (const Gap& gap : StreamHistory(run.world, run.record, stream).list_gaps({start_time}))
+    lost_count += gap.frame_count;
+  return lost_count;
+}
+
 TEST(GatewayTest, PutsItsOwnVoiceFirst) {
   // Four streams need about 280 kbit/s of the uplink.
   const TestRun run(make_single_gateway_overrides(
@@ -490,12 +498,25 @@ TEST(GatewayTest, PutsItsOwnVoiceFirst) {
       {"duration_s=30", "links.slow={like='lte', rate_mbit_s=0.2}", "calls.pair.is_new_call=true",
        "voice={talk_share=0, talkspurt_median_s=30, talkspurt_sigma=0}",
        make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
-  std::size_t lost_count = 0;
-  for (const Gap& gap : StreamHistory(run.world, run.record, 0).list_gaps({13s})) {
-    lost_count += gap.frame_count;
-  }
-  EXPECT_LE(lost_count, 42U) << "5% of 17 s";
+  EXPECT_LE(count_lost_frames(run, 0, 13s), 42U) << "5% of 17 s";
   EXPECT_THAT(StreamHistory(run.world, run.record, 2).list_gaps({13s}), testing::Not(IsEmpty()));
+}
+
+TEST(GatewayTest, SteadyOverloadByClientsDoesNotInterruptItsOwnCall) {
+  for (const int delay_ms : {15, 40}) {
+    const TestRun run(make_single_gateway_overrides(
+        10, {"duration_s=50", fmt::format("links.lte.delay_ms={}", delay_ms),
+             "links.slow={like='lte', uplink_rate_mbit_s=0.4}",
+             make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
+    EXPECT_LE(count_lost_frames(run, 0, 20s), 15U) << delay_ms << " ms";
+  }
+}
+
+TEST(GatewayTest, TalkingGatewayDoesNotTakeJitterForAQueue) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const TestRun run(make_single_gateway_overrides(3, {"duration_s=60", "links.lte={delay_ms=15, jitter_ms=45}"}), seed);
+    EXPECT_LE(count_lost_frames(run, 2, 5s), 15U) << "seed " << seed;
+  }
 }
 
 TEST(GatewayTest, LivenessCheckFindsAGatewayThatDropsVoice) {
