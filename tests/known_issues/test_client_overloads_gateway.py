@@ -1,6 +1,7 @@
 """A gateway talks on a 400 kbit/s uplink, which its client's call overloads.
 
-Expected (docs/gateway.md): it cuts the forwarded rate, and its own call stays intact.
+Expected (docs/gateway.md): it cuts the forwarded rate, and its own call stays intact,
+also at the start of the overload.
 """
 
 import time
@@ -28,9 +29,8 @@ def test_gateway_protects_its_own_voice(lab, fleet):
     alice.open_call(bob, deadline_s=0.4)
     gateway.start_talking()
     time.sleep(1)
-    alice.start_talking()
-    time.sleep(4)
     start_time = time.monotonic()
+    alice.start_talking()
     time.sleep(DURATION_S + 0.5)
     report = measure_delivery(gateway, carol, start_time)
     refusal_count = len(gateway.get_events("TalkspurtRefused", start_time))
