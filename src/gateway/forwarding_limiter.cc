@@ -100,17 +100,18 @@ void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
   if (follows_budget_ && now - refusal_time_ < kRefusalMemory) set_rate(rate_ * kBudgetDecreaseFactor, now);
 }
 
-void ForwardingLimiter::adapt_rate(Duration queueing_delay, TimePoint now) {
+void ForwardingLimiter::adapt_rate(Duration queueing_delay, bool has_timely_frames, TimePoint now) {
   const double recent_rate = take_recent_rate(now);
   route_delay_ = std::min(route_delay_, queueing_delay);
-  if (queueing_delay - route_delay_ <= kMaxQueueingDelay) {
+  const bool is_level = decreases_ && std::chrono::abs(queueing_delay - decreases_->delay) <= kLevelDelayTolerance;
+  if (queueing_delay - route_delay_ <= kMaxQueueingDelay || (has_timely_frames && !is_level)) {
     decreases_.reset();
     set_rate(rate_ * kIncreaseFactor, now);
     return;
   }
-  if (!decreases_ || std::chrono::abs(queueing_delay - decreases_->delay) > kLevelDelayTolerance)
-    decreases_ = {rate_, queueing_delay};
-  if (rate_ > kMinRate || decreases_->initial_rate <= kMinRate || queueing_delay > kMaxRouteDelay) {
+  if (!is_level) decreases_ = {rate_, queueing_delay};
+  const bool has_reached_minimum = rate_ <= kMinRate && decreases_->initial_rate > kMinRate;
+  if ((!has_reached_minimum && !has_timely_frames) || queueing_delay > kMaxRouteDelay) {
     follows_budget_ = true;
     set_rate(std::min(rate_, recent_rate) * kDecreaseFactor, now);
     return;

@@ -31,7 +31,8 @@ class ForwardingLimiter {
   }
   /// Lowers the limit below the recent rate if the uplink has a queue, and else raises it a little.
   /// A short delay that stays level down to the lowest limit is a slower route, and no queue.
-  void adapt_rate(Duration queueing_delay, TimePoint now);
+  /// Nor is a delay after which the gateway's own frames met none, as `has_timely_frames` says.
+  void adapt_rate(Duration queueing_delay, bool has_timely_frames, TimePoint now);
   /// `decrease_time` is when a queue last lowered the uplink's budget, which happens long before
   /// `adapt_rate` measures it. After a decrease by `adapt_rate`, a limit that datagrams exceed falls with that budget.
   void follow_budget(TimePoint decrease_time, TimePoint now);

@@ -211,8 +211,8 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, bool is_media, TimePoint 
   if (!is_media && !outbound_limiter_.is_lowered() && !link->overload.is_overloaded(now)) return;
   outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
   if (now - adaptation_time_ < kAdaptationInterval) return;
-  // A slow round trip met jitter, or a queue that has drained, if later frames have met none.
-  const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval && link->budget.get_timely_time() <= adaptation_time_;
+  const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
+  const bool has_timely_frames = link->budget.get_timely_time() > adaptation_time_;
   adaptation_time_ = now;
   if (now - own_voice_time_ > kOwnVoiceMemory) {
     outbound_limiter_.restore_rate(now);
@@ -221,7 +221,7 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, bool is_media, TimePoint 
   const LinkReachability& reachability = context_.directory.get_reachability(uplink);
   // A lower outbound rate cannot shorten the downlink's part of the delay.
   const Duration delay = reachability.queueing_delay - reachability.delay_excess.downlink.min;
-  outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{}, now);
+  outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{}, has_timely_frames, now);
   context_.directory.refresh_bindings(uplink, now);
 }
 

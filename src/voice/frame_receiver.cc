@@ -39,10 +39,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   const ReorderBuffer::Outcome outcome = call->reorder_buffer.insert_frame(
       frame, payload.has_full_sequences, {submit_time, expiry_time, expiry_time - kReleaseLead},
       now);
-  if (now - call->report_time >= kReceptionInterval || frame.ends_talkspurt) {
-    call->report_time = now;
-    arrivals_.add_reception(call->reorder_buffer.make_report(frame.call));
-  }
+  if (now - call->report_time >= kReceptionInterval || frame.ends_talkspurt) add_report(*call, now);
   if (outcome == ReorderBuffer::Outcome::kBehind) return false;
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age,
@@ -60,6 +57,11 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   return true;
 }
 
+void FrameReceiver::add_report(CallState& call, TimePoint now) {
+  call.report_time = now;
+  arrivals_.add_reception(call.reorder_buffer.make_report(call.entry.number));
+}
+
 void FrameReceiver::end_talkspurts() {
   for (CallState& call : calls_.get_calls()) call.receive_cadence.end_talkspurt();
   report_count_ = 0;
@@ -68,9 +70,13 @@ void FrameReceiver::end_talkspurts() {
 void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival& arrival,
                                    PeerTime send_time, RealtimePayload& reply, TimePoint now) {
   if (payload.ends_talkspurt && send_time >= frame_send_time_) {
+    // The last report may have covered only the losses before this talkspurt.
+    for (CallState& call : calls_.get_calls()) {
+      if (call.receive_cadence.get_frame_time() > call.report_time) add_report(call, now);
+    }
     end_talkspurts();
     // No later frame will request feedback, and the sender's lease lapses without it.
-    if (arrivals_.get_unreported_count() > 0) reply.feedback = arrivals_.make_feedback(now);
+    if (arrivals_.get_unreported_count() > 0 || arrivals_.get_reception_count() > 0) reply.feedback = arrivals_.make_feedback(now);
   }
   if (payload.frames.empty()) return;
   const ClockOffset& clock = paths_.get_clock();

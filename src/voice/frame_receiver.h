@@ -38,6 +38,7 @@ class FrameReceiver {
   /// Returns the paths that carry the current overdue report.
   [[nodiscard]] PathSelector::Paths select_report_paths(TimePoint now) const;
   void report_overdue_frame(TimePoint now);
+  void add_report(CallState& call, TimePoint now);
   void send_feedback(TimePoint now);
   void end_talkspurts();
 

@@ -136,6 +136,31 @@ TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
   EXPECT_GE(bob.deliveries.size(), 35);
 }
 
+TEST_F(FanOutTest, FrameAfterSilenceArrivesAlthoughTheCallClosesAtOnce) {
+  speak(50);
+  network.run_for(1s);
+  ASSERT_TRUE(alice.core->send_frame(call, Bytes(kFrameSize), {}, network.now));
+  alice.core->close_call(call, network.now);
+  network.run_for(1s);
+  for (const Phone* listener : {&bob, &carol, &dave}) {
+    EXPECT_EQ(listener->deliveries.size(), 51);
+    EXPECT_EQ(listener->get_events<CallClosedEvent>().size(), 1);
+  }
+}
+
+TEST_F(FanOutTest, ListenerCanHearAfterAShortUnmarkedTalkspurtThatFollowsAnOutage) {
+  speak(50);
+  bob.set_connectivity(false);
+  speak(150);
+  bob.set_connectivity(true);
+  network.run_for(8s);
+  bob.deliveries.clear();
+  speak(40);
+  network.run_for(1s);
+  EXPECT_EQ(bob.deliveries.size(), 40);
+  EXPECT_TRUE(alice.core->list_members(call)->at(0).can_hear);
+}
+
 TEST_F(FanOutTest, FailedInvitationsKeepTheKey) {
   Phone& erin = network.add_phone("erin");
   network.run_for(3s);

@@ -12,7 +12,7 @@ TEST(ForwardingLimiterTest, DropsFileDatagramsThatACutOfTheRateWouldDelay) {
   const auto send = [&](ByteView /*datagram*/, TimePoint now) { send_times.push_back(now); };
   int queued_count = 0;
   while (limiter.queue_file_datagram(Bytes(1200), send, kQueueTime)) ++queued_count;
-  limiter.adapt_rate(/*queueing_delay=*/1s, kQueueTime);
+  limiter.adapt_rate(/*queueing_delay=*/1s, /*has_timely_frames=*/false, kQueueTime);
 
   for (TimePoint now = kQueueTime; now != kNever; now = limiter.get_next_timeout(now)) {
     limiter.advance(now);

@@ -1,4 +1,4 @@
-"""A gateway talks on a 400 kbit/s uplink, which its client's call overloads.
+"""A gateway talks on a 200 kbit/s uplink, which its client's call overloads.
 
 Expected (docs/gateway.md): it cuts the forwarded rate, and its own call stays intact,
 also at the start of the overload.
@@ -13,7 +13,7 @@ from lab import Direction, LinkProfile, Nat
 
 pytestmark = pytest.mark.xfail(reason="fix7-2")
 
-DURATION_S = 60
+DURATION_S = 15
 
 
 def test_gateway_protects_its_own_voice(lab, fleet):
@@ -21,7 +21,7 @@ def test_gateway_protects_its_own_voice(lab, fleet):
     gateway = start_application(fleet, "gateway", lte=lab.add_lte(Nat.SYMMETRIC), mesh=mesh)
     alice = start_application(fleet, "alice", mesh=mesh)
     bob, carol = (start_application(fleet, name, wired=lab.internet) for name in ("bob", "carol"))
-    profile = LinkProfile(delay_ms=15, rate_mbit_s=0.4, queue_ms=300)
+    profile = LinkProfile(delay_ms=15, rate_mbit_s=0.2, queue_ms=300)
     gateway.phone.lte.set_profile(profile, Direction.UPLINK)
     time.sleep(1)
     gateway.open_call(carol)
