@@ -37,7 +37,9 @@ constexpr Duration kBindingEvidenceDuration = 7s;
 constexpr Duration kUnknownPeerDelay = 2s;
 
 /// Returns false for most calls of a group, which repeats them by itself.
-bool awaits_keepalive(const CallState& call) { return call.is_connecting() && (!call.member || call.member->keepalive_timeout); }
+bool awaits_keepalive(const CallState& call) {
+  return call.is_connecting() && (!call.member || call.member->keepalive_timeout);
+}
 
 }  // namespace
 

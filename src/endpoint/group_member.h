@@ -47,7 +47,8 @@ class GroupMember {
   /// `sequence` is the group's number of the next frame. With `awaits_join`, the member gets no key
   /// and no frame before its first update, because it may have left. Precondition: it has no call.
   void attach_call(CallId id, std::uint64_t sequence, bool awaits_join);
-  /// Enters kDisconnected, if the member has not answered yet, and keeps the call. Returns `kNever`, or instead a later timeout while the call waits for the member's keepalive.
+  /// Enters kDisconnected, if the member has not answered yet, and keeps the call. Returns
+  /// `kNever`, or instead a later timeout while the call waits for the member's keepalive.
   [[nodiscard]] TimePoint handle_connect_timeout(TimePoint now);
   /// Gives the call the pair's deadline, if either end has changed it.
   void apply_deadline();

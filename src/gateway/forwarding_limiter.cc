@@ -89,7 +89,8 @@ TimePoint ForwardingLimiter::get_queued_send_time(TimePoint now) const {
 }
 
 double ForwardingLimiter::take_recent_rate(TimePoint now) {
-  return std::exchange(admitted_byte_count_, 0) / to_seconds(now - std::exchange(measurement_time_, now) + 1ms);
+  return std::exchange(admitted_byte_count_, 0) /
+         to_seconds(now - std::exchange(measurement_time_, now) + 1ms);
 }
 
 void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
@@ -97,13 +98,15 @@ void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
   budget_decrease_time_ = decrease_time;
   // Queues that recur at the lowest limit are jitter, or other traffic.
   follows_budget_ &= rate_ > kMinRate && is_lowered();
-  if (follows_budget_ && now - refusal_time_ < kRefusalMemory) set_rate(rate_ * kBudgetDecreaseFactor, now);
+  if (follows_budget_ && now - refusal_time_ < kRefusalMemory)
+    set_rate(rate_ * kBudgetDecreaseFactor, now);
 }
 
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, bool has_timely_frames, TimePoint now) {
   const double recent_rate = take_recent_rate(now);
   route_delay_ = std::min(route_delay_, queueing_delay);
-  const bool is_level = decreases_ && std::chrono::abs(queueing_delay - decreases_->delay) <= kLevelDelayTolerance;
+  const bool is_level =
+      decreases_ && std::chrono::abs(queueing_delay - decreases_->delay) <= kLevelDelayTolerance;
   if (queueing_delay - route_delay_ <= kMaxQueueingDelay || (has_timely_frames && !is_level)) {
     decreases_.reset();
     set_rate(rate_ * kIncreaseFactor, now);

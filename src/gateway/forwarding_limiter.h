@@ -34,7 +34,8 @@ class ForwardingLimiter {
   /// Nor is a delay after which the gateway's own frames met none, as `has_timely_frames` says.
   void adapt_rate(Duration queueing_delay, bool has_timely_frames, TimePoint now);
   /// `decrease_time` is when a queue last lowered the uplink's budget, which happens long before
-  /// `adapt_rate` measures it. After a decrease by `adapt_rate`, a limit that datagrams exceed falls with that budget.
+  /// `adapt_rate` measures it. After a decrease by `adapt_rate`, a limit that datagrams exceed
+  /// falls with that budget.
   void follow_budget(TimePoint decrease_time, TimePoint now);
   [[nodiscard]] bool is_lowered() const { return rate_ < max_rate_; }
   void restore_rate(TimePoint now);

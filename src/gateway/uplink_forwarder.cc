@@ -221,7 +221,8 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, bool is_media, TimePoint 
   const LinkReachability& reachability = context_.directory.get_reachability(uplink);
   // A lower outbound rate cannot shorten the downlink's part of the delay.
   const Duration delay = reachability.queueing_delay - reachability.delay_excess.downlink.min;
-  outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{}, has_timely_frames, now);
+  outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{},
+                               has_timely_frames, now);
   context_.directory.refresh_bindings(uplink, now);
 }
 

@@ -76,7 +76,8 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
     }
     end_talkspurts();
     // No later frame will request feedback, and the sender's lease lapses without it.
-    if (arrivals_.get_unreported_count() > 0 || arrivals_.get_reception_count() > 0) reply.feedback = arrivals_.make_feedback(now);
+    if (arrivals_.get_unreported_count() > 0 || arrivals_.get_reception_count() > 0)
+      reply.feedback = arrivals_.make_feedback(now);
   }
   if (payload.frames.empty()) return;
   const ClockOffset& clock = paths_.get_clock();

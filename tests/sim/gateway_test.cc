@@ -514,7 +514,9 @@ TEST(GatewayTest, SteadyOverloadByClientsDoesNotInterruptItsOwnCall) {
 
 TEST(GatewayTest, TalkingGatewayDoesNotTakeJitterForAQueue) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    const TestRun run(make_single_gateway_overrides(3, {"duration_s=60", "links.lte={delay_ms=15, jitter_ms=45}"}), seed);
+    const TestRun run(make_single_gateway_overrides(
+                          3, {"duration_s=60", "links.lte={delay_ms=15, jitter_ms=45}"}),
+                      seed);
     EXPECT_LE(count_lost_frames(run, 2, 5s), 15U) << "seed " << seed;
   }
 }
