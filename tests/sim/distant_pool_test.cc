@@ -33,9 +33,10 @@ TEST(DistantPoolTest, CallWithPausesMovesToNewLinks) {
 TEST(DistantPoolTest, TalkspurtStartsAtFailureOneSecondAfterNewLinks) {
   for (const std::uint64_t seed : {238U, 853U}) {
     expect_short_gaps(
-        {"duration_s=45", "measurement.fault_s=30", "pool.core_delay_ms=40", "voice.talk_share=0.25",
-         make_fault("a", "link_failure", "links=['wifi'], start_s=30"),
-         make_fault("late", "link_failure", "links=['lte'], start_s=0, signal_delay_s=0, duration_s=29")},
+        {"duration_s=45", "measurement.fault_s=30", "pool.core_delay_ms=40",
+         "voice.talk_share=0.25", make_fault("a", "link_failure", "links=['wifi'], start_s=30"),
+         make_fault("late", "link_failure",
+                    "links=['lte'], start_s=0, signal_delay_s=0, duration_s=29")},
         seed);
   }
 }
