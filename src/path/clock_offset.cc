@@ -120,37 +120,24 @@ void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
   const LinkExcess excess{first.forward_delay + second.forward_delay,
                           first.reverse_delay + second.reverse_delay,
                           std::max(first.age, second.age)};
-  if (excess.forward_delay != link_queue_.excess.forward_delay ||
-      route_key_ != link_queue_.route_key || *update_time_ - excess.age > link_queue_.report_time)
-    link_queue_ = {excess, *update_time_, inbound_bound_, route_key_};
+  direct_limit_.set_excess(excess, *update_time_);
   if (!inbound_plateau_.contains(inbound_bound_)) return;
   link_excess_time_ = *update_time_;
   link_excess_ = excess;
 }
 
-Duration ClockOffset::get_link_queue() const {
-  const Duration drained_delay =
-      route_key_ == link_queue_.route_key
-          ? std::max(link_queue_.inbound_bound - inbound_bound_, Duration{})
-          : Duration{};
-  // Delay that both directions have gained leaves the middle of a round trip where it is.
-  const Duration queue =
-      link_queue_.excess.forward_delay - link_queue_.excess.reverse_delay - drained_delay;
-  return queue > kRttJitter ? queue : Duration{};
-}
-
-Duration ClockOffset::get_max_base_delay(Duration bound, Duration rtt,
-                                         const PathBaseline& baseline) const {
-  // The pool delay excludes the links' queues, but on a shorter path it has room for them.
-  const Duration queue = get_link_queue();
-  if (!baseline.is_direct || queue == Duration{}) return rtt;
-  const Duration delay = (std::min(rtt, baseline.lowest_rtt.value_or(rtt)) - queue) / 2;
-  const bool is_outbound_known =
-      reference_trip_ && std::chrono::abs(bound - reference_trip_->lower_bound) <= kRttJitter;
-  return std::max({delay, Duration{},
-                   is_outbound_known
-                       ? reference_trip_->lower_bound + reference_trip_->base_delay - bound
-                       : Duration{}});
+void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseline) {
+  const TimePoint now = *update_time_;
+  if (baseline.is_direct) {
+    direct_limit_.add_direct_trip(trip.lower_bound, trip.upper_bound, baseline.is_mixed, now);
+    if (const std::optional<Duration> offset = direct_limit_.get_proven_offset(now))
+      trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
+  } else if (baseline.pool_delay && !baseline.is_mixed && !baseline.may_exceed_pool_delay) {
+    direct_limit_.add_relayed_trip(trip.get_rtt() - 2 * *baseline.pool_delay, now);
+  }
+  const std::optional<Duration> max_offset =
+      direct_limit_.get_max_initial_offset(std::max(lower_bound_, trip.lower_bound), now);
+  if (max_offset && *max_offset + kJitter < trusted_offset_) trusted_offset_ = *max_offset;
 }
 
 void ClockOffset::compare_routes(Duration bound, std::uint64_t route_key) {
@@ -178,7 +165,6 @@ void ClockOffset::apply_drift(Duration drift) {
   lower_bound_ -= drift;
   trusted_offset_ -= drift;
   last_trip_.lower_bound -= drift;
-  if (reference_trip_) reference_trip_->lower_bound -= drift;
   outbound_delay_.apply_drift(drift);
   if (previous_offset_) *previous_offset_ += drift * (kDriftDivisor / kPlateauDivisor);
 }
@@ -211,17 +197,16 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  const RoundTrip trip{
-      bound, bound + rtt,
-      std::min(get_base_delay(rtt, baseline), get_max_base_delay(bound, rtt, baseline))};
+  RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {
     lower_bound_ = trusted_offset_ = bound;
     symmetric_trip_time_ = kDistantPast;
     has_symmetric_bounds_ = false;
-    reference_trip_.reset();
+    direct_limit_.discard_trips();
   }
+  apply_direct_limit(trip, baseline);
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
   suspects_step_ &= bound + kJitter < lower_bound_ && !baseline.pool_delay && !baseline.lowest_rtt;
@@ -238,8 +223,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
                               trip.upper_bound > upper_bound_ + 2 * kAsymmetryMargin))
     raise_upper_bound(trip, baseline);
+  const bool confirms_lower_bound =
+      is_outbound_unchanged || (baseline.is_direct && bound == lower_bound_);
   has_symmetric_bounds_ |=
-      !baseline.is_mixed && is_outbound_unchanged && is_at_floor() &&
+      !baseline.is_mixed && confirms_lower_bound && is_at_floor() &&
       (matches_pool_delay(rtt, baseline) || (baseline.is_direct && !trip.has_queue()));
   if (!baseline.is_mixed && !trip.has_queue()) symmetric_trip_time_ = *update_time_;
   // A fast way out with a slow way back would raise the offset that a better round trip supports.
@@ -251,10 +238,6 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     trusted_offset_ = std::max(trusted_offset_, *offset);
   }
   update_trusted_offset();
-  const bool is_idle = is_at_floor() && get_link_queue() == Duration{} && !trip.has_queue();
-  if (!baseline.is_mixed && bound + kRttJitter >= lower_bound_ && (is_idle || !baseline.is_direct))
-    reference_trip_ =
-        RoundTrip{bound, bound + rtt, std::min(trip.base_delay, trusted_offset_ - bound)};
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
@@ -343,6 +326,7 @@ Duration ClockOffset::get_outbound_excess() const {
   // It still applies if neither the inbound delay nor the RTT has changed since it was measured.
   const bool has_same_inbound_delay =
       inbound_plateau_.is_stable() &&
+      last_trip_.upper_bound - link_excess_.forward_delay <= upper_bound_ + 2 * kAsymmetryMargin &&
       link_excess_time_ - link_excess_.age >= inbound_plateau_.get_start_time() - kMaxExcessLead;
   const Duration excess = link_excess_.forward_delay + link_excess_.reverse_delay;
   const bool has_same_rtt = last_trip_.pool_delay && last_trip_.get_rtt() + kRttJitter >=
@@ -378,7 +362,7 @@ void ClockOffset::remove_link_excess() {
                                                excess.reverse_delay) <= kRttJitter;
   };
   // The margin covers a small difference between the directions.
-  const LinkExcess& excess = link_queue_.excess;
+  const LinkExcess& excess = direct_limit_.get_excess();
   const Duration inbound_queue = excess.forward_delay - excess.reverse_delay;
   if (inbound_queue > 2 * kAsymmetryMargin && is_at_floor() &&
       is_explained(upper_bound_ - lower_bound_, excess))

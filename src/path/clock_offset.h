@@ -6,6 +6,7 @@
 
 #include "base/time_util.h"
 #include "path/delay_plateau.h"
+#include "path/direct_offset_limit.h"
 #include "path/outbound_delay_tracker.h"
 #include "wire/realtime_payload.h"
 
@@ -108,15 +109,6 @@ class ClockOffset {
         state;
   };
 
-  /// The latest excess of the links of any response, on or off the plateau.
-  struct LinkQueue {
-    LinkExcess excess;
-    TimePoint report_time = kDistantPast;  ///< When this measurement first arrived.
-    /// Of the first packet that brought it over the latest route.
-    Duration inbound_bound{};
-    std::uint64_t route_key = 0;
-  };
-
   /// Returns references to everything that a suspected step changes.
   [[nodiscard]] auto tie_step_state() {
     return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_,
@@ -136,13 +128,8 @@ class ClockOffset {
   /// Returns the part of `link_excess_` that the outbound packet of `last_trip_` is known to have
   /// met.
   [[nodiscard]] Duration get_outbound_excess() const;
-  /// Returns by how much the links' inbound excess exceeds their outbound one, less what has
-  /// drained.
-  [[nodiscard]] Duration get_link_queue() const;
-  /// Returns the most that the links' queues leave as base delay of a round trip with the lower
-  /// `bound`.
-  [[nodiscard]] Duration get_max_base_delay(Duration bound, Duration rtt,
-                                            const PathBaseline& baseline) const;
+  /// Gives `trip` to `direct_limit_`, and applies its limits to `trip` and to the trusted offset.
+  void apply_direct_limit(RoundTrip& trip, const PathBaseline& baseline);
   /// Returns whether `last_trip_` and `link_excess_` belong to the current inbound plateau.
   [[nodiscard]] bool has_plateau_excess() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
@@ -187,13 +174,10 @@ class ClockOffset {
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
-  /// The last one at the lower bound whose base delay hides no queue, as it met none or was
-  /// relayed.
-  std::optional<RoundTrip> reference_trip_;
   LinkExcess link_excess_;  ///< The sum over both links of a packet on the plateau.
   TimePoint link_excess_time_ = kDistantPast;  ///< When that packet arrived.
   DelayPlateau inbound_plateau_;               ///< Of the bounds of all inbound packets.
-  LinkQueue link_queue_;
+  DirectOffsetLimit direct_limit_;
   OutboundDelayTracker outbound_delay_;
   std::uint64_t route_key_ = 0;  ///< Of the last packet.
   std::optional<RouteChange> route_change_;
