@@ -38,9 +38,11 @@ void DirectOffsetLimit::add_direct_trip(Duration lower_bound, Duration upper_bou
     // A queue at the pool, or a slower route, adds the same to both directions. Any other outbound
     // excess may lie only on the way to a relay, so it cancels no inbound queue.
     // While queues change, measurements from different times can be equal by chance.
-    const bool has_common_cause = is_symmetric(excess_) && report_time_ - excess_.age > asymmetry_time_;
-    trips_.idle_bounds = Bounds{lowest.lower + (has_common_cause ? excess_.reverse_delay : Duration{}),
-                                lowest.upper - excess_.forward_delay};
+    const bool has_common_cause =
+        is_symmetric(excess_) && report_time_ - excess_.age > asymmetry_time_;
+    trips_.idle_bounds =
+        Bounds{lowest.lower + (has_common_cause ? excess_.reverse_delay : Duration{}),
+               lowest.upper - excess_.forward_delay};
   }
   trips_.idle_bounds->lower = std::max(trips_.idle_bounds->lower, lower_bound);
 }

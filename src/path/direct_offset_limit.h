@@ -53,7 +53,7 @@ class DirectOffsetLimit {
   [[nodiscard]] Duration get_unreported_excess(TimePoint now) const;
 
   LinkExcess excess_;
-  TimePoint report_time_ = kDistantPast;  ///< When `excess_` first arrived.
+  TimePoint report_time_ = kDistantPast;     ///< When `excess_` first arrived.
   TimePoint asymmetry_time_ = kDistantPast;  ///< Until when the directions of `excess_` differed.
   Trips trips_;
 };

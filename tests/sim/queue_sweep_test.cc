@@ -120,7 +120,8 @@ FrameCounts run_case(const QueueCase& parameters, std::uint64_t seed = 1) {
   Overrides overrides{"populations.phone.links=['lte']", "links.lte.jitter_ms=2",
                       fmt::format("pool.core_delay_ms={}", parameters.server_delay / 1ms),
                       fmt::format("calls.pair.start_s={}", to_seconds(parameters.call_start))};
-  if (parameters.is_relayed) overrides.emplace_back("links.lte.nat={port_restricted=0, symmetric=1}");
+  if (parameters.is_relayed)
+    overrides.emplace_back("links.lte.nat={port_restricted=0, symmetric=1}");
   if (parameters.talk == Talk::kIntermittent) overrides.emplace_back("voice.talk_share=0.5");
   if (parameters.talk == Talk::kOneWay) {
     overrides.insert(overrides.end(), {"voice.talk_share=0", "calls.pair.is_new_call=true",
@@ -176,7 +177,6 @@ TEST(QueueSweepTest, PoolQueueThatOnlyOneLinkHasMeasuredCancelsNoForwardQueue) {
 TEST(QueueSweepTest, QueueThatBeginsDuringCallSetupMakesNoFrameLate) {
   expect_no_late_frame({1205, 2266, 2292, 4267});
 }
-
 
 }  // namespace
 }  // namespace roamlink::sim
