@@ -44,7 +44,8 @@ class Call {
   /// It does no I/O, so call it before each frame.
   [[nodiscard]] Result<std::uint32_t> get_target_bitrate() const;
 
-  /// Changes the longest time from `send_frame` to delivery.
+  /// Changes the longest time from `send_frame` to delivery. A shorter deadline also applies to the
+  /// frames that are already queued.
   Result<void> set_deadline(Duration deadline) const;
   [[nodiscard]] Result<CallStats> get_stats() const;
   /// Ends the call. A CallClosedEvent follows.

@@ -83,9 +83,10 @@ class TransferManager {
   /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
-  /// Confirms the completed outgoing files among `ids` atomically, once that is durable. If
-  /// `callback` gets an error, they stay unconfirmed, and nothing is retried. It runs in `advance`,
-  /// before the callback of a later `request_sync`.
+  /// Confirms the completed outgoing files among `ids`, atomically unless the disk permits only
+  /// deletions. If `callback` gets an error, they stay unconfirmed, and nothing is retried. A failure
+  /// after the first deletion shows in `check_confirmations` instead. `callback` runs in `advance`,
+  /// before that of a later `request_sync`.
   void try_confirm_files(std::span<const TransferId> ids, SyncCallback callback);
   /// Fails while a result of `confirm_transfers` could not be stored. That is retried.
   [[nodiscard]] Result<void> check_confirmations() const;

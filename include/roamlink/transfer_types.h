@@ -69,7 +69,7 @@ enum class TransferKind : std::uint8_t {
 enum class TransferState : std::uint8_t {
   kWaiting,  ///< For the peer, or for other transfers to the same peer.
   kActive,
-  kSuspended,  ///< Failed, but resumes when the sender submits it again.
+  kSuspended,  ///< Failed, but resumes when it is submitted again or its source returns.
   kCompleted,  ///< Not yet confirmed by the application.
 };
 

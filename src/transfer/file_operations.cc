@@ -19,6 +19,11 @@ Result<void> write_durably(FileSystem& file_system, const std::string& path, std
   });
 }
 
+Result<void> remove_existing_file(FileSystem& file_system, const std::string& path) {
+  const Result<void> removed = file_system.remove_file(path);
+  return removed || removed.error().code != ErrorCode::kNotFound ? removed : Result<void>();
+}
+
 Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
   const Result<FileInfo> info = file_system.get_info(path);
   if (info || info.error().code == ErrorCode::kNotFound) return info.has_value();

@@ -26,6 +26,9 @@ using SharedBuffer = decltype(allocate_shared_bytes(0));
 Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
                            ByteView data);
 
+/// Succeeds also if `path` has no entry.
+Result<void> remove_existing_file(FileSystem& file_system, const std::string& path);
+
 /// Returns whether `path` has an entry, and fails if that cannot be determined.
 Result<bool> check_existence(FileSystem& file_system, const std::string& path);
 

@@ -82,6 +82,28 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       may_have_unsaved_offer_(!record_.is_offered),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
+  if (record_.phase == RecordPhase::kSuspended) register_if_blocked();
+}
+
+bool OutgoingTransfer::is_blocked() const {
+  return context_.settings.resumes_stored_transfers && !has_ended_ && !is_running_ &&
+         record_.phase <= RecordPhase::kSuspended && record_.kind != TransferKind::kStream &&
+         record_.is_inspected && record_.failure == TransferFailure::kSourceUnreadable;
+}
+
+void OutgoingTransfer::register_if_blocked() {
+  if (is_blocked()) context_.blocked_transfers.emplace(record_.submission_index, record_.id);
+}
+
+bool OutgoingTransfer::try_unblock(bool is_source_readable) {
+  if (!is_blocked()) return false;
+  has_retried_ &= is_source_readable;
+  if (!is_source_readable || (needs_writable_record_ && context_.save_errors.contains(record_.id))) {
+    return false;
+  }
+  if (std::exchange(has_retried_, true) && !needs_writable_record_) return false;
+  record_.phase = RecordPhase::kTransferring;
+  return true;
 }
 
 bool OutgoingTransfer::submit() {
@@ -499,6 +521,7 @@ void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoin
   attempt.buffer->acknowledge(progress.durable_offset);
   record_.acknowledged.size = progress.durable_offset;
   activity_time_ = now;
+  has_retried_ = false;
   rate_meter_.record_offset(progress.durable_offset, now);
   save_record(now);
 }
@@ -690,6 +713,8 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
       raise_event(make_failed_event(record_, error));
       if (!error.is_record_unwritable) record_.phase = RecordPhase::kSuspended;
     }
+    needs_writable_record_ = error.is_record_unwritable;
+    register_if_blocked();
     return save_record(now);
   }
   record_.phase = RecordPhase::kFailed;

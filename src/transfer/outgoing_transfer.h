@@ -38,6 +38,11 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return is_running_; }
+  /// Returns whether this is a queued file that resumes by itself once its source is readable and
+  /// its record is writable.
+  [[nodiscard]] bool is_blocked() const;
+  /// Takes the result of a check of the source. Returns whether `submit` must follow.
+  [[nodiscard]] bool try_unblock(bool is_source_readable);
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
   [[nodiscard]] const std::shared_ptr<RecordFile>& get_record_file() const { return record_file_; }
@@ -136,6 +141,7 @@ class OutgoingTransfer final : public StoredTransfer,
   void save_record(TimePoint now);
   void handle_record_saved(TransferRecord saved, const Result<void>& result, TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
+  void register_if_blocked();
   void mark_ended();
   void remove_files(TimePoint now);
   void raise_writable_event();
@@ -176,6 +182,10 @@ class OutgoingTransfer final : public StoredTransfer,
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.
   bool may_have_unsaved_offer_ = false;
+  /// It was unblocked, and neither progress nor a failed check has followed. A source with a damaged
+  /// block passes every check.
+  bool has_retried_ = false;
+  bool needs_writable_record_ = false;  ///< The record caused the latest suspension.
   bool has_waited_ = false;
   bool is_interruption_raised_ = false;
 };

@@ -214,9 +214,21 @@ Result<void> write_file(FileSystem& file_system, const std::string& path, std::u
   });
 }
 
-Result<void> remove_existing_file(FileSystem& file_system, const std::string& path) {
-  const Result<void> removed = file_system.remove_file(path);
-  return removed || removed.error().code != ErrorCode::kNotFound ? removed : Result<void>();
+/// Copies the delivery flag of `store` into `records`. Returns whether all of them store it.
+bool apply_delivery_flag(FileSystem& file_system, const TransferStore& store,
+                         std::vector<LoadedRecord>& records) {
+  bool is_saved = true;
+  for (auto& [record, file, save_uptime] : records) {
+    if (!is_outgoing_file(record) || record.phase > RecordPhase::kSuspended ||
+        record.may_be_delivered) {
+      continue;
+    }
+    record.is_offered = record.may_be_delivered = true;
+    is_saved = is_saved && file.save(file_system, record, SyncMode::kDeferred);
+  }
+  if (!records.empty() && !file_system.sync_file_system(store.get_record_directory())) return false;
+  for (LoadedRecord& loaded : records) loaded.file.mark_synced();
+  return is_saved;
 }
 
 /// Completes or undoes an interrupted `remove_records_atomically` for `loaded`. Returns whether the
@@ -317,9 +329,11 @@ Result<void> RecordFile::store_delivery_marker(FileSystem& file_system,
   const std::scoped_lock lock(*mutex_);
   if (is_final_ || is_absent(file_system, path_)) return {};
   adopt_marker(record);
-  return file_system.open_file(marker_path_, OpenMode::kWrite).and_then([&](const auto& /*file*/) {
+  const Result<void> created = file_system.open_file(marker_path_, OpenMode::kWrite).and_then([&](const auto& /*file*/) {
     return file_system.sync_directory(store_->get_record_directory());
   });
+  const bool is_full = !created && created.error().code == ErrorCode::kLimitExceeded;
+  return is_full && store_->set_delivery_flag(file_system) ? Result<void>() : created;
 }
 
 void RecordFile::update_marker(FileSystem& file_system, const TransferRecord& record, SyncMode mode,
@@ -426,7 +440,7 @@ Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
 
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
-                                       std::span<const TransferId> ids) {
+                                       std::span<const TransferId> ids, bool* is_committed) {
   const std::string& directory = store->get_record_directory();
   const SyncMode mode = choose_sync_mode(ids.size());
   // The other records are bound to the first one in place. Its deletion commits theirs.
@@ -455,6 +469,7 @@ Result<void> remove_records_atomically(FileSystem& file_system,
     result = result.and_then([&] {
       return remove_existing_file(file_system, make_store_path(*store, id, kRecordExtension));
     });
+    if (result && is_committed != nullptr) *is_committed = true;
     if (id == stored_ids.front() || id == stored_ids.back()) {
       result = result.and_then([&] { return file_system.sync_directory(directory); });
     }
@@ -536,6 +551,10 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     } else {
       record_failure(name, applied.error());
     }
+  }
+  if (store->read_delivery_flag(file_system) &&
+      (!apply_delivery_flag(file_system, *store, records) || unread.error)) {
+    store->retain_delivery_flag();
   }
   std::ignore = file_system.sync_directory(directory);
   std::ranges::stable_sort(records, {}, [](const LoadedRecord& loaded) {

@@ -138,10 +138,11 @@ struct LoadedRecord {
 
 /// Deletes the outgoing records of `ids`, and needs free space only on a copy-on-write file system.
 /// After a failure or a crash at any instant, `load_records` returns all of them or none. Blocks.
+/// Sets `*is_committed` once it returns none, although a later step may still fail.
 /// Precondition: no RecordFile of these records is in use.
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
-                                       std::span<const TransferId> ids);
+                                       std::span<const TransferId> ids, bool* is_committed = nullptr);
 
 /// What a load could not read. Any transfer may be stored there.
 struct UnreadRecords {

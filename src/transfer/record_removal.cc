@@ -5,9 +5,9 @@ namespace {
 
 Result<void> store_confirmation(FileSystem& file_system,
                                 const std::shared_ptr<TransferStore>& store,
-                                const Confirmation& confirmation) {
+                                const Confirmation& confirmation, bool& is_committed) {
   for (const auto& file : confirmation.files) file->mark_final();
-  Result<void> result = remove_records_atomically(file_system, store, confirmation.ids);
+  Result<void> result = remove_records_atomically(file_system, store, confirmation.ids, &is_committed);
   bool has_removed_marker = false;
   for (const auto& file : confirmation.files) {
     result =
@@ -15,9 +15,25 @@ Result<void> store_confirmation(FileSystem& file_system,
           has_removed_marker |= had_marker;
         });
   }
+  is_committed |= has_removed_marker;
   if (!result || !has_removed_marker) return result;
   return file_system.sync_directory(store->get_record_directory());
 }
+
+/// Needs no free space, but is not atomic.
+Result<void> remove_each_record(FileSystem& file_system, const TransferStore& store,
+                                const Confirmation& confirmation, bool& is_committed) {
+  for (const auto& file : confirmation.files) {
+    if (auto removed = file->remove(file_system, SyncMode::kDeferred); !removed) return removed;
+    is_committed |= file->is_stored();
+  }
+  return file_system.sync_directory(store.get_record_directory());
+}
+
+struct AttemptOutcome {
+  Result<void> result;
+  bool is_committed = false;  ///< A record is deleted, so sending its file again makes a new copy.
+};
 
 }  // namespace
 
@@ -47,7 +63,8 @@ void enqueue_confirmation(TransferContext& context, const Confirmation& confirma
   context.batcher.add_change(
       {nullptr,
        [store = context.store, confirmation](FileSystem& file_system, SyncMode /*mode*/) {
-         return store_confirmation(file_system, store, confirmation).map([] { return false; });
+         bool is_committed = false;
+         return store_confirmation(file_system, store, confirmation, is_committed).map([] { return false; });
        },
        [&context, confirmation, token = context.sync_token](const Result<void>& result,
                                                             TimePoint /*time*/) {
@@ -58,22 +75,32 @@ void enqueue_confirmation(TransferContext& context, const Confirmation& confirma
 void enqueue_confirmation_attempt(TransferContext& context, const Confirmation& confirmation,
                                   std::function<void(const Result<void>&, TimePoint)> callback) {
   // The batcher's result would include the failure of a sync that only other changes need.
-  const auto result = std::make_shared<Result<void>>();
+  const auto outcome = std::make_shared<AttemptOutcome>();
   context.batcher.add_change(
       {nullptr,
-       [store = context.store, confirmation, result](FileSystem& file_system, SyncMode /*mode*/) {
+       [store = context.store, confirmation, outcome](FileSystem& file_system, SyncMode /*mode*/) {
+         auto& [result, is_committed] = *outcome;
          std::vector<std::shared_ptr<RecordFile>> open_files;
          for (const auto& file : confirmation.files) {
            if (file->mark_final()) open_files.push_back(file);
          }
-         *result = store_confirmation(file_system, store, confirmation);
-         if (!*result) {
+         result = store_confirmation(file_system, store, confirmation, is_committed);
+         if (!result && !is_committed && result.error().code == ErrorCode::kLimitExceeded) {
+           result = remove_each_record(file_system, *store, confirmation, is_committed);
+         }
+         if (!result && !is_committed) {
            for (const auto& file : open_files) file->reopen(file_system);
          }
-         return result->map([] { return false; });
+         return result.map([] { return false; });
        },
-       [callback = std::move(callback), result, token = context.sync_token](
-           const Result<void>& /*batch_result*/, TimePoint time) { callback(*result, time); }});
+       [&context, confirmation, callback = std::move(callback), outcome, token = context.sync_token](
+           const Result<void>& /*batch_result*/, TimePoint time) {
+         if (!outcome->result && outcome->is_committed) {
+           context.failed_confirmations.emplace_back(confirmation, outcome->result.error());
+           outcome->result = {};
+         }
+         callback(outcome->result, time);
+       }});
 }
 
 }  // namespace roamlink

@@ -11,6 +11,8 @@ Inspection inspect_record(FileSystem& file_system, const TransferRecord& record,
   const bool needs_save = !record.is_inspected || is_submission;
   if (record.kind == TransferKind::kStream) return {record, std::nullopt, needs_save};
   const TransferResult<TransferRecord> source = inspect_source(file_system, record);
+  // The receiver's answer decides whether a queued resubmission needs its source.
+  if (!source && record.is_resubmitted && !is_submission) return {record};
   // If the process ends before it reports the error, the next start tries again.
   if (!source) return {record, source.error(), needs_save};
   const bool is_replaceable = !record.is_inspected || (is_submission && !record.is_offered);

@@ -57,6 +57,9 @@ struct Confirmation {
   std::vector<std::shared_ptr<RecordFile>> files;
 };
 
+/// The TransferRecord::submission_index and the id of an outgoing transfer.
+using QueueKey = std::pair<std::uint64_t, TransferId>;
+
 /// What the transfers of one Endpoint share, and their requests to the TransferManager.
 struct TransferContext {
   TransferSettings settings;
@@ -71,6 +74,8 @@ struct TransferContext {
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
   std::deque<std::pair<RecordRemoval, Error>> failed_removals;
   std::deque<std::pair<Confirmation, Error>> failed_confirmations;
+  /// Includes each transfer for which OutgoingTransfer::is_blocked is true.
+  absl::btree_set<QueueKey> blocked_transfers;
   std::map<DeviceId, RetiredTransfers> retired_transfers;
 
   std::list<TransferEvent> events;

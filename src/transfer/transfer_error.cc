@@ -36,7 +36,7 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
 }};
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
-    "make that writable or free space there, and send again or restart the sender"};
+    "make that writable or free space there"};
 
 }  // namespace
 

@@ -13,6 +13,7 @@
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
 #include "transfer/record_removal.h"
+#include "transfer/resumption_monitor.h"
 
 namespace roamlink {
 namespace {
@@ -21,7 +22,7 @@ namespace {
 constexpr std::size_t kTransferPageSize = 1024;
 /// The loads that the start tries before it leaves unreadable records to the retry timer.
 constexpr int kInitialLoadCount = 3;
-/// Records that could not be loaded or saved are tried again at this interval.
+/// Unreadable sources, and records that could not be loaded or saved, are tried again at this interval.
 constexpr Duration kStorageRetryInterval = 3s;
 constexpr std::size_t kMaxSaveRetryCount = 256;
 
@@ -121,6 +122,7 @@ class TransferManager::Implementation {
   }
 
   void reserve_record_space(TimePoint now) {
+    tasks_.run_task(std::bind_front(&TransferStore::prepare_delivery_flag, context_.store), now);
     tasks_.run_task(std::bind_front(&TransferStore::create_spare_file, context_.store), now);
   }
 
@@ -262,8 +264,9 @@ class TransferManager::Implementation {
         table_.find_transfer(id)->retry_save(now);
       }
       retry_removals(kMaxSaveRetryCount);
+      resumption_monitor_.check_transfers(now);
     }
-    if (context_.unread_records.error || !context_.save_errors.empty() ||
+    if (context_.unread_records.error || !context_.save_errors.empty() || !context_.blocked_transfers.empty() ||
         !context_.failed_removals.empty() || !context_.failed_confirmations.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
@@ -358,6 +361,8 @@ class TransferManager::Implementation {
   std::uint64_t latest_submission_index_ = 0;
   TimePoint retry_time_ = kNever;
   bool is_loading_ = false;
+  ResumptionMonitor resumption_monitor_{context_, table_,
+                                        std::bind_front(&Implementation::enqueue_transfer, this)};
   std::optional<ExpiryTimer> expiry_timer_;  ///< Has a value once the records are loaded.
 };
 

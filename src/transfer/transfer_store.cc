@@ -75,6 +75,35 @@ bool TransferStore::remove_spare_file(FileSystem& file_system) const {
   return true;
 }
 
+void TransferStore::prepare_delivery_flag(FileSystem& file_system) {
+  const std::scoped_lock lock(flag_mutex_);
+  if (is_flag_retained_) return;
+  for (const std::string& path : {get_mask_path(), get_flag_path()}) {
+    if (file_system.get_info(path)) continue;
+    if (!file_system.open_file(path, OpenMode::kWrite) ||
+        !file_system.sync_directory(get_parent_path(path))) {
+      return;
+    }
+  }
+}
+
+bool TransferStore::set_delivery_flag(FileSystem& file_system) {
+  retain_delivery_flag();
+  if (!file_system.get_info(get_flag_path())) return false;
+  return remove_existing_file(file_system, get_mask_path()) &&
+         file_system.sync_directory(get_parent_path(get_mask_path()));
+}
+
+bool TransferStore::read_delivery_flag(FileSystem& file_system) const {
+  return check_existence(file_system, get_flag_path()).value_or(true) &&
+         !file_system.get_info(get_mask_path());
+}
+
+void TransferStore::retain_delivery_flag() {
+  const std::scoped_lock lock(flag_mutex_);
+  is_flag_retained_ = true;
+}
+
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {
   const std::scoped_lock lock(directory_mutex_);
   return create_directories(file_system, path);

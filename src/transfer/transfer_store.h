@@ -36,6 +36,18 @@ class TransferStore {
   /// Frees the space of the spare file. Returns whether it existed.
   bool remove_spare_file(FileSystem& file_system) const;
 
+  // The delivery flag stands in for TransferRecord::may_be_delivered of all outgoing files. Setting
+  // it only deletes a file, which a full copy-on-write file system still permits.
+
+  /// Stores the flag as cleared, unless it is retained.
+  void prepare_delivery_flag(FileSystem& file_system);
+  /// Sets and retains the flag. Returns whether that is durable, which needs an earlier preparation.
+  [[nodiscard]] bool set_delivery_flag(FileSystem& file_system);
+  /// Returns true if the flag is set or unreadable.
+  [[nodiscard]] bool read_delivery_flag(FileSystem& file_system) const;
+  /// Keeps this process from clearing the flag.
+  void retain_delivery_flag();
+
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
@@ -56,9 +68,14 @@ class TransferStore {
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
   [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
   [[nodiscard]] std::string get_spare_path() const { return record_directory_ + ".spare"; }
+  /// The delivery flag is set while the first of these files exists without the second.
+  [[nodiscard]] std::string get_flag_path() const { return record_directory_ + ".flag"; }
+  [[nodiscard]] std::string get_mask_path() const { return record_directory_ + ".mask"; }
 
   std::string record_directory_;
   std::atomic<Duration> uptime_{};
+  std::mutex flag_mutex_;
+  bool is_flag_retained_ = false;
   std::mutex directory_mutex_;
   std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
   std::mutex reservation_mutex_;

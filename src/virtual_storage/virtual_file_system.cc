@@ -57,6 +57,9 @@ class VirtualFileSystem::OpenFile final : public File {
       : file_system_(file_system), node_(std::move(node)) {}
 
   Result<std::size_t> read(std::uint64_t offset, MutableByteView output) override {
+    if (node_->unreadable_offset >= offset && node_->unreadable_offset < offset + output.size()) {
+      return make_error(ErrorCode::kIo, "a block of the virtual disk is unreadable");
+    }
     return node_->content.read(offset, output);
   }
 
@@ -281,7 +284,9 @@ void VirtualFileSystem::apply_change(const EntryChange& change, Entries& entries
 Result<void> VirtualFileSystem::begin_operation() {
   ++operation_count_;
   if (is_halted()) return make_error(ErrorCode::kIo, "the virtual disk is halted");
-  if (is_read_only_) return make_error(ErrorCode::kIo, "the virtual disk is read-only");
+  if (is_read_only_ && operation_count_ > writable_limit_) {
+return make_error(ErrorCode::kIo, "the virtual disk is read-only");
+}
   return {};
 }
 

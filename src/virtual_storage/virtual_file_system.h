@@ -22,6 +22,7 @@ class VirtualFileSystem final : public FileSystem {
     SparseContent durable_content;
     bool is_synced = true;
     std::optional<std::uint64_t> damaged_offset;  ///< Differs between the disk and the cache.
+    std::optional<std::uint64_t> unreadable_offset;
   };
   /// The durable state of a disk.
   using Snapshot = std::map<std::string, Node>;
@@ -68,6 +69,12 @@ class VirtualFileSystem final : public FileSystem {
   void set_mount_point(const std::string& directory) { mount_prefix_ = directory + "/"; }
   /// Makes every modification and sync fail, while the process goes on.
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
+  /// Exempts the next `count` modifications and syncs from `set_read_only`.
+  void delay_read_only(std::uint64_t count) { writable_limit_ = operation_count_ + count; }
+  /// Makes each read fail that includes the byte of `path` at `offset`.
+  void set_unreadable_offset(const std::string& path, std::uint64_t offset) {
+    entries_.at(path)->unreadable_offset = offset;
+  }
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Makes overwriting need free space too, as on Btrfs.
   void set_copy_on_write(bool is_copy_on_write) { is_copy_on_write_ = is_copy_on_write; }
@@ -115,6 +122,7 @@ class VirtualFileSystem final : public FileSystem {
   std::optional<std::uint64_t> capacity_bytes_;
   std::optional<std::uint64_t> operation_limit_;
   std::uint64_t operation_count_ = 0;
+  std::uint64_t writable_limit_ = 0;
   std::uint64_t sync_count_ = 0;
   std::uint64_t next_stamp_ = 1;
 };

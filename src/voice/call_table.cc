@@ -19,15 +19,21 @@ constexpr Duration kMaxTalkPause = 10s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 
+void apply_deadline(CallState& call, Duration deadline) {
+  const Duration previous = std::exchange(call.entry.options.deadline, deadline);
+  if (deadline < previous) call.reorder_buffer.shorten_deadline(previous - deadline);
+}
+
 /// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. A
 /// group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
-bool merge_deadline(CallEntry& entry, std::uint32_t revision, Duration deadline) {
+bool merge_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
+  CallEntry& entry = call.entry;
   if (entry.group) revision = 0;
   const bool wins_tie =
       entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
   if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
   entry.revision = revision;
-  entry.options.deadline = deadline;
+  apply_deadline(call, deadline);
   return true;
 }
 
@@ -131,11 +137,11 @@ void CallTable::extend_member_timeouts(TimePoint time) {
 }
 
 void CallTable::limit_deadline(CallState& call, Duration deadline) {
-  has_changed_ |= merge_deadline(call.entry, 0, deadline);
+  has_changed_ |= merge_deadline(call, 0, deadline);
 }
 
 void CallTable::set_deadline(CallState& call, Duration deadline) {
-  call.entry.options.deadline = deadline;
+  apply_deadline(call, deadline);
   ++call.entry.revision;
   call.infeasible_frame_count = 0;
   has_changed_ = true;
@@ -251,7 +257,7 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
     if (entry != list.calls.end()) {
       call.is_accepted = true;
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
-      merge_deadline(call.entry, entry->revision, entry->options.deadline);
+      merge_deadline(call, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
       const CloseReason reason = std::ranges::count(list.declined_numbers, call.entry.number) > 0
                                      ? CloseReason::kDeclined

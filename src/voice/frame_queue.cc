@@ -52,6 +52,12 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
 }
 
 void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
+  for (PendingFrame& frame : frames_) {
+    // The call's deadline may have become shorter.
+    if (const CallState* call = calls.find_call(frame.call)) {
+      frame.deadline = std::min(frame.deadline, frame.submit_time + call->entry.options.deadline);
+    }
+  }
   std::erase_if(frames_, [&](const PendingFrame& frame) {
     if (now < frame.deadline || (frame.is_new && !frame.has_waited(now))) return false;
     CallState* call = frame.packet_numbers.empty() ? calls.find_call(frame.call) : nullptr;

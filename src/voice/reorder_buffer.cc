@@ -87,6 +87,13 @@ TimePoint ReorderBuffer::get_next_timeout() const {
   return timeout;
 }
 
+void ReorderBuffer::shorten_deadline(Duration reduction) {
+  for (StoredFrame& frame : frames_) {
+    frame.timing.expiry_time -= reduction;
+    frame.timing.hold_time -= reduction;
+  }
+}
+
 void ReorderBuffer::drop_expired_frames(TimePoint now) {
   std::erase_if(frames_,
                 [now](const StoredFrame& frame) { return now > frame.timing.expiry_time; });

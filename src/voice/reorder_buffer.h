@@ -42,6 +42,8 @@ class ReorderBuffer {
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Returns the next released frame that has not expired. Its payload is kept in `storage`.
   [[nodiscard]] std::optional<ReceivedFrame> take_frame(FramePayload& storage, TimePoint now);
+  /// Makes every stored frame expire `reduction` earlier.
+  void shorten_deadline(Duration reduction);
   /// Drops every stored frame.
   void drop_frames() { frames_.clear(); }
   [[nodiscard]] ReceptionReport make_report(CallNumber call) const;

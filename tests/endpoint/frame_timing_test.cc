@@ -70,6 +70,41 @@ TEST(FrameAgeTest, SuggestedDeadlineIncludesTheAge) {
   }
 }
 
+TEST(DeadlineChangeTest, ShorterDeadlineAppliesToReceivedFrames) {
+  for (const bool is_changed_by_receiver : {true, false}) {
+    for (const Duration deadline : {100ms, 1000ms}) {
+      TimingFixture fixture({{LinkKind::kWifi, 10ms}}, {.deadline = 2s});
+      LocalNetwork& network = fixture.network;
+      // Bob's Endpoint receives a frame, and his application does not take it yet.
+      fixture.bob.is_paused = true;
+      fixture.submit_frames(1, {.ends_talkspurt = true, .age = 500ms});
+      Phone& phone = is_changed_by_receiver ? fixture.bob : fixture.alice;
+      const CallId call = is_changed_by_receiver
+                              ? fixture.bob.get_events<IncomingCallEvent>().at(0).call
+                              : fixture.call;
+      for (auto& [time, datagram] : std::exchange(fixture.bob.socket_backlog, {})) {
+        fixture.bob.core->handle_datagram(datagram.route, datagram.payload, time, network.now);
+      }
+      ASSERT_TRUE(phone.core->set_call_deadline(call, deadline, network.now));
+      network.run_for(20ms);
+      fixture.bob.is_paused = false;
+      network.run_for(100ms);
+      EXPECT_THAT(fixture.bob.deliveries, SizeIs(deadline > 500ms ? 1 : 0));
+    }
+  }
+}
+
+TEST(DeadlineChangeTest, ShorterDeadlineAppliesToUnsentFrames) {
+  LocalNetwork network({{LinkKind::kWifi, 10ms}});
+  Phone& alice = network.add_phone("alice");
+  const CallId call = alice.core->open_call("bob", {.deadline = 2s}, network.now).value();
+  network.talk(alice, call, 5);
+  network.run_for(500ms);
+  ASSERT_TRUE(alice.core->set_call_deadline(call, 100ms, network.now));
+  network.talk(alice, call, 1);
+  EXPECT_EQ(alice.core->get_call_stats(call).value().unsent_frame_count, 5);
+}
+
 TEST(FrameSequenceTest, CountsSeveralWrapsOfDroppedFrames) {
   TimingFixture fixture({{LinkKind::kWifi, 10ms}});
   fixture.submit_frames(1);

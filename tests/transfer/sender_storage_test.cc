@@ -387,6 +387,181 @@ TEST_F(SenderStorageTest, MissingSourceIsReportedAfterAShortRun) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
 }
 
+/// Makes the file `name` vanish as an unmount does, or return.
+void set_source_mounted(TransferWorld& world, const std::string& name, bool is_mounted) {
+  const std::string path = "/outbox/" + name;
+  const std::string hidden_path = "/" + name;
+  VirtualFileSystem& disk = world.alice.get_disk();
+  ASSERT_THAT(
+      is_mounted ? disk.rename_file(hidden_path, path) : disk.rename_file(path, hidden_path),
+      IsOk());
+}
+
+TEST_F(SenderStorageTest, QueuedFileResumesWhenItsSourceReturns) {
+  for (const int restart_count : {0, 1, 2}) {
+    for (const Duration absence : {1s, 4s, 600s}) {
+      SCOPED_TRACE(fmt::format("{} restarts, {} s", restart_count, absence / 1s));
+      TransferWorld world;
+      world.create_and_send("map", kFileSize);
+      ASSERT_TRUE(world.wait_for_progress(1));
+      set_source_mounted(world, "map", false);
+      restart_device(world.bob);
+      for (int count = 0; count < std::max(restart_count, 1); ++count) {
+        if (restart_count > 0) restart_device(world.alice);
+        world.network.run_for(absence);
+      }
+      set_source_mounted(world, "map", true);
+      EXPECT_TRUE(world.wait_for_completion());
+      EXPECT_TRUE(world.has_received("map", kFileSize));
+      EXPECT_LE(list_failures(world.alice).size(), 1);
+    }
+  }
+}
+
+TEST_F(SenderStorageTest, DeletedSourcesDoNotBlockOneThatReturns) {
+  bob.kill();
+  send_files(600);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  for (int index = 0; index < 600; ++index) set_source_mounted(*this, std::to_string(index), false);
+  bob.start();
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 600));
+  set_source_mounted(*this, "599", true);
+  EXPECT_TRUE(wait_for_completion());
+}
+
+TEST_F(SenderStorageTest, OnlyTheQueuedVersionOfASourceResumes) {
+  bob.kill();
+  create_and_send("map", 1000);
+  const TransferId cancelled_id = create_and_send("cancelled", 1000);
+  send_file("absent");
+  ASSERT_THAT(sync_transfers(), IsOk());
+  for (const char* name : {"map", "cancelled"}) set_source_mounted(*this, name, false);
+  bob.start();
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 3));
+  ASSERT_THAT(alice.get_manager().cancel_transfer(cancelled_id, get_time()), IsOk());
+  set_source_mounted(*this, "cancelled", true);
+  for (const char* name : {"map", "absent"}) create_source(name, 1000);
+  network.run_for(1min);
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 0);
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  set_source_mounted(*this, "map", true);
+  network.run_for(1min);
+  EXPECT_THAT(list_inbox(), ElementsAre("map"));
+}
+
+TEST_F(SenderStorageTest, SubmissionForAReplacedDeviceSurvivesALateMount) {
+  create_and_send("map", 1000);
+  ASSERT_TRUE(wait_for_completion());
+  bob.kill();
+  bob.get_disk().restore_snapshot({});
+  send_file("map");
+  ASSERT_THAT(sync_transfers(), IsOk());
+  set_source_mounted(*this, "map", false);
+  restart_device(alice);
+  bob.start();
+  EXPECT_FALSE(wait_for_events<TransferCompletedEvent>(alice, 2, 1min));
+  set_source_mounted(*this, "map", true);
+  network.run_for(1min);
+  EXPECT_TRUE(has_received("map", 1000));
+}
+
+TEST_F(SenderStorageTest, SourceWithADamagedBlockIsRetriedOnce) {
+  create_and_send("map", 1000);
+  alice.get_disk().set_unreadable_offset("/outbox/map", 500);
+  network.run_for(10min);
+  EXPECT_EQ(list_failures(alice), std::vector(2, TransferFailure::kSourceUnreadable));
+}
+
+TEST_F(SenderStorageTest, FileResumesOnceItsRecordIsWritable) {
+  bob.kill();
+  create_and_send("map", 1000);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_disk().set_read_only(true);
+  bob.start();
+  network.run_for(1min);
+  alice.get_disk().set_read_only(false);
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
+}
+
+TEST_F(SenderStorageTest, FullCopyOnWriteDiskWithoutSpareSpaceDeliversAndConfirms) {
+  bob.kill();
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
+  ASSERT_THAT(sync_transfers(), IsOk());
+  fill_copy_on_write_disk();
+  alice.get_disk().set_capacity(0);
+  bob.start();
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_THAT(try_confirm_files(ids), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(SenderStorageTest, CancellationAdmitsADeliveryFromADiskThatAllowsOnlyDeletions) {
+  for (const int restart_count : {1, 2, 3}) {
+    TransferWorld world;
+    TestDevice& sender = world.alice;
+    const auto restart_sender = [&] {
+      sender.get_manager().reserve_record_space(world.get_time());
+      world.network.run_for(1s);
+      sender.kill();
+      sender.get_disk().lose_power(0);
+      sender.start();
+    };
+    world.bob.kill();
+    const TransferId delivered_id = world.create_and_send("map", 1000);
+    world.network.run_for(1s);
+    restart_sender();
+    sender.get_disk().set_copy_on_write(true);
+    sender.get_disk().set_empty_files_need_space(true);
+    sender.get_disk().set_capacity(0);
+    world.bob.start();
+    ASSERT_TRUE(world.wait_for_completion());
+    world.bob.kill();
+    for (int count = 0; count < restart_count; ++count) {
+      restart_sender();
+      sender.get_disk().set_capacity(kFileSize);
+    }
+    const TransferId unsent_id = world.create_and_send("note", 10);
+    restart_sender();
+    for (const TransferId id : {delivered_id, unsent_id}) {
+      ASSERT_THAT(sender.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+      world.network.run_for(10s);
+    }
+    // Only a start with free space ends the uncertainty for later files.
+    EXPECT_THAT(list_failures(sender),
+                ElementsAre(TransferFailure::kPeerUnreachable,
+                            restart_count > 1 ? TransferFailure::kCancelled
+                                              : TransferFailure::kPeerUnreachable));
+  }
+}
+
+TEST_F(SenderStorageTest, ConfirmationAttemptReportsItsEffectAfterADiskFailureAtEveryOperation) {
+  for (const bool has_records : {true, false}) {
+    for (std::uint64_t operation_count = 0; operation_count < 20; ++operation_count) {
+      SCOPED_TRACE(fmt::format("{} {}", has_records, operation_count));
+      TransferWorld world;
+      VirtualFileSystem& disk = world.alice.get_disk();
+      if (!has_records) disk.set_capacity(0);
+      const std::array ids{world.create_and_send("0", 10), world.create_and_send("1", 10),
+                           world.create_and_send("2", 10)};
+      ASSERT_TRUE(world.wait_for_completion(3));
+      disk.set_read_only(true);
+      disk.delay_read_only(operation_count);
+      std::optional<bool> is_confirmed;
+      world.alice.get_manager().try_confirm_files(
+          ids, [&](const Result<void>& result) { is_confirmed = result.has_value(); });
+      world.network.run_for(1s);
+      world.alice.kill();
+      disk.set_read_only(false);
+      world.alice.start();
+      for (std::size_t index = 0; index < (has_records ? ids.size() : 1); ++index) {
+        EXPECT_EQ(world.send_file(std::to_string(index)) != ids.at(index), is_confirmed);
+      }
+    }
+  }
+}
+
 TEST_F(SenderStorageTest, CancellationFindsADeliveryWithoutARecordUpdate) {
   const TransferId id = deliver_without_record_update();
   alice.start();

@@ -240,6 +240,22 @@ def test_send_after_a_failed_confirmation_makes_no_second_copy(alice, bob, outbo
     assert [path.name for path in bob.receive_directory.glob("map*")] == ["map.bin"]
 
 
+@requires_root
+def test_up_sends_a_queued_file_once_its_source_is_mounted(alice, bob, outbox, tmp_path):
+    source = write_source(outbox / "map.bin", 1000)
+    bob.start_receiver().terminate()
+    with mount_file_system(tmp_path / "card", "--bind", outbox) as card:
+        alice.run_command("send", "bob", card / "map.bin", "--timeout=0.2", expected_status=1)
+    bob.start_receiver()
+    sender = alice.start_up()
+    assert sender.wait_for_event("transfer_failed")["reason"] == "source_unreadable"
+    sender.terminate()
+    sender = alice.start_up()
+    with mount_file_system(card, "--bind", outbox):
+        sender.wait_for_event("transfer_completed")
+    assert (bob.receive_directory / "map.bin").read_bytes() == source.read_bytes()
+
+
 @requires_loop_devices
 def test_exfat_stores_every_name(alice, bob, create_disk, outbox):
     names = ["12:30.jpg", "12?30.jpg", "a|b/c*.txt", "a|b/d\\e", "Map", "map", "Фото 📷", "x" * 255]

@@ -1,4 +1,4 @@
-"""A sender on a full Btrfs without the spare file can neither deliver nor confirm queued files.
+"""A sender on a full Btrfs without the spare file delivers and confirms queued files.
 
 Only the record directory is on Btrfs here, so deleting the spare file frees nothing.
 """
@@ -15,7 +15,6 @@ from tests.transfer.loop_disk import mount_file_system, requires_loop_devices
 pytestmark = [
     requires_loop_devices,
     pytest.mark.skipif(shutil.which("mkfs.btrfs") is None, reason="needs btrfs-progs"),
-    pytest.mark.xfail(reason="fix5-2"),
 ]
 FILE_COUNT = 20
 
