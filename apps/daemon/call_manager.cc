@@ -62,6 +62,8 @@ void CallManager::disconnect_groups() {
     const auto* incoming = std::get_if<IncomingCallEvent>(&*event);
     if (incoming != nullptr && incoming->is_group) {
       (void)context_.endpoint.get_group_call(incoming->call).disconnect();
+    } else if (incoming != nullptr) {
+      (void)context_.endpoint.get_call(incoming->call).decline();
     }
   }
 }

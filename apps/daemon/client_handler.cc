@@ -41,7 +41,7 @@ void ClientHandler::handle_transfer_event(TransferId id, const TransferEvent& ev
   if (sends_.follows_transfer(id) && std::holds_alternative<TransferFailedEvent>(event)) {
     sends_.handle_failure();
   }
-  if ((sends_.follows_transfer(id) || cancelled_ids_.contains(id)) &&
+  if (follows_transfer(id) &&
       !(std::holds_alternative<TransferProgressEvent>(event) && has_backlog())) {
     send_event(description);
   }

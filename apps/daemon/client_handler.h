@@ -26,6 +26,10 @@ class ClientHandler final : public InspectionHandler {
   void enable_stop_signal_guard() { guards_stop_signal_ = true; }
   /// Passes on the `description` of `event` if the client follows the transfer `id`.
   void handle_transfer_event(TransferId id, const TransferEvent& event, const Json& description);
+  [[nodiscard]] bool follows_transfer(TransferId id) const {
+    return sends_.follows_transfer(id) || cancelled_ids_.contains(id);
+  }
+  [[nodiscard]] SendTracker& get_sends() { return sends_; }
 
  private:
   Result<void> execute_other_request(const std::string& command, const Json& request) override;

@@ -197,6 +197,9 @@ void Conversation::start_media() {
     update_bitrate();
     media_->start(context_.loop, *this, connection_time_.value_or(read_clock()));
   }
+  if (is_media_started_) {
+    media_->set_connected(has_connected_peer());
+  }
   if (!is_media_started_ || is_input_started_ || options_.media.input_path.empty()) {
     return;
   }
@@ -268,7 +271,10 @@ void Conversation::hang_up() {
   is_ending_ = true;
   for (const auto& [id, member] : members_) {
     const Call call = context_.endpoint.get_call(id);
-    if (member.is_group && !member.is_outgoing) {
+    if (member.is_group && !member.is_outgoing && error_) {
+      // The user has not hung up, so the owner's next invitation is answered.
+      (void)context_.endpoint.get_group_call(id).disconnect();
+    } else if (member.is_group && !member.is_outgoing) {
       context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
     } else {
       call.close();
@@ -490,6 +496,14 @@ void Conversation::report_closure(CallId call, const std::string& peer, CloseRea
   record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;
   record["is_last"] = is_last;
   report_event(record);
+}
+
+bool Conversation::has_connected_peer() const {
+  const auto is_connected = [](const auto& entry) { return entry.second != MemberState::kConnecting; };
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    const Member& member = entry.second;
+    return member.is_group ? std::ranges::any_of(member.group_states, is_connected) : member.is_connected;
+  });
 }
 
 bool Conversation::has_outgoing_call(const std::string& peer) const {

@@ -89,6 +89,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void handle_media_error(const Error& error) override;
 
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
+  [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
   [[nodiscard]] bool sends_to(CallId call, const Member& member) const;
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.

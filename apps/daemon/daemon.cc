@@ -142,7 +142,20 @@ bool Daemon::stop_if_unused() {
 std::shared_ptr<ClientHandler> Daemon::add_client(FileDescriptor socket) {
   const int key = socket.get();
   return clients_[key] = std::make_shared<ClientHandler>(context_, calls_, std::move(socket),
-                                                         [this, key] { clients_.erase(key); });
+                                                         [this, key] { remove_client(key); });
+}
+
+void Daemon::remove_client(int key) {
+  const auto entry = clients_.extract(key);
+  // Only `up` prints the events of transfers that no command follows.
+  if (entry && options_.role != DaemonRole::kResident) {
+    entry.mapped()->get_sends().defer_failures(std::bind_front(&Daemon::is_transfer_followed, this));
+  }
+}
+
+bool Daemon::is_transfer_followed(TransferId id) const {
+  return std::ranges::any_of(clients_,
+                             [id](const auto& entry) { return entry.second->follows_transfer(id); });
 }
 
 void Daemon::watch_listener() {
@@ -210,6 +223,12 @@ void Daemon::handle_transfer_event(const TransferEvent& event) {
   const TransferId id = std::visit([](const auto& specific) { return specific.transfer; }, event);
   for (const auto& [key, client] : clients_) {
     client->handle_transfer_event(id, event, *description);
+  }
+  // Such a failure preceded `remove_client`, or its transfer is not stored.
+  if (const auto* failure = std::get_if<TransferFailedEvent>(&event);
+      failure != nullptr && failure->direction == TransferDirection::kOutgoing &&
+      options_.role != DaemonRole::kResident && !is_transfer_followed(id)) {
+    spdlog::warn("{}", failure->message);
   }
   if (description->contains("message")) {
     emit_device_event(*description);

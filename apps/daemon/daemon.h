@@ -41,6 +41,8 @@ class Daemon {
          std::shared_ptr<Media> permanent_media);
 
   std::shared_ptr<ClientHandler> add_client(FileDescriptor socket);
+  void remove_client(int key);
+  [[nodiscard]] bool is_transfer_followed(TransferId id) const;
   void watch_listener();
   void accept_clients();
   void stop_listening();

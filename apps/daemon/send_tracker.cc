@@ -26,6 +26,13 @@ void SendTracker::handle_failure() {
   });
 }
 
+void SendTracker::defer_failures(const std::function<bool(TransferId)>& is_followed) {
+  std::vector ids(ids_.begin(), ids_.end());
+  std::erase_if(ids, is_followed);
+  core_.update_core(
+      [&](EndpointCore& core, TimePoint /*now*/) { core.get_transfers().defer_failures(ids); });
+}
+
 void SendTracker::confirm_transfers() {
   const std::vector ids(ids_.begin(), ids_.end());
   ids_.clear();

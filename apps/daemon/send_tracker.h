@@ -26,6 +26,8 @@ class SendTracker {
   /// the transfers stay unconfirmed, so that the repeated command makes no second copies.
   [[nodiscard]] Result<void> check_confirmations();
   [[nodiscard]] bool follows_transfer(TransferId id) const { return ids_.contains(id); }
+  /// See TransferManager::defer_failures. Skips the transfers for which `is_followed` is true.
+  void defer_failures(const std::function<bool(TransferId)>& is_followed);
 
  private:
   GuardedCore& core_;

@@ -1,5 +1,7 @@
 #include "receipt_confirmer.h"
 
+#include <linux/sockios.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -17,6 +19,16 @@ constexpr std::chrono::milliseconds kCheckInterval{20};
 /// A named pipe may get another reader.
 constexpr std::chrono::milliseconds kLostReaderInterval{500};
 
+/// Returns whether the socket at stdout has an empty queue that no closing reader has discarded.
+bool is_socket_drained() {
+  int queued_size = 0;  // Includes the kernel's overhead, so it gives no offset.
+  ioctl(STDOUT_FILENO, SIOCOUTQ, &queued_size);
+  pollfd request{.fd = STDOUT_FILENO};
+  // A failed write may have cleared the socket's error.
+  const int loss_events = get_output_status().failed_line_count > 0 ? POLLERR | POLLHUP : POLLERR;
+  return queued_size == 0 && poll(&request, 1, 0) >= 0 && (request.revents & loss_events) == 0;
+}
+
 /// Returns the size of the output that a crash of this process or of its reader cannot lose, or
 /// nothing if stdout is a file that cannot be synchronized.
 std::optional<std::uint64_t> commit_output() {
@@ -25,6 +37,9 @@ std::optional<std::uint64_t> commit_output() {
   if (fstat(STDOUT_FILENO, &status) != 0 ||
       (S_ISREG(status.st_mode) && fdatasync(STDOUT_FILENO) != 0)) {
     return std::nullopt;
+  }
+  if (S_ISSOCK(status.st_mode) && !is_socket_drained()) {
+    return 0;
   }
   int unread_size = 0;
   if (S_ISFIFO(status.st_mode)) {

@@ -9,7 +9,7 @@
 namespace roamlink {
 
 /// Prints the events of received files, and confirms each once its line has left this process for
-/// good: a pipe's reader has read it, or it is durable in a file. An unconfirmed event repeats at
+/// good: the reader of a pipe or a socket has read it, or it is durable in a file. An unconfirmed event repeats at
 /// the next start.
 class ReceiptConfirmer {
  public:

@@ -77,6 +77,10 @@ void GroupTable::reject_call(const OpenCall& open, const Departure& departure) {
 bool GroupTable::assign_call(const IncomingCallEvent& incoming, TimePoint now) {
   const std::optional<OpenCall> open = context_.connections.table.find_call(incoming.call);
   if (!open) return true;
+  if (!incoming.is_group) {  // It arrived after `close_groups`, so no application answers it.
+    reject_call(*open, {.is_declined = true});
+    return true;
+  }
   const GroupFields& fields = *open->call.entry.group;
   if (fields.kind == GroupCallKind::kQuery) {
     const bool is_member = std::ranges::any_of(groups_, [&](const auto& entry) {
@@ -94,7 +98,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming, TimePoint now) {
   if (fields.kind != GroupCallKind::kInvitation) return false;
   const Departure* departure = departures_.find_departure(fields);
   if (departure != nullptr || is_closing_) {
-    reject_call(*open, departure != nullptr ? *departure : Departure{.is_temporary = true});
+    reject_call(*open, departure != nullptr ? *departure : Departure{.is_declined = true, .is_temporary = true});
     return true;
   }
   GroupSession& session = add_group(fields.id, incoming.peer, incoming.options, now);
@@ -113,7 +117,7 @@ bool GroupTable::assign_pending_calls(TimePoint now) {
 
 void GroupTable::route_event(Event event, TimePoint now) {
   if (const auto* incoming = std::get_if<IncomingCallEvent>(&event);
-      incoming != nullptr && incoming->is_group) {
+      incoming != nullptr && (incoming->is_group || is_closing_)) {
     context_.member_calls.try_emplace(incoming->call);
     if (!assign_call(*incoming, now)) pending_calls_.push_back({*incoming, now + kConnectTimeout});
     return;

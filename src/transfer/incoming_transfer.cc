@@ -323,7 +323,7 @@ void IncomingTransfer::handle_revocation() {
 }
 
 bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
-  if (is_finished()) return false;
+  if (is_finished()) return !has_durable_result();
   if (failure == TransferFailure::kSourceUnreadable) {
     if (is_receiving()) raise_event(make_failed_event(record_, {failure}));
     end_attempt(now);
@@ -335,6 +335,7 @@ bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
 
 void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
   if (attempt_) attempt_->buffer.reset();
+  requested_failure_ = failure;
   ++task_count_;
   tasks_.run_task(
       [file = file_, failure, keeps_bytes](FileSystem& file_system) {
@@ -344,11 +345,7 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
       [this, token = context_.sync_token](auto outcome, TimePoint time) {
         if (--task_count_ == 0) has_final_write_ = false;
         adopt_record(std::move(outcome.first), time);
-        if (!outcome.second && !has_ended_) {
-          context_.save_errors.insert_or_assign(record_.id, outcome.second.error());
-          return;
-        }
-        context_.save_errors.erase(record_.id);
+        if (!handle_save_result(outcome.second)) return;
         // A cancellation is reported only once it is durable.
         if (std::exchange(is_cancellation_unreported_, false) &&
             record_.phase == RecordPhase::kFailed &&
@@ -359,8 +356,25 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
       now);
 }
 
+bool IncomingTransfer::handle_save_result(const Result<void>& result) {
+  if (!result && !has_ended_) {
+    context_.save_errors.insert_or_assign(record_.id, result.error());
+    return false;
+  }
+  context_.save_errors.erase(record_.id);
+  return true;
+}
+
+bool IncomingTransfer::has_durable_result() const {
+  return is_finished() &&
+         (record_.phase != RecordPhase::kFailed || !context_.save_errors.contains(record_.id));
+}
+
 void IncomingTransfer::retry_save(TimePoint now) {
-  abandon(record_.failure, record_.failure == TransferFailure::kSourceChanged, now);
+  if (record_.phase == RecordPhase::kConfirmed) return store_confirmation(now);
+  const TransferFailure failure =
+      record_.phase == RecordPhase::kFailed ? record_.failure : requested_failure_;
+  abandon(failure, failure == TransferFailure::kSourceChanged, now);
 }
 
 void IncomingTransfer::store_at_shutdown(TimePoint now) {
@@ -440,12 +454,16 @@ void IncomingTransfer::confirm(TimePoint now) {
   record_.phase = RecordPhase::kConfirmed;
   activity_time_ = now;
   requested_read_size_.reset();
+  store_confirmation(now);
+}
+
+void IncomingTransfer::store_confirmation(TimePoint now) {
   tasks_.run_task(
-      [file = file_](FileSystem& file_system) {
-        file->confirm(file_system);
-        return std::monostate();
+      std::bind_front(&PartialFile::confirm, file_),
+      [this, token = context_.sync_token](const Result<void>& result, TimePoint /*time*/) {
+        handle_save_result(result);
       },
-      [token = context_.sync_token](auto /*result*/, TimePoint /*time*/) {}, now);
+      now);
 }
 
 bool IncomingTransfer::is_expired(TimePoint now) const {

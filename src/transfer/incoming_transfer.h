@@ -23,12 +23,14 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] bool is_receiving() const;
   /// Returns whether the transfer was delivered or has failed for good.
   [[nodiscard]] bool is_finished() const { return record_.phase >= RecordPhase::kCompleted; }
+  /// Returns whether it is finished, and no restart can turn a failure into a delivery.
+  [[nodiscard]] bool has_durable_result() const;
   /// Replaces the current attempt. `directory` will hold the partial file.
   void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
   void end_attempt(TimePoint now);
   /// Reports that the sender's key is revoked. The bytes stay until they expire.
   void handle_revocation();
-  /// Returns whether the abort takes effect only when `is_finished()` becomes true.
+  /// Returns whether the abort takes effect only when `has_durable_result()` becomes true.
   [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
@@ -88,6 +90,9 @@ class IncomingTransfer final : public StoredTransfer {
   /// Updates what this transfer counts against its sender's quota.
   void update_usage();
   void abandon(TransferFailure failure, bool keeps_bytes, TimePoint now);
+  void store_confirmation(TimePoint now);
+  /// Updates TransferContext::save_errors. Returns false if the save will be retried.
+  bool handle_save_result(const Result<void>& result);
   void raise_failed_event();
   void serve_stream_read(TimePoint now);
   void restart_attempt();
@@ -104,6 +109,7 @@ class IncomingTransfer final : public StoredTransfer {
   SenderUsage usage_;
   std::size_t task_count_ = 0;    ///< Of `run_file_task`.
   bool has_final_write_ = false;  ///< A task of `task_count_` may deliver the transfer.
+  TransferFailure requested_failure_{};  ///< Of the latest `abandon`.
   bool is_stored_ = false;
   bool is_retired_ = false;
   bool is_revoked_ = false;

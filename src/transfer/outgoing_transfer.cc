@@ -126,6 +126,7 @@ void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) 
   if (!is_running_) return;
   record_.is_self_confirming = is_self_confirming;
   has_submission_ = true;
+  defers_failure_ = false;
   // The application would take that event for the result of this submission.
   if (record_.kind != TransferKind::kStream) {
     if (auto entry = context_.completion_events.extract(record_.id)) {
@@ -675,6 +676,10 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   retry_time_ = kDistantPast;
   is_running_ = is_inspection_due_ = false;
   end_attempt(now);
+  if (defers_failure_ && was_stored_ && record_.is_inspected) {
+    record_.is_resubmitted = record_.phase == RecordPhase::kCompleted;
+    return save_record(now);
+  }
   record_.is_resubmitted = false;
   if (record_.phase == RecordPhase::kCompleted && error.reason == TransferFailure::kCancelled) {
     record_.is_offered = record_.may_be_delivered = true;
@@ -841,6 +846,7 @@ std::optional<TransferState> OutgoingTransfer::get_state() const {
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
   if (!sync_token_) sync_token_ = context_.sync_token;
+  defers_failure_ = false;
   record_.is_offered |= may_have_unsaved_offer_;
   fail({TransferFailure::kCancelled}, /*tells_peer=*/true, now);
 }

@@ -28,6 +28,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void store_submission(bool is_self_confirming, TimePoint now);
   /// See TransferManager::require_confirmation.
   void require_confirmation(TimePoint now);
+  /// See TransferManager::defer_failures.
+  void defer_failure() { defers_failure_ = true; }
   /// Returns whether this is a self-confirming delivery of another version than `version`.
   [[nodiscard]] bool is_superseded_by(SourceVersion version) const;
   [[nodiscard]] bool needs_preparation() const {
@@ -179,6 +181,7 @@ class OutgoingTransfer final : public StoredTransfer,
   /// False while it has only resumed by itself, unless it was loaded as resubmitted.
   bool has_submission_ = false;
   bool is_confirmed_ = false;
+  bool defers_failure_ = false;
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.
   bool may_have_unsaved_offer_ = false;

@@ -106,6 +106,7 @@ Result<void> PartialFile::save_directory(FileSystem& file_system, const std::str
   TransferRecord record = record_;
   record.path = directory;
   record.source_stamp = 0;
+  record.is_renamed = false;
   if (record.phase == RecordPhase::kTransferring) record.stored_name.clear();
   return save_record(file_system, std::move(record));
 }
@@ -169,6 +170,10 @@ TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
   if (!delivery_ && record_.phase == RecordPhase::kPublishing) {
     const Result<bool> is_renamed = check_rename(file_system);
     if (!is_renamed) return tl::unexpected(to_receiver_error(is_renamed.error()));
+    // Another program has moved or deleted the delivered file.
+    if (!*is_renamed && record_.is_renamed && !check_existence(file_system, get_path()).value_or(true)) {
+      return finish_rename(file_system, record_.path).map([] { return true; }).map_error(to_receiver_error);
+    }
     start_delivery(record_, *is_renamed);
   }
   if (!delivery_) return true;
@@ -276,6 +281,7 @@ Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRec
 Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Delivery& delivery) {
   TransferRecord record = delivery.record;
   record.phase = RecordPhase::kPublishing;
+  record.is_renamed = false;
   record.source_stamp = read_inode(file_system, record.path).value_or(0);
   const std::string_view base_name = get_base_name(record.name);
   const Result<std::string> parent = create_stored_directories(
@@ -289,8 +295,17 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
       return is_unchanged ? file_system.rename_file(get_path(), path) : Result<void>();
     });
   };
+  const auto save_rename_flag = [&](bool is_renamed) {
+    record_.is_renamed = is_renamed;
+    std::ignore = record_file_.save(file_system, record_, SyncMode::kDeferred);
+  };
   return create_stored_file(file_system, *parent, base_name, rename_partial_file)
-      .and_then([&] { return is_unchanged ? finish_rename(file_system, *parent) : Result<void>(); })
+      .and_then([&] {
+        if (!is_unchanged) return Result<void>();
+        save_rename_flag(true);
+        // Without a journal, a rename that was not synced can lose both names.
+        return finish_rename(file_system, *parent).or_else([&](const Error& /*error*/) { save_rename_flag(false); });
+      })
       .map([&] { return is_unchanged; });
 }
 
@@ -313,6 +328,14 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   if (!prevents_rename) std::ignore = finish_publishing(file_system);
   if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed)
     return {};
+  // Only this end may give up a directory that cannot show whether the file has its name.
+  const bool is_local =
+      failure == TransferFailure::kCancelled || failure == TransferFailure::kExpired;
+  if (const Result<bool> is_renamed = check_rename(file_system); is_renamed.value_or(!is_local)) {
+    if (!is_renamed) return tl::unexpected(is_renamed.error());
+    return make_error(ErrorCode::kIo,
+                      fmt::format("cannot complete the delivery in {}", record_.path));
+  }
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;
@@ -321,13 +344,14 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   return is_stored() ? saved : Result<void>();
 }
 
-void PartialFile::confirm(FileSystem& file_system) {
+Result<void> PartialFile::confirm(FileSystem& file_system) {
   spool_reader_.reset();
-  // If the save fails, the event repeats after the next start.
-  if (save_phase(file_system, RecordPhase::kConfirmed) && record_.kind == TransferKind::kStream) {
+  Result<void> saved = save_phase(file_system, RecordPhase::kConfirmed);
+  if (saved && record_.kind == TransferKind::kStream) {
     std::ignore = file_system.remove_file(get_path());
   }
   record_.phase = RecordPhase::kConfirmed;
+  return saved;
 }
 
 void PartialFile::remove_bytes(FileSystem& file_system) {

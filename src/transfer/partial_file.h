@@ -41,9 +41,9 @@ class PartialFile {
   TransferResult<void> finish_publishing(FileSystem& file_system);
 
   /// Moves an undelivered transfer to RecordPhase::kFailed. Fails if an earlier phase stays on
-  /// disk.
+  /// disk. Fails without a change if an unfinished delivery may have given the file its name.
   Result<void> abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
-  void confirm(FileSystem& file_system);
+  Result<void> confirm(FileSystem& file_system);
   /// Deletes the partial file.
   void remove_bytes(FileSystem& file_system);
   /// Deletes the partial file and the record.

@@ -255,7 +255,7 @@ void PeerReceiver::advance(TimePoint now) {
   }
   advance_attempts(now);
   std::erase_if(aborted_transfers_, [&](const auto& transfer) {
-    if (!transfer->is_finished()) return false;
+    if (!transfer->has_durable_result()) return false;
     send_message(make_abort_confirmation(transfer->get_record()), latest_route_, now);
     return true;
   });

@@ -490,6 +490,13 @@ void TransferManager::require_confirmation(std::span<const TransferId> ids, Time
   }
 }
 
+void TransferManager::defer_failures(std::span<const TransferId> ids) {
+  for (const TransferId id : ids) {
+    const auto transfer = implementation_->get_table().find_transfer<OutgoingTransfer>(id);
+    if (transfer) transfer->defer_failure();
+  }
+}
+
 void TransferManager::request_sync(SyncCallback callback) {
   implementation_->request_sync(std::move(callback));
 }

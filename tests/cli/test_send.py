@@ -6,6 +6,7 @@ import os
 import pty
 import random
 import shutil
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -484,3 +485,40 @@ def test_send_says_that_it_made_no_new_copy_of_an_empty_file(alice, bob, tmp_pat
     bob.start_receiver()
     alice.start_up().wait_for_event("transfer_completed")
     assert "no new copy" in alice.run_command("send", "bob", path, is_json=False).read_stdout()
+
+
+def test_file_that_no_command_follows_stays_queued(alice, bob, tmp_path):
+    source = write_random_file(tmp_path / "map.bin", 1000)
+    bob.start_up().terminate()
+    watch = alice.start_command("status", "--watch")
+    wait_until((alice.state_directory / "control.sock").exists, "the Endpoint")
+    alice.run_command("send", "bob", source, "--timeout=0.2", expected_status=1)
+    refusing_receiver = bob.start_up()
+    refusing_receiver.wait_for_event("transfer_failed", timeout_s=60)
+    wait_until(
+        lambda: all(each["state"] != "waiting" for each in alice.get_status()["transfers"]),
+        "the refusal",
+    )
+    refusing_receiver.terminate()
+    watch.terminate()
+    receiver = bob.start_receiver()
+    alice.start_up()
+    receiver.wait_for_event("file_received")
+
+
+@pytest.mark.parametrize("is_read", [True, False])
+def test_receipt_on_a_socket_repeats_until_it_is_read(alice, bob, tmp_path, is_read):
+    bob.start_up().terminate()
+    reader, writer = socket.socketpair()
+    options = [f"--state-dir={bob.state_directory}", f"--receive-dir={bob.receive_directory}"]
+    with writer, subprocess.Popen([find_program("roamlink"), "up", "--json", *options], stdout=writer) as up:
+        try:
+            with reader:
+                alice.run_command("send", "bob", write_random_file(tmp_path / "map.bin", 10))
+                wait_until(lambda: b"file_received" in reader.recv(65536, socket.MSG_PEEK), "the receipt")
+                if is_read:
+                    reader.recv(65536)
+                    wait_until(lambda: not bob.get_status()["transfers"], "the confirmation")
+        finally:
+            up.terminate()
+    assert len(bob.get_status()["transfers"]) == (0 if is_read else 1)

@@ -37,3 +37,25 @@ def test_member_that_never_joins_is_a_failure(alice, bob, other_calls):
     assert call.terminate() == 1
     assert "'carol' declined" in call.read_stderr()
     assert "'bob'" not in call.read_stderr()
+
+
+def test_declined_group_call_keeps_the_output(alice, bob, carol, tmp_path):
+    for device in (bob, carol):
+        device.start_up().terminate()
+        device.start_command("status", "--watch")
+        wait_until((device.state_directory / "control.sock").exists, "the Endpoint")
+    output = tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    alice.run_command("call", "bob", "carol", "--output", output, "--duration=12", expected_status=1)
+    assert output.read_bytes() == b"an earlier recording"
+
+
+def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
+    directory = tmp_path / "recordings"
+    up = bob.start_up("--record-dir", directory)
+    directory.rmdir()
+    carol.start_up()
+    alice.start_call("bob", "carol", "--silent")
+    up.wait_for_event("warning")
+    directory.mkdir()
+    wait_until((directory / "alice-1.wav").exists, "the recording")

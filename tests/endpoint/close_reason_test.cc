@@ -123,6 +123,20 @@ TEST_F(CloseReasonTest, HangUpBeforeTheEndpointClosesIsRepeatedUntilAcknowledged
   EXPECT_THAT(list_close_reasons(bob), ElementsAre(CloseReason::kPeerClose));
 }
 
+TEST_F(CloseReasonTest, ClosingEndpointDeclinesNewCalls) {
+  create_idle_connection();
+  bob.core->close_calls(network.now);
+  alice.events.clear();
+  bob.events.clear();
+  open_call(alice, "bob");
+  const CallId group =
+      alice.core->open_group_call(std::array{std::string("bob")}, {}, network.now).value();
+  network.run_for(200ms);
+  EXPECT_THAT(list_close_reasons(alice), ElementsAre(CloseReason::kDeclined));
+  EXPECT_EQ(alice.core->list_members(group)->back().reason, CloseReason::kDeclined);
+  EXPECT_THAT(bob.events, testing::IsEmpty());
+}
+
 TEST_F(CloseReasonTest, CallAfterALongOutageGetsNewKeys) {
   create_idle_connection();
   network.segments[0].is_up = false;

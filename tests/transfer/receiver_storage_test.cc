@@ -221,6 +221,72 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
   }
 }
 
+TEST_F(ReceiverStorageTest, FileCancelledAfterADiskFailureAtEveryOperationIsNeverDelivered) {
+  std::map<TransferFailure, int> counts;
+  for (const bool restarts : {true, false}) {
+    for (std::uint64_t operation_count = 0; operation_count < 25; ++operation_count) {
+      SCOPED_TRACE(fmt::format("restart {}, operation {}", restarts, operation_count));
+      ReceiverWorld world;
+      VirtualFileSystem& disk = world.bob.get_disk();
+      disk.set_read_only(true);
+      disk.delay_read_only(operation_count);
+      const TransferId id = world.create_and_send("map", 1000);
+      world.network.run_for(5s);
+      if (!world.alice.get_manager().cancel_transfer(id, world.get_time())) continue;
+      world.network.run_for(10s);
+      const TransferFailure reason = list_failures(world.alice).back();
+      ++counts[reason];
+      disk.set_read_only(false);
+      if (restarts) restart_device(world.bob);
+      world.network.run_for(1min);
+      EXPECT_EQ(world.list_inbox().size(), world.bob.count_events<FileReceivedEvent>());
+      EXPECT_TRUE(reason == TransferFailure::kPeerUnreachable || world.list_inbox().empty());
+    }
+  }
+  EXPECT_GT(counts[TransferFailure::kCancelled], 0);
+  EXPECT_GT(counts[TransferFailure::kPeerUnreachable], 0);
+}
+
+TEST_F(ReceiverStorageTest, FailedConfirmationIsReportedAndRepeated) {
+  for (const bool closes : {true, false}) {
+    ReceiverWorld world;
+    world.create_and_send("map", 1000);
+    ASSERT_TRUE(world.wait_for_completion());
+    world.bob.get_disk().set_read_only(true);
+    world.confirm_received_files();
+    Result<void> synced;
+    world.bob.get_manager().request_sync([&](Result<void> result) { synced = std::move(result); });
+    world.network.run_for(1s);
+    EXPECT_THAT(synced, IsError(ErrorCode::kIo, "read-only"));
+    world.bob.get_disk().set_read_only(false);
+    if (closes) {
+      world.bob.close();
+    } else {
+      world.network.run_for(5s);
+      world.bob.kill();
+    }
+    world.bob.start();
+    world.network.run_for(1s);
+    EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
+  }
+}
+
+TEST_F(ReceiverStorageTest, FileThatIsMovedAfterAKillIsNotDeliveredAgain) {
+  std::size_t renamed_count = 0;
+  for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+    ReceiverWorld world;
+    world.create_and_send("map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    // The operation that directly follows the rename records it.
+    if (!world.bob.get_disk().rename_file("/inbox/map", "/map") || ++renamed_count == 1) continue;
+    world.bob.start();
+    ASSERT_TRUE(world.wait_for_completion());
+    EXPECT_THAT(world.list_inbox(), IsEmpty());
+    EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
+  }
+  EXPECT_GT(renamed_count, 2);
+}
+
 TEST_F(ReceiverStorageTest, RestartedSenderLearnsThatItsCancellationIsTooLate) {
   const TransferId id = create_and_send("map", 1000);
   ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
