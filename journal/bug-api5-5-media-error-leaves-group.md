@@ -5,4 +5,4 @@
 - **Cause:** The error closed the call as a hang-up does, which stores a departure.
 - **Fix:** It disconnects instead, so the owner invites the device again.
 - **Test:** `test_up_joins_a_group_after_a_media_error`.
-- **Cost:** While the error lasts, each invitation is answered and ends with a warning.
+- **Cost:** While the error lasts, `up` joins without audio for 5 s at a time, with a warning.

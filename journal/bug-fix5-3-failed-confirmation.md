@@ -8,6 +8,6 @@
   failure it saves their records again and retries nothing. An overwrite that does not fit deletes the spare file.
 - **Test:** `test_send_after_a_failed_confirmation_makes_no_second_copy`, `SenderStorageTest.FailedConfirmationAttempt*`,
   `ReservedSpaceStoresAConfirmationOnAFullCopyOnWriteDisk`.
-- **Second fix:** If the disk failed after the first record was deleted, the confirmation held although `send` exited with 1. That deletion now
+- **Second fix:** If the disk failed after the first record was deleted, the confirmation held although `send` exited with 1. The committing deletion now
   decides the result, and the remaining steps are retried. `ConfirmationAttemptReportsItsEffectAfterADiskFailureAtEveryOperation` shows it.
 - **Cost:** If the disk then loses that deletion, the next `send` makes no new copy, and says so.

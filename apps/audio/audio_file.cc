@@ -198,7 +198,7 @@ class OutputFile {
 
 class FileSink final : public AudioSink {
  public:
-  FileSink(std::string path, int format, std::shared_ptr<const std::atomic<bool>> is_connected) : path_(std::move(path)), format_(format), is_connected_(std::move(is_connected)) {
+  FileSink(std::string path, int format) : path_(std::move(path)), format_(format) {
     std::error_code error;
     is_reserved_ = std::filesystem::file_size(path_, error) == 0;
   }
@@ -210,8 +210,7 @@ class FileSink final : public AudioSink {
   }
 
   Result<void> write_block(std::span<const float> samples) override {
-    connected_sample_count_ = !is_connected_ || *is_connected_ ? connected_sample_count_ + samples.size() : 0;
-    if (!file_ && !is_reserved_ && to_duration(connected_sample_count_) <= kMaxDeferredSilence &&
+    if (!file_ && !is_reserved_ && to_duration(deferred_sample_count_) < kMaxDeferredSilence &&
         std::ranges::all_of(samples, [](float sample) { return sample == 0; })) {
       deferred_sample_count_ += samples.size();
       return {};
@@ -274,8 +273,6 @@ class FileSink final : public AudioSink {
 
   std::string path_;
   int format_;
-  std::shared_ptr<const std::atomic<bool>> is_connected_;
-  std::size_t connected_sample_count_ = 0;  ///< Since `is_connected_` was last false.
   bool is_reserved_;  ///< The file exists and is empty, so replacing it loses nothing.
   std::size_t deferred_sample_count_ = 0;
   std::size_t written_sample_count_ = 0;
@@ -319,7 +316,7 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
                                       is_looping);
 }
 
-Result<std::unique_ptr<AudioSink>> open_audio_file_sink(const std::filesystem::path& path, std::shared_ptr<const std::atomic<bool>> is_connected) {
+Result<std::unique_ptr<AudioSink>> open_audio_file_sink(const std::filesystem::path& path) {
   const std::map<std::string, int> formats{{".wav", SF_FORMAT_WAV | SF_FORMAT_PCM_16},
                                            {".flac", SF_FORMAT_FLAC | SF_FORMAT_PCM_16},
                                            {".ogg", SF_FORMAT_OGG | SF_FORMAT_VORBIS},
@@ -340,7 +337,7 @@ Result<std::unique_ptr<AudioSink>> open_audio_file_sink(const std::filesystem::p
   if (access((exists(status) ? path : absolute(path).parent_path() / "").c_str(), W_OK) != 0) {
     return make_write_error(ErrorCode::kIo, std::generic_category().message(errno));
   }
-  return std::make_unique<FileSink>(path.string(), format->second, std::move(is_connected));
+  return std::make_unique<FileSink>(path.string(), format->second);
 }
 
 }  // namespace roamlink

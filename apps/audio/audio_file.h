@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -16,8 +15,7 @@ namespace roamlink {
 /// Checks that `path` is writable and ends in .wav, .flac, .ogg or .opus. The file is created or
 /// replaced only at the first sound, after 10 s of silence, or by `finish`. From then on, a WAV
 /// file is valid at all times.
-/// Silence does not replace the file while `*is_connected`, if given, is false.
 [[nodiscard]] Result<std::unique_ptr<AudioSink>> open_audio_file_sink(
-    const std::filesystem::path& path, std::shared_ptr<const std::atomic<bool>> is_connected = nullptr);
+    const std::filesystem::path& path);
 
 }  // namespace roamlink

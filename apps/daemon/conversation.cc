@@ -29,6 +29,8 @@ constexpr std::chrono::milliseconds kInputEndMargin{200};
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
 /// How long a group call with no connected member waits for one that it invites again.
 constexpr std::chrono::seconds kEmptyGroupTimeout{25};
+/// An answered group call lasts this long after a media error, because its owner invites again at once.
+constexpr std::chrono::seconds kMediaRetryInterval{5};
 /// 20 s of one speaker.
 constexpr std::size_t kMaxEarlyFrameCount = 1000;
 
@@ -133,6 +135,7 @@ Conversation::~Conversation() {
 }
 
 void Conversation::load_media(Callback on_loaded) {
+  on_loaded_ = on_loaded;
   context_.run_in_background(
       [options = options_] { return open_conversation_media(options); },
       [weak_self = weak_from_this(), &tasks = context_.tasks, options = options_,
@@ -165,15 +168,14 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
     media_->deliver_frame(call, frame);
   }
   // Files wait for the connection, so that the peer hears the start of the input.
-  if (connection_time_ ||
-      (options_.media.input_path.empty() && options_.media.output_path.empty())) {
+  if (connection_time_ || !uses_files()) {
     start_media();
   }
 }
 
 void Conversation::open_calls() {
   options_.call.label = options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel;
-  if (!is_outgoing()) {
+  if (!is_outgoing() || std::exchange(has_opened_calls_, true)) {
     return;
   }
   const std::vector<std::string>& peers = options_.peers;
@@ -196,9 +198,6 @@ void Conversation::start_media() {
   if (media_ && !is_ending_ && !std::exchange(is_media_started_, true)) {
     update_bitrate();
     media_->start(context_.loop, *this, connection_time_.value_or(read_clock()));
-  }
-  if (is_media_started_) {
-    media_->set_connected(has_connected_peer());
   }
   if (!is_media_started_ || is_input_started_ || options_.media.input_path.empty()) {
     return;
@@ -273,7 +272,8 @@ void Conversation::hang_up() {
     const Call call = context_.endpoint.get_call(id);
     if (member.is_group && !member.is_outgoing && error_) {
       // The user has not hung up, so the owner's next invitation is answered.
-      (void)context_.endpoint.get_group_call(id).disconnect();
+      disconnect_timer_.emplace(context_.loop, [this] { disconnect_groups(); });
+      disconnect_timer_->set_deadline(read_clock() + (is_outgoing() ? Duration() : kMediaRetryInterval));
     } else if (member.is_group && !member.is_outgoing) {
       context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
     } else {
@@ -283,7 +283,7 @@ void Conversation::hang_up() {
 }
 
 void Conversation::disconnect_groups() {
-  if (is_ending_) {
+  if (is_ending_ && !error_) {
     return;
   }
   for (const auto& [id, member] : members_) {
@@ -318,6 +318,19 @@ void Conversation::handle_connection() {
     }
   }
   start_media();
+}
+
+void Conversation::reset_connection() {
+  connection_time_.reset();
+  input_timer_.reset();
+  hang_up_timer_.reset();
+  if (!uses_files() || !std::exchange(is_media_started_, false)) {
+    return;
+  }
+  is_input_started_ = false;
+  media_->stop();
+  context_.tasks.start_task([media = std::move(media_)] {});
+  load_media(on_loaded_);
 }
 
 void Conversation::handle_event(const FrameReadyEvent& event) {
@@ -446,6 +459,8 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
       (void)context_.endpoint.get_group_call(event.call).disconnect();
     } else if (is_empty) {
       context_.endpoint.get_call(event.call).close();
+    } else if (connection_time_ && is_outgoing() && !is_answered_ && !has_connected_peer()) {
+      reset_connection();
     } else if (connection_time_) {
       start_media();
     }

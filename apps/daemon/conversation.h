@@ -47,7 +47,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Closes every call. Their CallClosedEvents follow.
   void hang_up();
   /// Closes the answered group calls so that their owners invite this device again. Does nothing
-  /// after `hang_up`.
+  /// after a `hang_up` that no error caused.
   void disconnect_groups();
 
   void handle_event(const FrameReadyEvent& event);
@@ -89,6 +89,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void handle_media_error(const Error& error) override;
 
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
+  [[nodiscard]] bool uses_files() const {
+    return !options_.media.input_path.empty() || !options_.media.output_path.empty();
+  }
   [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
   [[nodiscard]] bool sends_to(CallId call, const Member& member) const;
@@ -103,6 +106,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void schedule_empty_group_close(CallId call);
   void schedule_hang_up(Duration delay);
   void handle_connection();
+  /// Undoes `handle_connection` and rewinds the files, because a peer's refusal follows its connection.
+  void reset_connection();
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last);
   void report_event(const Json& event) const;
   /// `message` has one placeholder for the peer's name, which is `peer` unless that is empty.
@@ -115,6 +120,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
   FrameCopyFilter copy_filter_;
+  Callback on_loaded_;
+  bool has_opened_calls_ = false;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
   bool is_declined_ = false;                  ///< By some peer.
@@ -127,6 +134,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   bool is_ending_ = false;
   std::optional<Error> error_;
   std::optional<Timer> empty_group_timer_;
+  std::optional<Timer> disconnect_timer_;
   std::optional<Timer> input_timer_;
   std::optional<Timer> hang_up_timer_;
 };

@@ -14,7 +14,6 @@ struct AudioStreams {
   AudioChannel<AudioSource> source;
   AudioChannel<AudioSink> sink;
   std::vector<std::string> warnings;
-  std::shared_ptr<std::atomic<bool>> is_connected = std::make_shared<std::atomic<bool>>();
 };
 
 /// Carries 20 ms Opus packets, one per frame.
@@ -22,7 +21,6 @@ class AudioMedia final : public Media {
  public:
   explicit AudioMedia(AudioStreams streams)
       : warnings_(std::move(streams.warnings)),
-        is_connected_(std::move(streams.is_connected)),
         has_microphone_(streams.source.reopen),
         engine_(std::move(streams.source), std::move(streams.sink),
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
@@ -46,8 +44,6 @@ class AudioMedia final : public Media {
       engine_.start_capture();
     }
   }
-
-  void set_connected(bool is_connected) override { *is_connected_ = is_connected; }
 
   Result<void> finish() override { return engine_.finish(); }
 
@@ -96,7 +92,6 @@ class AudioMedia final : public Media {
   }
 
   std::vector<std::string> warnings_;
-  std::shared_ptr<std::atomic<bool>> is_connected_;
   bool has_microphone_;
   EventLoop* loop_ = nullptr;
   /// Shared with posted tasks, which may run after `stop`.
@@ -130,7 +125,7 @@ Result<AudioStreams> open_audio_streams(const MediaOptions& options) {
     result = assign_stream(streams.source.stream, streams.source.reopen(), warnings);
   }
   if (result && !options.output_path.empty()) {
-    result = assign_stream(streams.sink.stream, open_audio_file_sink(options.output_path, streams.is_connected));
+    result = assign_stream(streams.sink.stream, open_audio_file_sink(options.output_path));
   } else if (result && !options.speaker.empty()) {
     streams.sink.reopen = std::bind_front(open_speaker, options.speaker);
     result = assign_stream(streams.sink.stream, streams.sink.reopen(), warnings);

@@ -30,8 +30,6 @@ class Media {
   virtual void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) = 0;
   /// Starts to play the input file, if there is one. Precondition: called once, after `start`.
   virtual void start_input() {}
-  /// While no peer is connected, silence does not replace an earlier recording.
-  virtual void set_connected(bool /*is_connected*/) {}
   /// Ends all use of the loop and the observer.
   virtual void stop() = 0;
   /// Completes the recording. Blocks. Precondition: called after `stop`.

@@ -11,7 +11,7 @@ namespace roamlink {
 namespace {
 
 constexpr std::string_view kRecordExtension = ".transfer";
-/// Release 0.2.0 copies the records that it deletes into such a file, whose own deletion commits.
+/// Such a file has copies of the records that are being deleted. Its own deletion commits.
 constexpr std::string_view kUndoLogExtension = ".undo";
 /// Follows the name of a record file while its replacement is written.
 constexpr std::string_view kReplacementExtension = ".new";
@@ -276,6 +276,85 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
   }
 }
 
+/// Restores the records of the undo log at `path`, and durably deletes it.
+Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
+                               const std::string& path) {
+  std::vector<LoadedRecord> records;
+  const auto log = file_system.open_file(path, OpenMode::kRead);
+  if (!log && log.error().code != ErrorCode::kNotFound) return tl::unexpected(log.error());
+  return (log ? apply_undo_log(file_system, store, **log, records) : Result<void>())
+      .and_then([&] { return remove_existing_file(file_system, path); })
+      .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
+}
+
+/// Must precede each removal of a record, which a remaining undo log would revert at the next start.
+Result<void> roll_back_failed_removals(FileSystem& file_system,
+                                       const std::shared_ptr<TransferStore>& store) {
+  return store->drain_undo_logs(
+      [&](const std::string& path) { return roll_back_removal(file_system, store, path); });
+}
+
+Result<void> remove_record_files(FileSystem& file_system, const TransferStore& store,
+                                 std::span<const LoadedRecord> records) {
+  for (const LoadedRecord& loaded : records) {
+    const std::string path = make_store_path(store, loaded.record.id, kRecordExtension);
+    if (auto removed = remove_existing_file(file_system, path); !removed) return removed;
+  }
+  return records.empty() ? Result<void>() : file_system.sync_directory(store.get_record_directory());
+}
+
+Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
+                            const std::string& path, std::span<const LoadedRecord> records) {
+  Bytes log;
+  for (const LoadedRecord& loaded : records) {
+    TransferRecord record = loaded.record;
+    record.commit_id.reset();
+    const Bytes slot = encode_slot(0, loaded.save_uptime, record);
+    log.resize(log.size() + sizeof(std::uint16_t));
+    ByteWriter(MutableByteView(log).last(sizeof(std::uint16_t)))
+        .write(static_cast<std::uint16_t>(slot.size()));
+    log.insert(log.end(), slot.begin(), slot.end());
+  }
+  return write_durably(file_system, path, 0, log).and_then([&] {
+    return file_system.sync_directory(store.get_record_directory());
+  });
+}
+
+/// Binds the other records to the first one in place.
+Result<void> write_commit_ids(FileSystem& file_system, const TransferStore& store,
+                              std::span<LoadedRecord> records) {
+  const SyncMode mode = choose_sync_mode(records.size());
+  const TransferId commit_id = records.front().record.id;
+  for (LoadedRecord& loaded : records.subspan(1)) {
+    loaded.record.commit_id = commit_id;
+    if (auto saved = loaded.file.save(file_system, loaded.record, mode); !saved) return saved;
+  }
+  if (mode == SyncMode::kImmediate) return {};
+  return file_system.sync_file_system(store.get_record_directory());
+}
+
+/// Returns the path whose deletion commits the removal of `records`, and leaves those in `records`
+/// that must be deleted after it. An undo log leaves none, so that the caller can exit at once.
+Result<std::string> prepare_removal(FileSystem& file_system, TransferStore& store,
+                                    std::vector<LoadedRecord>& records) {
+  const TransferId first_id = records.front().record.id;
+  if (records.size() > 1) {
+    const std::string log_path = make_store_path(store, first_id, kUndoLogExtension);
+    const Result<void> written = write_undo_log(file_system, store, log_path, records);
+    if (!written) std::ignore = file_system.remove_file(log_path);
+    if (written || !is_absent(file_system, log_path)) {
+      return written
+          .and_then([&] { return remove_record_files(file_system, store, std::exchange(records, {})); })
+          .or_else([&](const Error& /*error*/) { store.add_undo_log(log_path); })
+          .map([&] { return log_path; });
+    }
+  }
+  return write_commit_ids(file_system, store, records).map([&] {
+    records.erase(records.begin());
+    return make_store_path(store, first_id, kRecordExtension);
+  });
+}
+
 }  // namespace
 
 SyncMode choose_sync_mode(std::size_t change_count) {
@@ -431,6 +510,7 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
 Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   const std::scoped_lock lock(*mutex_);
   is_final_ = true;
+  if (auto undone = roll_back_failed_removals(file_system, store_); !undone) return undone;
   // A read-only file system refuses the removal even of a file that it does not have.
   const Result<void> removed = file_system.remove_file(path_);
   if (!removed && is_stored() && removed.error().code != ErrorCode::kNotFound) return removed;
@@ -444,40 +524,37 @@ Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
                                        std::span<const TransferId> ids, bool* is_committed) {
-  const std::string& directory = store->get_record_directory();
-  const SyncMode mode = choose_sync_mode(ids.size());
-  // The other records are bound to the first one in place. Its deletion commits theirs.
-  std::vector<TransferId> stored_ids;
+  if (auto undone = roll_back_failed_removals(file_system, store); !undone) return undone;
+  std::vector<LoadedRecord> records;
+  std::vector<LoadedRecord> committed_records;  // By an earlier attempt.
   for (const TransferId id : ids) {
-    Result<LoadedRecord> loaded =
-        load_record(file_system, store, make_store_path(*store, id, kRecordExtension), mode);
+    Result<LoadedRecord> loaded = load_record(
+        file_system, store, make_store_path(*store, id, kRecordExtension), choose_sync_mode(ids.size()));
     if (!loaded) {
       const ErrorCode code = loaded.error().code;
       if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruptData) continue;
       return tl::unexpected(loaded.error());
     }
-    stored_ids.push_back(id);
     const std::optional<TransferId> commit_id = loaded->record.commit_id;
-    const bool is_committed =
+    const bool was_committed =
         commit_id && is_absent(file_system, make_store_path(*store, *commit_id, kRecordExtension));
-    if (stored_ids.size() == 1 || is_committed || commit_id == stored_ids.front()) continue;
-    loaded->record.commit_id = stored_ids.front();
-    if (auto saved = loaded->file.save(file_system, loaded->record, mode); !saved) return saved;
+    (was_committed ? committed_records : records).push_back(std::move(*loaded));
   }
-  Result<void> result;
-  if (stored_ids.size() > 1 && mode == SyncMode::kDeferred) {
-    result = file_system.sync_file_system(directory);
-  }
-  for (const TransferId id : stored_ids) {
-    result = result.and_then([&] {
-      return remove_existing_file(file_system, make_store_path(*store, id, kRecordExtension));
-    });
-    if (result && is_committed != nullptr) *is_committed = true;
-    if (id == stored_ids.front() || id == stored_ids.back()) {
-      result = result.and_then([&] { return file_system.sync_directory(directory); });
+  if (!records.empty()) {
+    const Result<std::string> commit_path = prepare_removal(file_system, *store, records);
+    if (!commit_path) return tl::unexpected(commit_path.error());
+    if (auto removed = remove_existing_file(file_system, *commit_path); !removed) {
+      if (commit_path->ends_with(kUndoLogExtension)) store->add_undo_log(*commit_path);
+      return removed;
     }
+    if (is_committed != nullptr) *is_committed = true;
   }
-  return result;
+  // An earlier attempt may have failed only at this sync. Without any record, the directory may be missing.
+  const std::string& directory = store->get_record_directory();
+  if (is_absent(file_system, directory)) return {};
+  std::ranges::move(committed_records, std::back_inserter(records));
+  return file_system.sync_directory(directory).and_then(
+      [&] { return remove_record_files(file_system, *store, records); });
 }
 
 bool UnreadRecords::may_contain(TransferId id) const {
@@ -550,7 +627,7 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
           return apply_undo_log(file_system, store, *log, records);
         });
     if (applied) {
-      std::ignore = file_system.remove_file(path);
+      if (!file_system.remove_file(path)) store->add_undo_log(path);
     } else {
       record_failure(name, applied.error());
     }

@@ -104,6 +104,20 @@ void TransferStore::retain_delivery_flag() {
   is_flag_retained_ = true;
 }
 
+void TransferStore::add_undo_log(std::string path) {
+  const std::scoped_lock lock(undo_mutex_);
+  undo_log_paths_.insert(std::move(path));
+}
+
+Result<void> TransferStore::drain_undo_logs(
+    const std::function<Result<void>(const std::string&)>& roll_back) {
+  const std::scoped_lock lock(undo_mutex_);
+  for (; !undo_log_paths_.empty(); undo_log_paths_.erase(undo_log_paths_.begin())) {
+    if (auto result = roll_back(*undo_log_paths_.begin()); !result) return result;
+  }
+  return {};
+}
+
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {
   const std::scoped_lock lock(directory_mutex_);
   return create_directories(file_system, path);

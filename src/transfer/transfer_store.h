@@ -48,6 +48,11 @@ class TransferStore {
   /// Keeps this process from clearing the flag.
   void retain_delivery_flag();
 
+  /// Remembers an undo log that is still on the disk after an error.
+  void add_undo_log(std::string path);
+  /// Calls `roll_back` with each remembered path, and forgets those for which it succeeds.
+  Result<void> drain_undo_logs(const std::function<Result<void>(const std::string&)>& roll_back);
+
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
@@ -74,6 +79,8 @@ class TransferStore {
 
   std::string record_directory_;
   std::atomic<Duration> uptime_{};
+  std::mutex undo_mutex_;
+  std::set<std::string> undo_log_paths_;
   std::mutex flag_mutex_;
   bool is_flag_retained_ = false;
   std::mutex directory_mutex_;

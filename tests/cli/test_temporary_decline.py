@@ -1,8 +1,12 @@
 """A member whose Endpoint belongs to another command declines a group call only until its `up`."""
 
+import time
+import wave
+
 import pytest
 
 from lab.process import wait_until
+from tests.support.audio_signals import write_tone
 
 
 @pytest.fixture
@@ -39,15 +43,24 @@ def test_member_that_never_joins_is_a_failure(alice, bob, other_calls):
     assert "'bob'" not in call.read_stderr()
 
 
-def test_declined_group_call_keeps_the_output(alice, bob, carol, tmp_path):
-    for device in (bob, carol):
-        device.start_up().terminate()
-        device.start_command("status", "--watch")
-        wait_until((device.state_directory / "control.sock").exists, "the Endpoint")
+@pytest.mark.usefixtures("other_calls")
+def test_declined_group_call_keeps_the_output(alice, tmp_path):
     output = tmp_path / "answer.wav"
     output.write_text("an earlier recording")
-    alice.run_command("call", "bob", "carol", "--output", output, "--duration=12", expected_status=1)
+    call = alice.start_command("call", "bob", "carol", "--output", output)
+    assert call.wait_for_exit(60) == 1
     assert output.read_bytes() == b"an earlier recording"
+
+
+def test_input_waits_for_a_member_that_has_declined(alice, bob, other_calls, tmp_path):
+    message = write_tone(tmp_path / "message.wav", 400, 1)
+    call = alice.start_command("call", "bob", "carol", "--input", message)
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    time.sleep(2)  # Longer than the input.
+    other_calls[0].terminate()
+    recording = bob.start_up("--record-dir", tmp_path).wait_for_event("call_recorded")["path"]
+    with wave.open(recording) as audio:
+        assert audio.getnframes() >= audio.getframerate()
 
 
 def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
@@ -57,5 +70,7 @@ def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
     carol.start_up()
     alice.start_call("bob", "carol", "--silent")
     up.wait_for_event("warning")
+    time.sleep(1)
+    assert len(up.get_events("warning")) == 1
     directory.mkdir()
     wait_until((directory / "alice-1.wav").exists, "the recording")

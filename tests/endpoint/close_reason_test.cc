@@ -131,7 +131,7 @@ TEST_F(CloseReasonTest, ClosingEndpointDeclinesNewCalls) {
   open_call(alice, "bob");
   const CallId group =
       alice.core->open_group_call(std::array{std::string("bob")}, {}, network.now).value();
-  network.run_for(200ms);
+  network.run_for(2s);
   EXPECT_THAT(list_close_reasons(alice), ElementsAre(CloseReason::kDeclined));
   EXPECT_EQ(alice.core->list_members(group)->back().reason, CloseReason::kDeclined);
   EXPECT_THAT(bob.events, testing::IsEmpty());

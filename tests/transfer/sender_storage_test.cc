@@ -766,6 +766,41 @@ TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesTheFilesUnconfirmed) {
   EXPECT_EQ(count_transfers(), 0);
 }
 
+TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothing) {
+  std::size_t confirmed_kill_count = 0;
+  for (std::uint64_t operation_count = 0; operation_count < 60; ++operation_count) {
+    TransferWorld world;
+    std::vector<TransferId> ids(20);
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      ids[index] = world.create_and_send(std::to_string(index), 10);
+    }
+    ASSERT_TRUE(world.wait_for_completion(ids.size()));
+    VirtualFileSystem& disk = world.alice.get_disk();
+    disk.set_operation_limit(disk.get_operation_count() + operation_count);
+    world.alice.get_manager().try_confirm_files(ids, [](const Result<void>& /*result*/) {});
+    if (!world.network.run_until([&] { return disk.is_halted(); }, 1s)) break;
+    disk.set_operation_limit(std::nullopt);
+    restart_device(world.alice);
+    if (world.send_file("0") != ids[0]) ++confirmed_kill_count;
+  }
+  EXPECT_EQ(confirmed_kill_count, 1);  // During the sync of the commit.
+}
+
+TEST_F(SenderStorageTest, FailedConfirmationAttemptUndoesNoLaterOne) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
+                       create_and_send("2", 10)};
+  ASSERT_TRUE(wait_for_completion(3));
+  alice.get_disk().set_read_only(true);
+  alice.get_disk().delay_read_only(6);  // The undo log and two deletions.
+  EXPECT_THAT(try_confirm_files(ids), IsError(ErrorCode::kIo, "read-only"));
+  alice.get_disk().set_read_only(false);
+  ASSERT_THAT(alice.get_manager().confirm_transfer(ids[1], get_time()), IsOk());
+  ASSERT_THAT(sync_transfers(), IsOk());
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 2);
+  EXPECT_NE(send_file("1"), ids[1]);
+}
+
 TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesNoCommitId) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
                        create_and_send("2", 10)};
