@@ -29,7 +29,8 @@ constexpr std::chrono::milliseconds kInputEndMargin{200};
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
 /// How long a group call with no connected member waits for one that it invites again.
 constexpr std::chrono::seconds kEmptyGroupTimeout{25};
-/// An answered group call lasts this long after a media error, because its owner invites again at once.
+/// An answered group call lasts this long after a media error, because its owner invites again at
+/// once.
 constexpr std::chrono::seconds kMediaRetryInterval{5};
 /// 20 s of one speaker.
 constexpr std::size_t kMaxEarlyFrameCount = 1000;
@@ -273,7 +274,8 @@ void Conversation::hang_up() {
     if (member.is_group && !member.is_outgoing && error_) {
       // The user has not hung up, so the owner's next invitation is answered.
       disconnect_timer_.emplace(context_.loop, [this] { disconnect_groups(); });
-      disconnect_timer_->set_deadline(read_clock() + (is_outgoing() ? Duration() : kMediaRetryInterval));
+      disconnect_timer_->set_deadline(read_clock() +
+                                      (is_outgoing() ? Duration() : kMediaRetryInterval));
     } else if (member.is_group && !member.is_outgoing) {
       context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
     } else {
@@ -514,10 +516,13 @@ void Conversation::report_closure(CallId call, const std::string& peer, CloseRea
 }
 
 bool Conversation::has_connected_peer() const {
-  const auto is_connected = [](const auto& entry) { return entry.second != MemberState::kConnecting; };
+  const auto is_connected = [](const auto& entry) {
+    return entry.second != MemberState::kConnecting;
+  };
   return std::ranges::any_of(members_, [&](const auto& entry) {
     const Member& member = entry.second;
-    return member.is_group ? std::ranges::any_of(member.group_states, is_connected) : member.is_connected;
+    return member.is_group ? std::ranges::any_of(member.group_states, is_connected)
+                           : member.is_connected;
   });
 }
 

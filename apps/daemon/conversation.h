@@ -106,7 +106,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void schedule_empty_group_close(CallId call);
   void schedule_hang_up(Duration delay);
   void handle_connection();
-  /// Undoes `handle_connection` and rewinds the files, because a peer's refusal follows its connection.
+  /// Undoes `handle_connection` and rewinds the files, because a peer's refusal follows its
+  /// connection.
   void reset_connection();
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last);
   void report_event(const Json& event) const;

@@ -149,13 +149,14 @@ void Daemon::remove_client(int key) {
   const auto entry = clients_.extract(key);
   // Only `up` prints the events of transfers that no command follows.
   if (entry && options_.role != DaemonRole::kResident) {
-    entry.mapped()->get_sends().defer_failures(std::bind_front(&Daemon::is_transfer_followed, this));
+    entry.mapped()->get_sends().defer_failures(
+        std::bind_front(&Daemon::is_transfer_followed, this));
   }
 }
 
 bool Daemon::is_transfer_followed(TransferId id) const {
-  return std::ranges::any_of(clients_,
-                             [id](const auto& entry) { return entry.second->follows_transfer(id); });
+  return std::ranges::any_of(
+      clients_, [id](const auto& entry) { return entry.second->follows_transfer(id); });
 }
 
 void Daemon::watch_listener() {

@@ -9,8 +9,8 @@
 namespace roamlink {
 
 /// Prints the events of received files, and confirms each once its line has left this process for
-/// good: the reader of a pipe or a socket has read it, or it is durable in a file. An unconfirmed event repeats at
-/// the next start.
+/// good: the reader of a pipe or a socket has read it, or it is durable in a file. An unconfirmed
+/// event repeats at the next start.
 class ReceiptConfirmer {
  public:
   explicit ReceiptConfirmer(DeviceSession& session) : session_(session) {}

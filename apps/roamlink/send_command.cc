@@ -141,8 +141,7 @@ class SendOperation {
   [[nodiscard]] tl::unexpected<Error> make_stop_error(const Result<void>& stored) const {
     std::string text = stop_cause_;
     if (failure_count_ > 0) {
-      text += fmt::format("; {} of {} files have failed", failure_count_,
-                          progress_.file_count);
+      text += fmt::format("; {} of {} files have failed", failure_count_, progress_.file_count);
     }
     if (!stored) {
       text += fmt::format(

@@ -87,8 +87,8 @@ class TransferManager {
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
   /// Confirms the completed outgoing files among `ids`, atomically unless the disk permits only
-  /// deletions. If `callback` gets an error, they stay unconfirmed, and nothing is retried. A failure
-  /// after the commit shows in `check_confirmations` instead. `callback` runs in `advance`,
+  /// deletions. If `callback` gets an error, they stay unconfirmed, and nothing is retried. A
+  /// failure after the commit shows in `check_confirmations` instead. `callback` runs in `advance`,
   /// before that of a later `request_sync`.
   void try_confirm_files(std::span<const TransferId> ids, SyncCallback callback);
   /// Fails while a result of `confirm_transfers` could not be stored. That is retried.

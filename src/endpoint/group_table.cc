@@ -98,7 +98,8 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming, TimePoint now) {
   if (fields.kind != GroupCallKind::kInvitation) return false;
   const Departure* departure = departures_.find_departure(fields);
   if (departure != nullptr || is_closing_) {
-    reject_call(*open, departure != nullptr ? *departure : Departure{.is_declined = true, .is_temporary = true});
+    reject_call(*open, departure != nullptr ? *departure
+                                            : Departure{.is_declined = true, .is_temporary = true});
     return true;
   }
   GroupSession& session = add_group(fields.id, incoming.peer, incoming.options, now);

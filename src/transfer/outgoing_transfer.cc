@@ -98,7 +98,8 @@ void OutgoingTransfer::register_if_blocked() {
 bool OutgoingTransfer::try_unblock(bool is_source_readable) {
   if (!is_blocked()) return false;
   has_retried_ &= is_source_readable;
-  if (!is_source_readable || (needs_writable_record_ && context_.save_errors.contains(record_.id))) {
+  if (!is_source_readable ||
+      (needs_writable_record_ && context_.save_errors.contains(record_.id))) {
     return false;
   }
   if (std::exchange(has_retried_, true) && !needs_writable_record_) return false;

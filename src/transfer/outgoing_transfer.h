@@ -185,8 +185,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.
   bool may_have_unsaved_offer_ = false;
-  /// It was unblocked, and neither progress nor a failed check has followed. A source with a damaged
-  /// block passes every check.
+  /// It was unblocked, and neither progress nor a failed check has followed. A source with a
+  /// damaged block passes every check.
   bool has_retried_ = false;
   bool needs_writable_record_ = false;  ///< The record caused the latest suspension.
   bool has_waited_ = false;

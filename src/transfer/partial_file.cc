@@ -171,8 +171,11 @@ TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
     const Result<bool> is_renamed = check_rename(file_system);
     if (!is_renamed) return tl::unexpected(to_receiver_error(is_renamed.error()));
     // Another program has moved or deleted the delivered file.
-    if (!*is_renamed && record_.is_renamed && !check_existence(file_system, get_path()).value_or(true)) {
-      return finish_rename(file_system, record_.path).map([] { return true; }).map_error(to_receiver_error);
+    if (!*is_renamed && record_.is_renamed &&
+        !check_existence(file_system, get_path()).value_or(true)) {
+      return finish_rename(file_system, record_.path)
+          .map([] { return true; })
+          .map_error(to_receiver_error);
     }
     start_delivery(record_, *is_renamed);
   }
@@ -304,7 +307,9 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
         if (!is_unchanged) return Result<void>();
         save_rename_flag(true);
         // Without a journal, a rename that was not synced can lose both names.
-        return finish_rename(file_system, *parent).or_else([&](const Error& /*error*/) { save_rename_flag(false); });
+        return finish_rename(file_system, *parent).or_else([&](const Error& /*error*/) {
+          save_rename_flag(false);
+        });
       })
       .map([&] { return is_unchanged; });
 }

@@ -95,7 +95,8 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
   writer.write(record.direction);
   writer.write(record.kind);
   writer.write(record.phase);
-  writer.write(record.phase == RecordPhase::kPublishing ? TransferFailure{record.is_renamed} : record.failure);
+  writer.write(record.phase == RecordPhase::kPublishing ? TransferFailure{record.is_renamed}
+                                                        : record.failure);
   writer.write(record.is_size_final);
   writer.write(record.size);
   writer.write(record.source_stamp);
@@ -287,7 +288,8 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
       .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
 }
 
-/// Must precede each removal of a record, which a remaining undo log would revert at the next start.
+/// Must precede each removal of a record, which a remaining undo log would revert at the next
+/// start.
 Result<void> roll_back_failed_removals(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store) {
   return store->drain_undo_logs(
@@ -300,7 +302,8 @@ Result<void> remove_record_files(FileSystem& file_system, const TransferStore& s
     const std::string path = make_store_path(store, loaded.record.id, kRecordExtension);
     if (auto removed = remove_existing_file(file_system, path); !removed) return removed;
   }
-  return records.empty() ? Result<void>() : file_system.sync_directory(store.get_record_directory());
+  return records.empty() ? Result<void>()
+                         : file_system.sync_directory(store.get_record_directory());
 }
 
 Result<void> write_undo_log(FileSystem& file_system, const TransferStore& store,
@@ -344,7 +347,8 @@ Result<std::string> prepare_removal(FileSystem& file_system, TransferStore& stor
     if (!written) std::ignore = file_system.remove_file(log_path);
     if (written || !is_absent(file_system, log_path)) {
       return written
-          .and_then([&] { return remove_record_files(file_system, store, std::exchange(records, {})); })
+          .and_then(
+              [&] { return remove_record_files(file_system, store, std::exchange(records, {})); })
           .or_else([&](const Error& /*error*/) { store.add_undo_log(log_path); })
           .map([&] { return log_path; });
     }
@@ -411,9 +415,10 @@ Result<void> RecordFile::store_delivery_marker(FileSystem& file_system,
   const std::scoped_lock lock(*mutex_);
   if (is_final_ || is_absent(file_system, path_)) return {};
   adopt_marker(record);
-  const Result<void> created = file_system.open_file(marker_path_, OpenMode::kWrite).and_then([&](const auto& /*file*/) {
-    return file_system.sync_directory(store_->get_record_directory());
-  });
+  const Result<void> created =
+      file_system.open_file(marker_path_, OpenMode::kWrite).and_then([&](const auto& /*file*/) {
+        return file_system.sync_directory(store_->get_record_directory());
+      });
   const bool is_full = !created && created.error().code == ErrorCode::kLimitExceeded;
   return is_full && store_->set_delivery_flag(file_system) ? Result<void>() : created;
 }
@@ -528,8 +533,9 @@ Result<void> remove_records_atomically(FileSystem& file_system,
   std::vector<LoadedRecord> records;
   std::vector<LoadedRecord> committed_records;  // By an earlier attempt.
   for (const TransferId id : ids) {
-    Result<LoadedRecord> loaded = load_record(
-        file_system, store, make_store_path(*store, id, kRecordExtension), choose_sync_mode(ids.size()));
+    Result<LoadedRecord> loaded =
+        load_record(file_system, store, make_store_path(*store, id, kRecordExtension),
+                    choose_sync_mode(ids.size()));
     if (!loaded) {
       const ErrorCode code = loaded.error().code;
       if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruptData) continue;
@@ -540,6 +546,7 @@ Result<void> remove_records_atomically(FileSystem& file_system,
         commit_id && is_absent(file_system, make_store_path(*store, *commit_id, kRecordExtension));
     (was_committed ? committed_records : records).push_back(std::move(*loaded));
   }
+  if (records.empty() && committed_records.empty()) return {};
   if (!records.empty()) {
     const Result<std::string> commit_path = prepare_removal(file_system, *store, records);
     if (!commit_path) return tl::unexpected(commit_path.error());
@@ -549,12 +556,13 @@ Result<void> remove_records_atomically(FileSystem& file_system,
     }
     if (is_committed != nullptr) *is_committed = true;
   }
-  // An earlier attempt may have failed only at this sync. Without any record, the directory may be missing.
-  const std::string& directory = store->get_record_directory();
-  if (is_absent(file_system, directory)) return {};
   std::ranges::move(committed_records, std::back_inserter(records));
-  return file_system.sync_directory(directory).and_then(
-      [&] { return remove_record_files(file_system, *store, records); });
+  return file_system.sync_directory(store->get_record_directory())
+      .or_else([&](const Error& /*error*/) {
+        // The rollback of a log that does not exist only repeats this sync.
+        store->add_undo_log(make_store_path(*store, ids.front(), kUndoLogExtension));
+      })
+      .and_then([&] { return remove_record_files(file_system, *store, records); });
 }
 
 bool UnreadRecords::may_contain(TransferId id) const {

@@ -144,7 +144,8 @@ struct LoadedRecord {
 /// Precondition: no RecordFile of these records is in use.
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
-                                       std::span<const TransferId> ids, bool* is_committed = nullptr);
+                                       std::span<const TransferId> ids,
+                                       bool* is_committed = nullptr);
 
 /// What a load could not read. Any transfer may be stored there.
 struct UnreadRecords {

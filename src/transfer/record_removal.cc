@@ -7,7 +7,8 @@ Result<void> store_confirmation(FileSystem& file_system,
                                 const std::shared_ptr<TransferStore>& store,
                                 const Confirmation& confirmation, bool& is_committed) {
   for (const auto& file : confirmation.files) file->mark_final();
-  Result<void> result = remove_records_atomically(file_system, store, confirmation.ids, &is_committed);
+  Result<void> result =
+      remove_records_atomically(file_system, store, confirmation.ids, &is_committed);
   bool has_removed_marker = false;
   for (const auto& file : confirmation.files) {
     result =
@@ -64,7 +65,9 @@ void enqueue_confirmation(TransferContext& context, const Confirmation& confirma
       {nullptr,
        [store = context.store, confirmation](FileSystem& file_system, SyncMode /*mode*/) {
          bool is_committed = false;
-         return store_confirmation(file_system, store, confirmation, is_committed).map([] { return false; });
+         return store_confirmation(file_system, store, confirmation, is_committed).map([] {
+           return false;
+         });
        },
        [&context, confirmation, token = context.sync_token](const Result<void>& result,
                                                             TimePoint /*time*/) {
@@ -93,8 +96,8 @@ void enqueue_confirmation_attempt(TransferContext& context, const Confirmation& 
          }
          return result.map([] { return false; });
        },
-       [&context, confirmation, callback = std::move(callback), outcome, token = context.sync_token](
-           const Result<void>& /*batch_result*/, TimePoint time) {
+       [&context, confirmation, callback = std::move(callback), outcome,
+        token = context.sync_token](const Result<void>& /*batch_result*/, TimePoint time) {
          if (!outcome->result && outcome->is_committed) {
            context.failed_confirmations.emplace_back(confirmation, outcome->result.error());
            outcome->result = {};

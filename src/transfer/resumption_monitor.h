@@ -6,8 +6,8 @@
 
 namespace roamlink {
 
-/// Polls the files of TransferContext::blocked_transfers until they can resume. No error proves that
-/// a source is gone for good: a file on an unmounted file system is missing too.
+/// Polls the files of TransferContext::blocked_transfers until they can resume. No error proves
+/// that a source is gone for good: a file on an unmounted file system is missing too.
 class ResumptionMonitor {
  public:
   using Callback = std::function<void(const std::shared_ptr<OutgoingTransfer>&, TimePoint)>;

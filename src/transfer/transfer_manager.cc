@@ -22,7 +22,8 @@ namespace {
 constexpr std::size_t kTransferPageSize = 1024;
 /// The loads that the start tries before it leaves unreadable records to the retry timer.
 constexpr int kInitialLoadCount = 3;
-/// Unreadable sources, and records that could not be loaded or saved, are tried again at this interval.
+/// Unreadable sources, and records that could not be loaded or saved, are tried again at this
+/// interval.
 constexpr Duration kStorageRetryInterval = 3s;
 constexpr std::size_t kMaxSaveRetryCount = 256;
 
@@ -266,8 +267,9 @@ class TransferManager::Implementation {
       retry_removals(kMaxSaveRetryCount);
       resumption_monitor_.check_transfers(now);
     }
-    if (context_.unread_records.error || !context_.save_errors.empty() || !context_.blocked_transfers.empty() ||
-        !context_.failed_removals.empty() || !context_.failed_confirmations.empty()) {
+    if (context_.unread_records.error || !context_.save_errors.empty() ||
+        !context_.blocked_transfers.empty() || !context_.failed_removals.empty() ||
+        !context_.failed_confirmations.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }

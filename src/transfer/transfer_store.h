@@ -41,7 +41,8 @@ class TransferStore {
 
   /// Stores the flag as cleared, unless it is retained.
   void prepare_delivery_flag(FileSystem& file_system);
-  /// Sets and retains the flag. Returns whether that is durable, which needs an earlier preparation.
+  /// Sets and retains the flag. Returns whether that is durable, which needs an earlier
+  /// preparation.
   [[nodiscard]] bool set_delivery_flag(FileSystem& file_system);
   /// Returns true if the flag is set or unreadable.
   [[nodiscard]] bool read_delivery_flag(FileSystem& file_system) const;

@@ -285,8 +285,8 @@ Result<void> VirtualFileSystem::begin_operation() {
   ++operation_count_;
   if (is_halted()) return make_error(ErrorCode::kIo, "the virtual disk is halted");
   if (is_read_only_ && operation_count_ > writable_limit_) {
-return make_error(ErrorCode::kIo, "the virtual disk is read-only");
-}
+    return make_error(ErrorCode::kIo, "the virtual disk is read-only");
+  }
   return {};
 }
 

@@ -511,11 +511,16 @@ def test_receipt_on_a_socket_repeats_until_it_is_read(alice, bob, tmp_path, is_r
     bob.start_up().terminate()
     reader, writer = socket.socketpair()
     options = [f"--state-dir={bob.state_directory}", f"--receive-dir={bob.receive_directory}"]
-    with writer, subprocess.Popen([find_program("roamlink"), "up", "--json", *options], stdout=writer) as up:
+    with (
+        writer,
+        subprocess.Popen([find_program("roamlink"), "up", "--json", *options], stdout=writer) as up,
+    ):
         try:
             with reader:
                 alice.run_command("send", "bob", write_random_file(tmp_path / "map.bin", 10))
-                wait_until(lambda: b"file_received" in reader.recv(65536, socket.MSG_PEEK), "the receipt")
+                wait_until(
+                    lambda: b"file_received" in reader.recv(65536, socket.MSG_PEEK), "the receipt"
+                )
                 if is_read:
                     reader.recv(65536)
                     wait_until(lambda: not bob.get_status()["transfers"], "the confirmation")
