@@ -474,7 +474,7 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
   const MemberState previous = std::exchange(group.group_states[peer], state);
   if (previous == MemberState::kConnecting) {
     report_event(make_call_event("call_connected", event.call, "Connected to {}", peer));
-    start_media();
+    handle_connection();
   } else if (state != previous) {
     report_event(state == MemberState::kHeld
                      ? make_call_event("call_held", event.call, kHeldMessage, peer)

@@ -63,6 +63,15 @@ def test_input_waits_for_a_member_that_has_declined(alice, bob, other_calls, tmp
         assert audio.getnframes() >= audio.getframerate()
 
 
+def test_duration_counts_from_the_return_of_a_member_that_has_declined(alice, bob, other_calls):
+    call = alice.start_command("call", "bob", "carol", "--silent", "--duration=2")
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    time.sleep(2.5)
+    other_calls[0].terminate()
+    bob.start_up().wait_for_event("incoming_call")
+    call.wait_for_exit()
+
+
 def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
     directory = tmp_path / "recordings"
     up = bob.start_up("--record-dir", directory)
