@@ -60,6 +60,9 @@ class TransferManager {
                                               TimePoint now);
   /// Makes the transfers `ids` from `queue_file` wait for a confirmation, as after `send_file`.
   void require_confirmation(std::span<const TransferId> ids, TimePoint now);
+  /// Reports that nobody takes the events of the files `ids` until they are submitted or cancelled.
+  /// A failure then only stops such a file, so that the next start tries again and reports it.
+  void defer_failures(std::span<const TransferId> ids);
 
   /// Opens an outgoing stream, or returns the stored one with the same peer and name. A
   /// StreamWritableEvent follows.
@@ -83,9 +86,10 @@ class TransferManager {
   /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
-  /// Confirms the completed outgoing files among `ids` atomically, once that is durable. If
-  /// `callback` gets an error, they stay unconfirmed, and nothing is retried. It runs in `advance`,
-  /// before the callback of a later `request_sync`.
+  /// Confirms the completed outgoing files among `ids`, atomically unless the disk permits only
+  /// deletions. If `callback` gets an error, they stay unconfirmed, and nothing is retried. A
+  /// failure after the commit shows in `check_confirmations` instead. `callback` runs in `advance`,
+  /// before that of a later `request_sync`.
   void try_confirm_files(std::span<const TransferId> ids, SyncCallback callback);
   /// Fails while a result of `confirm_transfers` could not be stored. That is retried.
   [[nodiscard]] Result<void> check_confirmations() const;

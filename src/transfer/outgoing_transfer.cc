@@ -82,6 +82,29 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       may_have_unsaved_offer_(!record_.is_offered),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
+  if (record_.phase == RecordPhase::kSuspended) register_if_blocked();
+}
+
+bool OutgoingTransfer::is_blocked() const {
+  return context_.settings.resumes_stored_transfers && !has_ended_ && !is_running_ &&
+         record_.phase <= RecordPhase::kSuspended && record_.kind != TransferKind::kStream &&
+         record_.is_inspected && record_.failure == TransferFailure::kSourceUnreadable;
+}
+
+void OutgoingTransfer::register_if_blocked() {
+  if (is_blocked()) context_.blocked_transfers.emplace(record_.submission_index, record_.id);
+}
+
+bool OutgoingTransfer::try_unblock(bool is_source_readable) {
+  if (!is_blocked()) return false;
+  has_retried_ &= is_source_readable;
+  if (!is_source_readable ||
+      (needs_writable_record_ && context_.save_errors.contains(record_.id))) {
+    return false;
+  }
+  if (std::exchange(has_retried_, true) && !needs_writable_record_) return false;
+  record_.phase = RecordPhase::kTransferring;
+  return true;
 }
 
 bool OutgoingTransfer::submit() {
@@ -104,6 +127,7 @@ void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) 
   if (!is_running_) return;
   record_.is_self_confirming = is_self_confirming;
   has_submission_ = true;
+  defers_failure_ = false;
   // The application would take that event for the result of this submission.
   if (record_.kind != TransferKind::kStream) {
     if (auto entry = context_.completion_events.extract(record_.id)) {
@@ -499,6 +523,7 @@ void OutgoingTransfer::handle_message(const TransferProgress& progress, TimePoin
   attempt.buffer->acknowledge(progress.durable_offset);
   record_.acknowledged.size = progress.durable_offset;
   activity_time_ = now;
+  has_retried_ = false;
   rate_meter_.record_offset(progress.durable_offset, now);
   save_record(now);
 }
@@ -652,6 +677,10 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   retry_time_ = kDistantPast;
   is_running_ = is_inspection_due_ = false;
   end_attempt(now);
+  if (defers_failure_ && was_stored_ && record_.is_inspected) {
+    record_.is_resubmitted = record_.phase == RecordPhase::kCompleted;
+    return save_record(now);
+  }
   record_.is_resubmitted = false;
   if (record_.phase == RecordPhase::kCompleted && error.reason == TransferFailure::kCancelled) {
     record_.is_offered = record_.may_be_delivered = true;
@@ -690,6 +719,8 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
       raise_event(make_failed_event(record_, error));
       if (!error.is_record_unwritable) record_.phase = RecordPhase::kSuspended;
     }
+    needs_writable_record_ = error.is_record_unwritable;
+    register_if_blocked();
     return save_record(now);
   }
   record_.phase = RecordPhase::kFailed;
@@ -816,6 +847,7 @@ std::optional<TransferState> OutgoingTransfer::get_state() const {
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
   if (!sync_token_) sync_token_ = context_.sync_token;
+  defers_failure_ = false;
   record_.is_offered |= may_have_unsaved_offer_;
   fail({TransferFailure::kCancelled}, /*tells_peer=*/true, now);
 }

@@ -28,6 +28,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void store_submission(bool is_self_confirming, TimePoint now);
   /// See TransferManager::require_confirmation.
   void require_confirmation(TimePoint now);
+  /// See TransferManager::defer_failures.
+  void defer_failure() { defers_failure_ = true; }
   /// Returns whether this is a self-confirming delivery of another version than `version`.
   [[nodiscard]] bool is_superseded_by(SourceVersion version) const;
   [[nodiscard]] bool needs_preparation() const {
@@ -38,6 +40,11 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return is_running_; }
+  /// Returns whether this is a queued file that resumes by itself once its source is readable and
+  /// its record is writable.
+  [[nodiscard]] bool is_blocked() const;
+  /// Takes the result of a check of the source. Returns whether `submit` must follow.
+  [[nodiscard]] bool try_unblock(bool is_source_readable);
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
   [[nodiscard]] const std::shared_ptr<RecordFile>& get_record_file() const { return record_file_; }
@@ -136,6 +143,7 @@ class OutgoingTransfer final : public StoredTransfer,
   void save_record(TimePoint now);
   void handle_record_saved(TransferRecord saved, const Result<void>& result, TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
+  void register_if_blocked();
   void mark_ended();
   void remove_files(TimePoint now);
   void raise_writable_event();
@@ -173,9 +181,14 @@ class OutgoingTransfer final : public StoredTransfer,
   /// False while it has only resumed by itself, unless it was loaded as resubmitted.
   bool has_submission_ = false;
   bool is_confirmed_ = false;
+  bool defers_failure_ = false;
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.
   bool may_have_unsaved_offer_ = false;
+  /// It was unblocked, and neither progress nor a failed check has followed. A source with a
+  /// damaged block passes every check.
+  bool has_retried_ = false;
+  bool needs_writable_record_ = false;  ///< The record caused the latest suspension.
   bool has_waited_ = false;
   bool is_interruption_raised_ = false;
 };

@@ -1,8 +1,12 @@
 """A member whose Endpoint belongs to another command declines a group call only until its `up`."""
 
+import time
+import wave
+
 import pytest
 
 from lab.process import wait_until
+from tests.support.audio_signals import write_tone
 
 
 @pytest.fixture
@@ -37,3 +41,45 @@ def test_member_that_never_joins_is_a_failure(alice, bob, other_calls):
     assert call.terminate() == 1
     assert "'carol' declined" in call.read_stderr()
     assert "'bob'" not in call.read_stderr()
+
+
+@pytest.mark.usefixtures("other_calls")
+def test_declined_group_call_keeps_the_output(alice, tmp_path):
+    output = tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    call = alice.start_command("call", "bob", "carol", "--output", output)
+    assert call.wait_for_exit(60) == 1
+    assert output.read_bytes() == b"an earlier recording"
+
+
+def test_input_waits_for_a_member_that_has_declined(alice, bob, other_calls, tmp_path):
+    message = write_tone(tmp_path / "message.wav", 400, 1)
+    call = alice.start_command("call", "bob", "carol", "--input", message)
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    time.sleep(2)  # Longer than the input.
+    other_calls[0].terminate()
+    recording = bob.start_up("--record-dir", tmp_path).wait_for_event("call_recorded")["path"]
+    with wave.open(recording) as audio:
+        assert audio.getnframes() >= audio.getframerate()
+
+
+def test_duration_counts_from_the_return_of_a_member_that_has_declined(alice, bob, other_calls):
+    call = alice.start_command("call", "bob", "carol", "--silent", "--duration=2")
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    time.sleep(2.5)
+    other_calls[0].terminate()
+    bob.start_up().wait_for_event("incoming_call")
+    call.wait_for_exit()
+
+
+def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
+    directory = tmp_path / "recordings"
+    up = bob.start_up("--record-dir", directory)
+    directory.rmdir()
+    carol.start_up()
+    alice.start_call("bob", "carol", "--silent")
+    up.wait_for_event("warning")
+    time.sleep(1)
+    assert len(up.get_events("warning")) == 1
+    directory.mkdir()
+    wait_until((directory / "alice-1.wav").exists, "the recording")
