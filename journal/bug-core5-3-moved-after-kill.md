@@ -8,3 +8,4 @@
 - **Cost:** One more write for each file.
 - **Remainder:** A power loss, or a kill between the rename and that write, still gives a second copy of a moved file. That state equals
   a deleted partial file, and calling it delivered could lose the file.
+  `tests/known_issues/test_files_moved_after_kill.py` shows it.

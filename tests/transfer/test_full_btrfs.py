@@ -1,7 +1,4 @@
-"""A sender on a full Btrfs without the spare file delivers and confirms queued files.
-
-Only the record directory is on Btrfs here, so deleting the spare file frees nothing.
-"""
+"""A sender on a full Btrfs without the spare file delivers and confirms queued files."""
 
 import contextlib
 import os
@@ -51,6 +48,7 @@ def fill_file_system(directory):
 
 @pytest.mark.parametrize("options", [["--mixed"], []], ids=["delivery", "confirmation"])
 def test_queued_files_are_sent_from_a_full_disk(alice, bob, tmp_path, photos, options):
+    """Only the record directory is on Btrfs, so deleting the spare file frees nothing."""
     bob.start_receiver().terminate()
     with mount_btrfs(alice, tmp_path, *options) as directory:
         alice.run_command("send", "bob", photos, "--timeout=0.5", expected_status=1)
@@ -58,4 +56,17 @@ def test_queued_files_are_sent_from_a_full_disk(alice, bob, tmp_path, photos, op
         bob.start_receiver()
         send = alice.start_command("send", "bob", photos)
         assert send.wait_for_exit() == 0, send.read_stderr()
+    assert len(list(bob.receive_directory.glob("photos/*.jpg"))) == FILE_COUNT
+
+
+def test_whole_state_directory_on_a_full_disk(alice, bob, tmp_path, photos):
+    bob.start_receiver().terminate()
+    original = shutil.copytree(alice.state_directory, tmp_path / "original")
+    with mount_btrfs(alice, tmp_path, "--mixed") as directory:
+        alice.state_directory = shutil.copytree(original, directory / "state")
+        alice.run_command("send", "bob", photos, "--timeout=0.5", expected_status=1)
+        (alice.state_directory / "transfers.spare").unlink()
+        fill_file_system(directory)
+        bob.start_receiver()
+        alice.run_command("send", "bob", photos)
     assert len(list(bob.receive_directory.glob("photos/*.jpg"))) == FILE_COUNT
