@@ -50,7 +50,7 @@ Duration get_base_delay(Duration rtt, const PathBaseline& baseline) {
 
 }  // namespace
 
-bool ClockOffset::RoundTrip::has_queue() const { return get_rtt() / 2 > base_delay + kRttJitter; }
+bool ClockOffset::RoundTrip::has_queue() const { return (get_rtt() - return_detour) / 2 > base_delay + kRttJitter; }
 
 std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
   return static_cast<std::uint32_t>(
@@ -132,8 +132,11 @@ void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseli
     direct_limit_.add_direct_trip(trip.lower_bound, trip.upper_bound, baseline.is_mixed, now);
     if (const std::optional<Duration> offset = direct_limit_.get_proven_offset(now))
       trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
-  } else if (baseline.pool_delay && !baseline.is_mixed && !baseline.may_exceed_pool_delay) {
-    direct_limit_.add_relayed_trip(trip.get_rtt() - 2 * *baseline.pool_delay, now);
+  } else {
+    const bool has_exact_pool_delay = !baseline.is_mixed && !baseline.may_exceed_pool_delay;
+    direct_limit_.add_relayed_trip(trip.lower_bound + trip.base_delay, baseline.pool_delay && has_exact_pool_delay ? std::optional(trip.get_rtt() - 2 * *baseline.pool_delay) : std::nullopt, now);
+    // This answer met no queue that the trusted offset could include.
+    if (trip.upper_bound - trip.base_delay <= trusted_offset_ + kAsymmetryMargin) return;
   }
   const std::optional<Duration> max_offset =
       direct_limit_.get_max_initial_offset(std::max(lower_bound_, trip.lower_bound), now);
@@ -197,7 +200,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  RoundTrip trip{bound, bound + rtt, get_base_delay(rtt, baseline)};
+  const Duration return_detour = std::clamp(std::min(2 * baseline.return_pool_delay - rtt, baseline.max_return_detour), Duration{}, rtt);
+  RoundTrip trip{.lower_bound = bound, .upper_bound = bound + rtt, .base_delay = std::min(get_base_delay(rtt, baseline), (rtt - return_detour) / 2), .return_detour = return_detour};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {
@@ -243,6 +247,9 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
 
 bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
   if (trip.lower_bound > upper_bound_) return true;
+  if (baseline.has_shorter_return) return false;
+  // The lowest RTT of a path that was first measured behind a queue includes it.
+  if (trip.has_queue() && !baseline.may_exceed_pool_delay) return false;
   // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
   // directions would otherwise differ by more than the supported asymmetry.
   const Duration highest_offset = trip.upper_bound - trip.base_delay + kAsymmetryMargin + kJitter;
@@ -345,7 +352,7 @@ Duration ClockOffset::get_supported_offset() const {
   if (!has_plateau_excess()) return offset;
   const Duration outbound_excess = get_outbound_excess();
   const Duration measured_offset = offset + outbound_excess;
-  const Duration middle = trip.lower_bound + trip.get_rtt() / 2;
+  const Duration middle = trip.lower_bound + (trip.get_rtt() - trip.return_detour) / 2;
   // A round trip whose answer was delayed for longer than its request never raises the offset.
   if (!trip.may_exceed_base_delay || middle > get_estimate() + kJitter) return measured_offset;
   // A constant delay that neither link has on the way to its relays is the distance between those.

@@ -32,6 +32,12 @@ struct PathBaseline {
   bool may_exceed_pool_delay = false;
   /// The path has no relay, so it may be much shorter than `pool_delay`.
   bool is_direct = false;
+  /// If only the peer has measured the relay of the path: the pool delay through the relay of the
+  /// answer, and the most by which it can exceed that of the path.
+  Duration return_pool_delay{};
+  Duration max_return_detour{};
+  /// The path is relayed and the answer was not, so it may have taken much less than half the RTT.
+  bool has_shorter_return = false;
 };
 
 /// Estimates and bounds the offset from the peer's clock to the local one.
@@ -93,6 +99,7 @@ class ClockOffset {
     Duration doubt{};       ///< The part of `base_delay` that may be a queue nevertheless.
     bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
     std::optional<Duration> pool_delay;  ///< Absent if the round trip is mixed.
+    Duration return_detour{};  ///< What a more distant relay has added to the answer.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;

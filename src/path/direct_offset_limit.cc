@@ -47,9 +47,10 @@ void DirectOffsetLimit::add_direct_trip(Duration lower_bound, Duration upper_bou
   trips_.idle_bounds->lower = std::max(trips_.idle_bounds->lower, lower_bound);
 }
 
-void DirectOffsetLimit::add_relayed_trip(Duration excess, TimePoint now) {
+void DirectOffsetLimit::add_relayed_trip(Duration offset, std::optional<Duration> excess, TimePoint now) {
   trips_.start_time = std::min(trips_.start_time, now);
-  trips_.relayed_excess.add_sample(excess, now);
+  trips_.relayed_offset = std::max(trips_.relayed_offset, offset);
+  if (excess) trips_.relayed_excess.add_sample(*excess, now);
 }
 
 Duration DirectOffsetLimit::get_unreported_excess(TimePoint now) const {
@@ -74,7 +75,9 @@ std::optional<Duration> DirectOffsetLimit::get_max_initial_offset(Duration lower
   if (!trips_.highest_upper_bound || queue <= kRttJitter ||
       report_time_ - excess_.age - WindowedMinimum::kWindow > trips_.start_time)
     return std::nullopt;
-  return lower_bound + (*trips_.highest_upper_bound - lower_bound - queue) / 2;
+  const Duration idle_rtt = *trips_.highest_upper_bound - lower_bound - queue;
+  if (idle_rtt < Duration{}) return std::nullopt;  // No direct answer has met this queue.
+  return std::max(lower_bound + idle_rtt / 2, trips_.relayed_offset);
 }
 
 }  // namespace roamlink

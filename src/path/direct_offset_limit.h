@@ -19,8 +19,8 @@ class DirectOffsetLimit {
   void set_excess(const LinkExcess& excess, TimePoint now);
   /// `is_mixed` is `PathBaseline::is_mixed`.
   void add_direct_trip(Duration lower_bound, Duration upper_bound, bool is_mixed, TimePoint now);
-  /// `excess` is the RTT less twice the pool delay.
-  void add_relayed_trip(Duration excess, TimePoint now);
+  /// `offset` is the lower bound plus the base delay, and `excess` the RTT less twice the pool delay.
+  void add_relayed_trip(Duration offset, std::optional<Duration> excess, TimePoint now);
   /// Discards all round trips, because a clock has stepped.
   void discard_trips() { trips_ = {}; }
 
@@ -46,6 +46,7 @@ class DirectOffsetLimit {
     WindowedMinimum upper_bounds;
     WindowedMinimum relayed_excess;
     std::optional<Duration> highest_upper_bound;
+    Duration relayed_offset = Duration::min();  ///< The highest. No link's queue raises it.
     std::optional<Bounds> idle_bounds;  ///< Of a direct round trip without `excess_`, at least.
   };
 

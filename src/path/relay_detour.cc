@@ -32,6 +32,20 @@ Duration get_shortest_detour(const LinkCandidates& local, const LinkCandidates* 
                   find_detour(*remote, local).value_or(Duration{}));
 }
 
+std::optional<ReturnDetour> find_return_detour(const LinkCandidates& local,
+                                               const LinkCandidates& remote,
+                                               const RelayBinding& outbound, ServerId relay) {
+  const std::optional<Duration> local_delay = find_extra_delay(local, relay);
+  if (!local_delay) return std::nullopt;
+  std::optional<Duration> remote_delay = find_extra_delay(remote, relay);
+  for (const RelayBinding& binding : remote.bindings) {
+    const std::optional<Duration> common_delay = find_extra_delay(local, binding.server);
+    if (!remote_delay && common_delay) remote_delay = binding.extra_delay + *local_delay - *common_delay;
+  }
+  if (!remote_delay) return std::nullopt;
+  return ReturnDetour{*local_delay + *remote_delay, 2 * (*remote_delay - outbound.extra_delay)};
+}
+
 bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding) {
   return find_extra_delay(local, binding.server).has_value();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "wire/candidate_set.h"
 
 // Each link measures its pool delay to its own nearest relay. A detour is what the way through one
@@ -14,6 +16,20 @@ namespace roamlink {
 /// is known and both links have measured both relays.
 [[nodiscard]] Duration get_shortest_detour(const LinkCandidates& local,
                                            const LinkCandidates* remote);
+
+/// What the way back through another relay adds.
+struct ReturnDetour {
+  Duration to_pool_delays{};  ///< To the sum of the two pool delays.
+  /// To the way out, if a relay is nearer to both links by as much as to the one that measured it.
+  Duration to_outbound_delay{};
+};
+
+/// Returns the detour of an answer through `relay` to a packet that `local` sent through `outbound`,
+/// which is a binding of `remote`. Returns `std::nullopt` if no common relay relates the two.
+[[nodiscard]] std::optional<ReturnDetour> find_return_detour(const LinkCandidates& local,
+                                                             const LinkCandidates& remote,
+                                                             const RelayBinding& outbound,
+                                                             ServerId relay);
 
 /// Returns whether `local` has measured the relay of `binding`.
 [[nodiscard]] bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding);

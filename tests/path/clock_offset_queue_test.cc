@@ -248,6 +248,44 @@ TEST(ClockOffsetQueueTest, AnswersThroughAMoreDistantRelayMakeNoFrameLateAtOnce)
   EXPECT_EQ(listener.receive_frames(300ms, route).late_count, 0);
 }
 
+/// Records a round trip between equal clocks that ends at `now`. Returns the longest delay after
+/// which a frame is then delivered.
+Duration record_round_trip(ClockOffset& clock, TimePoint now, Duration outbound_delay,
+                           Duration inbound_delay, const PathBaseline& baseline) {
+  const TimePoint answer_time = now - inbound_delay;
+  const PeerTime time = clock.record_inbound(ClockOffset::make_timestamp(answer_time), now);
+  clock.record_outbound(answer_time - outbound_delay, time, baseline);
+  return clock.to_local_time(time) + kDeadline - clock.get_deadline_margin() - answer_time;
+}
+
+TEST(ClockOffsetQueueTest, AnswersThroughAMoreDistantRelayNeverMakeAFrameLate) {
+  ClockOffset clock(TimePoint(9s));
+  const PathBaseline baseline{.pool_delay = 71ms, .may_exceed_pool_delay = true, .return_pool_delay = 87ms, .max_return_detour = 32ms};
+  for (TimePoint now(10s); now < TimePoint(70s); now += 100ms)
+    ASSERT_LE(record_round_trip(clock, now, 51ms, 91ms, baseline), kDeadline);
+}
+
+TEST(ClockOffsetQueueTest, OutboundQueueOnARelayPathIsNoClockStep) {
+  for (const Duration queue : {50ms, 110ms}) {
+    for (const Duration inbound_delay : {40ms, 90ms}) {
+      ClockOffset clock(TimePoint(9s));
+      TimePoint now(10s);
+      for (; now < TimePoint(12s); now += 100ms)
+        record_round_trip(clock, now, 40ms, 40ms, {.pool_delay = 90ms, .is_direct = true});
+      const PathBaseline baseline{.pool_delay = 90ms, .lowest_rtt = 90ms + queue + inbound_delay, .has_shorter_return = inbound_delay < 90ms};
+      EXPECT_GE(record_round_trip(clock, now, 90ms + queue, inbound_delay, baseline), 90ms);
+    }
+  }
+}
+
+TEST(ClockOffsetQueueTest, QueueThatNoDirectAnswerHasMetLowersNoOffset) {
+  ClockOffset clock(TimePoint(9s));
+  const PathBaseline baseline{.pool_delay = 62ms, .is_direct = true};
+  record_round_trip(clock, TimePoint(10s), 60ms, 60ms, baseline);
+  clock.set_link_excess(std::nullopt, LinkExcess{.forward_delay = 300ms});
+  EXPECT_GE(record_round_trip(clock, TimePoint(11s), 60ms, 60ms, baseline), 90ms);
+}
+
 TEST(ClockOffsetQueueTest, EqualExcessInBothDirectionsCostsNoFrameOnADirectPath) {
   Listener listener;
   Route route = make_direct_route(40ms, LinkExcess{80ms, 80ms});

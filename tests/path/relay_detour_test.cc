@@ -22,5 +22,18 @@ TEST(RelayDetourTest, LeadsThroughOneRelay) {
   EXPECT_EQ(get_shortest_detour(first, &unrelated), 0ms);
 }
 
+TEST(RelayDetourTest, CommonRelayGivesTheDetourOfAnAnswer) {
+  const LinkCandidates local{.bindings = {{ServerId{2}}, {ServerId{3}}}};
+  const LinkCandidates remote{.bindings = {{ServerId{1}}, {ServerId{2}, ExtraDelay(2)}}};
+  for (const ServerId relay : {ServerId{2}, ServerId{3}}) {
+    const ReturnDetour detour =
+        find_return_detour(local, remote, remote.bindings[0], relay).value_or(ReturnDetour{});
+    EXPECT_EQ(detour.to_pool_delays, 16ms);
+    EXPECT_EQ(detour.to_outbound_delay, 32ms);
+  }
+  const LinkCandidates unrelated{.bindings = {{ServerId{4}}}};
+  EXPECT_FALSE(find_return_detour(local, unrelated, unrelated.bindings[0], ServerId{2}));
+}
+
 }  // namespace
 }  // namespace roamlink
