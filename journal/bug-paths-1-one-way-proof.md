@@ -8,10 +8,12 @@
 - **Cause:** A relay took any proof from the last 150 ms as recent, although its cookie could be 60 s old and so showed
   nothing about reception. Each urgent frame of the phone made the sender try the relays again on that condition.
 - **Fix:** Only the first proof with a cookie is recent, so a phone that receives nothing has one such proof per relay. A
-  proof request brings a new cookie, in case the last answer was lost.
-- **Test:** `RelayServerTest.ProofThatRepeatsACookieIsNotRecent` and
+  proof request brings a new cookie, in case the last answer was lost. A proof with a cookie from before such a request
+  counts from the request, since the phone has not received that.
+- **Test:** `RelayServerTest.ProofThatRepeatsACookieIsNotRecent`, `ProofWithoutTheCookieOfAnEarlierRequestIsNotRecent` and
   `ConnectionLeaseTest.FramesToANewOwnerStopAlthoughThePeerStillSendsFromTheAddress`.
-- **Cost:** A proof request has 7 more bytes.
-- **Remainder:** If that one proof comes late, as when the phone starts to talk, each relay forwards for another 150 ms.
+- **Cost:** A proof request has 7 more bytes. After an outage, media can resume one round trip later.
+- **Remainder:** If that one proof comes before the relay has asked for any, as when the phone starts to talk within the
+  300 ms, the relay forwards for another 150 ms; 440 ms in all were measured.
   Accepting only cookies from the last 300 ms closes that, but the proofs that a phone sends on suspicion then no longer
   count. Failovers took a round trip longer, seeds 219 and 1000059 missed the 300 ms, and it was undone.

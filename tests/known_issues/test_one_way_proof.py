@@ -1,6 +1,6 @@
 """Packets for bob's address go to another host, while his own still leave from it.
 
-Expected: ciphertext to that host stops within 300 ms, also if bob starts to talk later.
+Expected: ciphertext to that host stops within 300 ms, also if bob starts to talk within them.
 """
 
 import time
@@ -38,7 +38,7 @@ def measure_stray_duration_ms(lab, fleet, index):
     time.sleep(1)
     redirect_address(bob.phone.wifi.network, new_owner)
     alice.start_talking()
-    time.sleep(0.5)
+    time.sleep(0.2)
     bob.start_talking()
     time.sleep(3)
     alice.stop_talking()

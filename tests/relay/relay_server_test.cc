@@ -446,6 +446,23 @@ TEST_F(RelayServerTest, ProofThatRepeatsACookieIsNotRecent) {
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
 
+TEST_F(RelayServerTest, ProofWithoutTheCookieOfAnEarlierRequestIsNotRecent) {
+  bind_member(bob_);
+  now_ += 1s;
+  send_bind_request(bob_);
+  needs_recent_proof_ = true;
+  now_ += 1s;
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
+  ASSERT_THAT(sent, SizeIs(1));
+  const auto request = decode_as<ProofRequest>(sent[0]);
+
+  now_ += kRecentProofAge;
+  EXPECT_THAT(exchange_datagram(bob_.address, create_bind_request(bob_)), SizeIs(1));
+  EXPECT_NE(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+  bob_.request.cookie = request.cookie;
+  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+}
+
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {
   bind_member(bob_);
   std::uint32_t next_id = 1;
