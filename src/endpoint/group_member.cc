@@ -131,7 +131,7 @@ bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
 void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names,
                               const MemberSession& session) {
   const std::optional<OpenCall> open = find_call();
-  if (!open || exchange_.awaits_join) return;
+  if (!open || open->call.is_closing() || exchange_.awaits_join) return;
   MemberCall& member = *open->call.member;
   GroupFields fields = *open->call.entry.group;
   const bool has_key = exchange_.sent_epoch == cipher->key.epoch;
@@ -172,7 +172,7 @@ void GroupMember::send_update(const std::shared_ptr<GroupCipher>& cipher, const 
 bool GroupMember::send_frame(ByteView payload, const FrameOptions& options, std::uint64_t rank_seed,
                              TimePoint now) {
   const std::optional<OpenCall> open = find_call();
-  if (!open) return false;
+  if (!open || open->call.is_closing()) return false;
   CallState& call = open->call;
   if (exchange_.awaits_join) {
     ++call.member->sequence_offset;

@@ -35,6 +35,11 @@ class GroupMember {
   [[nodiscard]] bool is_present() const {
     return status_.state == MemberState::kConnected || status_.state == MemberState::kHeld;
   }
+  /// Returns whether the member has hung up, and its call stays open only for its last frames.
+  [[nodiscard]] bool is_closing() const {
+    const std::optional<OpenCall> open = find_call();
+    return open && open->call.is_closing();
+  }
   /// Returns whether the key of `epoch` may have reached the member on its current call.
   [[nodiscard]] bool may_have_key(std::uint32_t epoch) const {
     return exchange_.sent_epoch == epoch;

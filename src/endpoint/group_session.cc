@@ -165,7 +165,8 @@ void GroupSession::set_deadline(Duration deadline, TimePoint now) {
 
 Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& options,
                                       TimePoint now) {
-  if (cipher_->packet_count >= kMaxPacketCountPerKey) replace_key();
+  const auto has_left_with_key = [this](const Slot& slot) { return slot.member.may_have_key(cipher_->key.epoch) && slot.member.is_closing(); };
+  if (cipher_->packet_count >= kMaxPacketCountPerKey || std::ranges::any_of(std::views::values(slots_), has_left_with_key)) replace_key();
   if (timeout_ <= now) advance(now);
   if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {
@@ -177,7 +178,7 @@ Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& opti
     bool has_call = false;
     bool is_carried = false;
     for (auto& [name, slot] : slots_) {
-      const bool is_present = slot.member.is_present();
+      const bool is_present = slot.member.is_present() && !slot.member.is_closing();
       const bool is_sent = slot.member.send_frame(payload, options, rank_seed, now);
       has_call |= is_present;
       is_carried |= is_present && is_sent;

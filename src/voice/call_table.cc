@@ -42,7 +42,9 @@ bool merge_deadline(CallState& call, std::uint32_t revision, Duration deadline) 
 /// Keeps `call` open while its last frames may be in flight or waiting for the application.
 void schedule_peer_close(CallState& call, CloseReason reason, TimePoint now) {
   if (call.is_closing()) return;
-  const TimePoint frame_time = call.receive_cadence.get_frame_time();
+  // A group's frames may cross two relays, so the hang-up can overtake even the first of them.
+  const bool may_overtake = call.member && call.member->peer_keys.front();
+  const TimePoint frame_time = may_overtake ? now : call.receive_cadence.get_frame_time();
   call.close_time = std::max(now, frame_time + call.entry.options.deadline);
   call.close_reason = reason;
 }

@@ -136,6 +136,18 @@ TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
   EXPECT_GE(bob.deliveries.size(), 35);
 }
 
+TEST_F(FanOutTest, FrameAfterSilenceArrivesAlthoughTheCallClosesAtOnce) {
+  speak(50);
+  network.run_for(1s);
+  ASSERT_TRUE(alice.core->send_frame(call, Bytes(kFrameSize), {}, network.now));
+  alice.core->close_call(call, network.now);
+  network.run_for(1s);
+  for (const Phone* listener : {&bob, &carol, &dave}) {
+    EXPECT_EQ(listener->deliveries.size(), 51);
+    EXPECT_EQ(listener->get_events<CallClosedEvent>().size(), 1);
+  }
+}
+
 TEST_F(FanOutTest, ListenerCanHearAfterAShortUnmarkedTalkspurtThatFollowsAnOutage) {
   speak(50);
   bob.set_connectivity(false);
