@@ -165,8 +165,12 @@ void GroupSession::set_deadline(Duration deadline, TimePoint now) {
 
 Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& options,
                                       TimePoint now) {
-  const auto has_left_with_key = [this](const Slot& slot) { return slot.member.may_have_key(cipher_->key.epoch) && slot.member.is_closing(); };
-  if (cipher_->packet_count >= kMaxPacketCountPerKey || std::ranges::any_of(std::views::values(slots_), has_left_with_key)) replace_key();
+  const auto has_left_with_key = [this](const Slot& slot) {
+    return slot.member.may_have_key(cipher_->key.epoch) && slot.member.is_closing();
+  };
+  if (cipher_->packet_count >= kMaxPacketCountPerKey ||
+      std::ranges::any_of(std::views::values(slots_), has_left_with_key))
+    replace_key();
   if (timeout_ <= now) advance(now);
   if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {

@@ -105,7 +105,9 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   const bool repeats_cookie = is_renewal && proof.cookie_time == binding.cookie_time;
   // A device that has not received a request's cookie may have received nothing since.
   const bool misses_request = is_renewal && *proof.cookie_time + 1ms < binding.first_request_time;
-  const TimePoint reception_time = misses_request ? std::min(binding.first_request_time, proof.arrival_time) : proof.arrival_time;
+  const TimePoint reception_time = misses_request
+                                       ? std::min(binding.first_request_time, proof.arrival_time)
+                                       : proof.arrival_time;
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .proof_time = proof.arrival_time,

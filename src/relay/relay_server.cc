@@ -170,7 +170,8 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
-    if (request.needs_recent_proof) binding.first_request_time = std::min(binding.first_request_time, now);
+    if (request.needs_recent_proof)
+      binding.first_request_time = std::min(binding.first_request_time, now);
     send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {
