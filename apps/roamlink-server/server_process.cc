@@ -177,7 +177,9 @@ Result<void> run_server(const ServerOptions& options) {
                             .host = server->host,
                             .preface = encode_stream_preface(server->public_key),
                             .pool_secret = identity->pool_secret,
-                            .report_version_mismatch = log_version_mismatch});
+                            .report_version_mismatch = log_version_mismatch,
+                            .record_refused_version = std::bind_front(
+                                &RegistryService::record_refused_version, registry->get())});
   if (!gateway) return make_start_error(gateway.error(), *server);
   if (const std::string damage = (*registry)->get_storage_damage(); !damage.empty()) {
     spdlog::error("event=database_replaced error={}", format_json(damage));

@@ -90,17 +90,19 @@ Result<Verification> compare_with_pool(const FleetSnapshot& fleet) {
 
   Verification result{.registered_certificates = found->certificates,
                       .unanswered_names = found->unanswered_names};
-  std::vector<Certificate> revoked_certificates;
+  std::vector<Certificate> stored_certificates;
   for (Certificate& certificate :
        select_certificates(fleet.revocations, fleet.issued, found->certificates)) {
-    if (pool->map->is_revoked(certificate)) {
-      revoked_certificates.push_back(std::move(certificate));
-    } else if (certificate.serial != fleet.revocations.at(certificate.name)) {
+    // A restored directory must learn of a replacement that has not registered yet.
+    if (pool->map->is_revoked(certificate) ||
+        certificate.serial == fleet.revocations.at(certificate.name)) {
+      stored_certificates.push_back(std::move(certificate));
+    } else {
       result.missed_names.insert(certificate.name);
     }
   }
   const Result<std::vector<std::string>> unstored_names =
-      store_tombstones(identity, pool->statuses, revoked_certificates, kReplyTimeout);
+      store_tombstones(identity, pool->statuses, stored_certificates, kReplyTimeout);
   if (!unstored_names) return tl::unexpected(unstored_names.error());
   for (const std::string& name : names) {
     if (has_current_quorum(*pool, name)) result.stored_names.insert(name);

@@ -6,7 +6,7 @@
 #include "roamlink/error.h"
 
 // A restored fleet directory lacks the certificates that were issued after its backup. The pool has
-// those of the devices that have registered, and the revoked ones.
+// those of the devices that have registered, the revoked ones and their replacements.
 
 namespace roamlink {
 

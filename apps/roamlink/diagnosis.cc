@@ -161,12 +161,17 @@ Json diagnose_registry(const Json& record) {
   return finding;
 }
 
-Json diagnose_peer(const std::string& name, const Json& record, const Json& peer_status) {
+Json diagnose_peer(const std::string& name, const Json& record, const Json& peer_status,
+                   const Json& version_error) {
   const Json paths = list_leased_paths(peer_status);
   Json finding{{"event", "peer"}, {"severity", "ok"},
                {"name", name},    {"reachable", !paths.empty()},
                {"paths", paths},  {"message", fmt::format("peer {} does not answer", name)}};
   if (paths.empty()) {
+    const std::string error = version_error.is_string() ? version_error.get<std::string>() : "";
+    if (error.starts_with(fmt::format("device '{}' ", name))) {
+      return add_problem(finding, "fault", fmt::format("A handshake failed: {}.", error));
+    }
     return add_problem(finding, "fault",
                        record.value("is_unknown", false)
                            ? "The name is unknown to the pool. Check its spelling, and run "

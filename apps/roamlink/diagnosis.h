@@ -14,8 +14,9 @@ namespace roamlink {
 [[nodiscard]] std::vector<Json> diagnose_links(const Json& links);
 /// `record` is the result of a lookup, or {"error": MESSAGE, "is_unknown": BOOLEAN}.
 [[nodiscard]] Json diagnose_registry(const Json& record);
-/// `peer_status` is null if there is no connection.
+/// `peer_status` is null if there is no connection. `version_error` is the status's
+/// "peer_version_error", which may name another peer.
 [[nodiscard]] Json diagnose_peer(const std::string& name, const Json& record,
-                                 const Json& peer_status);
+                                 const Json& peer_status, const Json& version_error = Json());
 
 }  // namespace roamlink

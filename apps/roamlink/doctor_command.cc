@@ -79,7 +79,8 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
   return wait_for_status(session, is_connected).and_then([&](const Json& status) {
     Json peer = find_peer_status(status, name);
     if (!is_connected(status)) {
-      return Result<Json>(tl::in_place, diagnose_peer(name, *record, peer));
+      return Result<Json>(tl::in_place, diagnose_peer(name, *record, peer,
+                                                      status.value("peer_version_error", Json())));
     }
     return add_peer_loss_ratio(session, peer).map([&](const Json& measured) {
       // Loss suspends all leases for moments, so the last status alone does not show a fault.

@@ -96,6 +96,7 @@ Result<void> check_delimiter_is_unique(std::string_view text, const Header& head
 bool is_summary_label(std::string_view cell) {
   std::string label = normalize_label(cell);
   if (label.ends_with(':')) label.pop_back();
+  if (label.ends_with("totals")) label.pop_back();
   return label == "total" || label == "subtotal" || label == "grandtotal" || label == "sum";
 }
 
@@ -283,7 +284,16 @@ class RosterBuilder {
     }
     const Result<void> result = check_is_title(row).and_then([&](bool is_title) -> Result<void> {
       if (is_title) return {};
-      last_list_row_number_ = row.number;
+      const bool follows_empty_row =
+          row.number > std::exchange(last_list_row_number_, row.number) + 1;
+      const bool is_numbered = has_digit(get_cell(row, header_.name_indexes[0]));
+      const bool is_lone_cell = count_filled_cells(row) == 1;
+      if (std::exchange(follows_numbered_device_, is_numbered && !is_lone_cell) &&
+          follows_empty_row && is_lone_cell && !is_numbered) {
+        return make_roster_error(
+            "it may be a title, a footer or a device; delete it, or the empty rows above it if it "
+            "is a device");
+      }
       return add_enrollment(row);
     });
     if (!result) add_error(row.number, result.error().message);
@@ -435,6 +445,7 @@ class RosterBuilder {
   absl::flat_hash_map<PublicKey, std::size_t> key_rows_;
   std::size_t last_row_number_ = 0;
   std::size_t last_list_row_number_ = 0;  // Of the last row that is no title of a later list.
+  bool follows_numbered_device_ = false;  // The last name has a digit, and its row other cells.
   bool has_numeric_name_ = false;
   bool has_name_without_digit_ = false;
   std::size_t error_count_ = 0;

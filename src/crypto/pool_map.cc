@@ -122,6 +122,20 @@ std::shared_ptr<const PoolMap> PoolMap::add_revocations(
   return map;
 }
 
+std::shared_ptr<const PoolMap> PoolMap::merge_revocations(const std::shared_ptr<const PoolMap>& map,
+                                                          const PoolMap& source) {
+  const std::vector<std::uint32_t>& serials = map->get_revoked_serials();
+  if (std::ranges::includes(serials, source.get_revoked_serials())) return map;
+  auto merged = std::make_shared<PoolMap>(*map->add_revocations(source.get_revoked_serials()));
+  for (const PoolMap* other : {&source, source.get_other_map()}) {
+    if (other == nullptr || std::ranges::includes(serials, other->contents_.revoked_serials))
+      continue;
+    merged->other_map_ = std::make_shared<PoolMap>(PoolMap(other->contents_, other->encoded_));
+    break;
+  }
+  return merged;
+}
+
 std::shared_ptr<const PoolMap> PoolMap::with_lost_revocations(bool is_lost) const {
   auto map = std::make_shared<PoolMap>(*this);
   map->has_lost_revocations_ = is_lost;

@@ -107,6 +107,16 @@ class PoolMap {
   /// Its contents and its encoding are those of this map.
   [[nodiscard]] std::shared_ptr<const PoolMap> add_revocations(
       std::span<const std::uint32_t> serials) const;
+  /// Returns `map` with the revocations of `source`, or `map` itself if it has them all.
+  [[nodiscard]] static std::shared_ptr<const PoolMap> merge_revocations(
+      const std::shared_ptr<const PoolMap>& map, const PoolMap& source);
+  /// Returns the last signed map from which `merge_revocations` took any, or null.
+  [[nodiscard]] const PoolMap* get_other_map() const { return other_map_.get(); }
+  /// Returns whether `fingerprint` is that of this map or of its other map.
+  [[nodiscard]] bool has_fingerprint(std::uint64_t fingerprint) const {
+    return fingerprint == get_fingerprint() ||
+           (other_map_ && fingerprint == other_map_->get_fingerprint());
+  }
   /// Returns the serials for which `is_revoked` holds, in ascending order.
   [[nodiscard]] const std::vector<std::uint32_t>& get_revoked_serials() const {
     return merged_serials_.empty() ? contents_.revoked_serials : merged_serials_;
@@ -142,6 +152,7 @@ class PoolMap {
   PoolMapContents contents_;
   Bytes encoded_;
   std::vector<std::uint32_t> merged_serials_;  ///< Empty unless `add_revocations` made this map.
+  std::shared_ptr<const PoolMap> other_map_;
   bool has_lost_revocations_ = false;
   std::vector<Placement> placements_;
   absl::flat_hash_map<SocketAddress, ServerId> relays_;

@@ -145,7 +145,12 @@ void BeaconClient::send_beacon(const Route& route, Beacon beacon, TimePoint now)
   writer.write(++sent_count_);
   beacon.nonce =
       static_cast<std::uint32_t>(compute_short_mac(context_.get_identity().beacon_key, input));
-  beacon.pool_map_epoch = context_.get_pool_map().get_epoch();
+  const PoolMap& map = context_.get_pool_map();
+  beacon.pool_map_epoch = map.get_epoch();
+  if (map.get_epoch() > 1) beacon.map_fingerprint = map.get_fingerprint();
+  if (const PoolMap* other = map.get_other_map()) {
+    beacon.other_map_fingerprint = other->get_fingerprint();
+  }
   beacon.certificate = context_.get_encoded_certificate();
   context_.send_local_message(route, beacon);
 }

@@ -7,6 +7,8 @@ namespace roamlink {
 namespace {
 
 constexpr std::uint8_t kRevocationsFormatVersion = 2;
+/// Only neighbors need this map: its revocations are stored under `kRevocationsCacheKey`.
+constexpr std::string_view kOtherPoolMapCacheKey = "other-pool-map";
 
 /// Returns nothing if `encoded` is damaged. The revocations of a fleet that the device belonged to
 /// earlier give an empty list; version 1 cannot tell them from damage.
@@ -38,6 +40,9 @@ void store_revocations(const PoolMap& map, const AuthorityKey& key, StateCache& 
   for (const std::uint32_t serial : serials) writer.write(serial);
   writer.write_bytes(compute_hash({key, writer.get_written()}));
   cache.store_value(kRevocationsCacheKey, encoded);
+  if (const PoolMap* other = map.get_other_map()) {
+    cache.store_value(kOtherPoolMapCacheKey, other->get_encoded());
+  }
 }
 
 std::shared_ptr<const PoolMap> merge_revocations(const std::shared_ptr<const PoolMap>& map,
@@ -66,8 +71,11 @@ std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identi
     if (!stored) continue;
     const bool is_newer = stored->get_epoch() > map->get_epoch();
     if (is_newer && !is_lost) cache.store_value(kPoolMapCacheKey, stored->get_encoded());
-    map = is_newer ? merge_revocations(stored, map->get_revoked_serials())
-                   : merge_revocations(map, stored->get_revoked_serials());
+    map = is_newer ? PoolMap::merge_revocations(stored, *map)
+                   : PoolMap::merge_revocations(map, *stored);
+  }
+  if (const auto other = decode_map(cache.load_value(kOtherPoolMapCacheKey))) {
+    map = PoolMap::merge_revocations(map, *other);
   }
   if (is_lost) return map->with_lost_revocations(true);
   if (serials) map = merge_revocations(map, *serials);
@@ -92,9 +100,8 @@ std::shared_ptr<const PoolMap> merge_device_pool_map(const std::shared_ptr<const
                               ? offered->get_fingerprint() != current->get_fingerprint() &&
                                     !current->is_successor_of(*offered)
                               : offered->is_successor_of(*current);
-  std::shared_ptr<const PoolMap> map =
-      is_adopted ? merge_revocations(offered, current->get_revoked_serials())
-                 : merge_revocations(current, offered->get_revoked_serials());
+  std::shared_ptr<const PoolMap> map = is_adopted ? PoolMap::merge_revocations(offered, *current)
+                                                  : PoolMap::merge_revocations(current, *offered);
   if (map == current) return map;
   // The damaged files stay, so that the next start knows of the loss too.
   if (current->has_lost_revocations()) return map->with_lost_revocations(true);

@@ -52,6 +52,21 @@ class DirectoryClient::Implementation {
     return is_from_relay;
   }
 
+  void handle_neighbor_maps(const Route& route, const Beacon& beacon, TimePoint now) {
+    // A map of a lower epoch usually precedes the own. If it does not, the neighbor finds that out,
+    // and then announces both.
+    if (beacon.other_map_fingerprint != 0 ||
+        beacon.pool_map_epoch == context_.get_pool_map().get_epoch()) {
+      for (const std::uint64_t fingerprint :
+           {beacon.map_fingerprint, beacon.other_map_fingerprint}) {
+        if (registry_.is_unknown_map(fingerprint)) {
+          map_exchange_.handle_unknown_map(route, beacon, fingerprint, now);
+        }
+      }
+    }
+    map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
+  }
+
   void handle_local_datagram(const Route& route, ByteView datagram, TimePoint now) {
     const std::optional<LocalMessage> message = context_.open_local_message(datagram);
     if (!message) return;
@@ -60,7 +75,7 @@ class DirectoryClient::Implementation {
                      // A device that trusts no peer may need a neighbor's map to find the pool.
                      if (beacons_.handle_beacon(route, beacon, now) ||
                          context_.get_pool_map().has_lost_revocations()) {
-                       map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
+                       handle_neighbor_maps(route, beacon, now);
                      }
                    },
                    [&](const PoolMapRequest& request) {

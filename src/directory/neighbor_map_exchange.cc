@@ -23,14 +23,28 @@ NeighborMapExchange::NeighborMapExchange(DirectoryContext& context)
 
 void NeighborMapExchange::handle_neighbor_epoch(const Route& route, std::uint64_t epoch,
                                                 TimePoint now) {
-  if (epoch <= context_.get_pool_map().get_epoch() ||
-      std::ranges::find(sources_, route, &Source::route) != sources_.end() ||
-      std::ranges::count(completed_downloads_, std::pair(route, epoch)) > 0) {
+  if (epoch > context_.get_pool_map().get_epoch()) add_source({route, epoch}, now);
+}
+
+void NeighborMapExchange::handle_unknown_map(const Route& route, const Beacon& beacon,
+                                             std::uint64_t fingerprint, TimePoint now) {
+  add_source(
+      {.route = route,
+       .fingerprint = fingerprint,
+       .base_fingerprint = fingerprint == beacon.map_fingerprint ? 0 : beacon.map_fingerprint},
+      now);
+}
+
+void NeighborMapExchange::add_source(Source source, TimePoint now) {
+  const std::pair download(source.route,
+                           source.fingerprint != 0 ? source.fingerprint : source.epoch);
+  if (std::ranges::find(sources_, source.route, &Source::route) != sources_.end() ||
+      std::ranges::count(completed_downloads_, download) > 0) {
     return;
   }
   if (sources_.size() == kMaxSourceCount) remove_slowest_source();
   if (sources_.size() == kMaxSourceCount) return;
-  sources_.push_back({route, epoch});
+  sources_.push_back(std::move(source));
   if (sources_.size() == 1) start_turn(now);
 }
 
@@ -53,7 +67,9 @@ void NeighborMapExchange::send_request(TimePoint now) {
   Source& source = sources_.front();
   ++source.unanswered_count;
   retry_time_ = now + kRetryInterval;
-  context_.send_local_message(source.route, PoolMapRequest{source.download.start_request(now)});
+  PoolMapRange range = source.download.start_request(now);
+  range.base_fingerprint = source.base_fingerprint;
+  context_.send_local_message(source.route, PoolMapRequest{range});
 }
 
 void NeighborMapExchange::handle_request(const Route& route, const PoolMapRequest& request,
@@ -62,7 +78,10 @@ void NeighborMapExchange::handle_request(const Route& route, const PoolMapReques
     ++context_.get_drop_counters().rate_limited_count;
     return;
   }
-  const PoolMap& pool_map = context_.get_pool_map();
+  const PoolMap& own_map = context_.get_pool_map();
+  const bool selects_other_map = own_map.get_other_map() != nullptr &&
+                                 request.range.base_fingerprint == own_map.get_fingerprint();
+  const PoolMap& pool_map = selects_other_map ? *own_map.get_other_map() : own_map;
   context_.send_local_message(
       route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range)});
 }
@@ -80,10 +99,11 @@ std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
   if (encoded) {
     // The next `advance` ends the turn, after the caller has had its chance to adopt the map.
     source->epoch = 0;
+    const std::uint64_t fingerprint = std::exchange(source->fingerprint, 0);
     if (completed_downloads_.size() == kMaxCompletedDownloadCount) {
       completed_downloads_.erase(completed_downloads_.begin());
     }
-    completed_downloads_.emplace_back(route, response.epoch);
+    completed_downloads_.emplace_back(route, fingerprint != 0 ? fingerprint : response.epoch);
     if (has_turn) turn_end_ = now;
   } else if (has_turn) {
     send_request(now);
@@ -94,8 +114,10 @@ std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
 void NeighborMapExchange::advance(TimePoint now) {
   if (now < get_next_timeout()) return;
   const auto is_finished = [&](const Source& source) {
+    const PoolMap& map = context_.get_pool_map();
     return source.unanswered_count >= kMaxAttemptCount ||
-           source.epoch <= context_.get_pool_map().get_epoch();
+           (source.fingerprint != 0 ? map.has_fingerprint(source.fingerprint)
+                                    : source.epoch <= map.get_epoch());
   };
   if (now < turn_end_ && !is_finished(sources_.front())) return send_request(now);
   std::ranges::rotate(sources_, sources_.begin() + 1);

@@ -19,6 +19,9 @@ class NeighborMapExchange {
 
   /// Makes the neighbor at `route` a source if it has a newer map.
   void handle_neighbor_epoch(const Route& route, std::uint64_t epoch, TimePoint now);
+  /// Makes it a source of the map with `fingerprint`, one of the two that `beacon` names.
+  void handle_unknown_map(const Route& route, const Beacon& beacon, std::uint64_t fingerprint,
+                          TimePoint now);
   void handle_request(const Route& route, const PoolMapRequest& request, TimePoint now);
   /// Returns the encoded map, unverified, when it is complete.
   [[nodiscard]] std::optional<Bytes> handle_response(const Route& route,
@@ -34,11 +37,14 @@ class NeighborMapExchange {
   struct Source {
     Route route;
     std::uint64_t epoch = 0;
+    std::uint64_t fingerprint = 0;       ///< Replaces `epoch` for a map that need not be newer.
+    std::uint64_t base_fingerprint = 0;  ///< Selects the neighbor's other map.
     PoolMapDownload download;
     unsigned turn_count = 0;
     unsigned unanswered_count = 0;
   };
 
+  void add_source(Source source, TimePoint now);
   /// Removes the source that has delivered least per turn, if any has had one.
   void remove_slowest_source();
   void start_turn(TimePoint now);
@@ -46,7 +52,8 @@ class NeighborMapExchange {
 
   DirectoryContext& context_;
   std::vector<Source> sources_;  ///< In the order of their turns, from the current one.
-  /// Sources and epochs, oldest first. A neighbor keeps announcing a map that was not adopted.
+  /// Sources with an epoch or a fingerprint, oldest first. A neighbor keeps announcing a map that
+  /// was not adopted.
   std::vector<std::pair<Route, std::uint64_t>> completed_downloads_;
   TimePoint turn_end_ = kDistantPast;
   TimePoint retry_time_ = kNever;

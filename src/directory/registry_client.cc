@@ -155,6 +155,11 @@ class RegistryClient::Implementation {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   [[nodiscard]] RegistryChannel& get_channel() { return channel_; }
 
+  [[nodiscard]] bool is_unknown_map(std::uint64_t fingerprint) const {
+    return fingerprint != 0 && fingerprint != channel_.pool_map->get_fingerprint() &&
+           std::ranges::count(known_fingerprints_, fingerprint) == 0;
+  }
+
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
 
   [[nodiscard]] std::string_view get_pool_error() const {
@@ -253,9 +258,7 @@ class RegistryClient::Implementation {
 
   /// Returns whether the sender of `reply` has a map that its epoch does not reveal as new.
   [[nodiscard]] bool has_unknown_map(const RegistryReply& reply) const {
-    return reply.epoch <= channel_.pool_map->get_epoch() && reply.map_fingerprint != 0 &&
-           reply.map_fingerprint != channel_.pool_map->get_fingerprint() &&
-           std::ranges::count(known_fingerprints_, reply.map_fingerprint) == 0;
+    return reply.epoch <= channel_.pool_map->get_epoch() && is_unknown_map(reply.map_fingerprint);
   }
 
   void record_revocation(TimePoint now) {
@@ -532,6 +535,11 @@ void RegistryClient::keep_existing_record() { implementation_->keep_existing_rec
 
 void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->start_lookup(peer, now, is_background);
+}
+
+bool RegistryClient::is_unknown_map(std::uint64_t fingerprint) const {
+  return implementation_->is_unknown_map(fingerprint) &&
+         !get_pool_map().has_fingerprint(fingerprint);
 }
 
 bool RegistryClient::is_revoked() const { return implementation_->is_revoked(); }

@@ -53,6 +53,8 @@ class RegistryClient {
   /// Takes the revocations of an authentic map from any source, such as a peer, and adopts the map
   /// if it succeeds the current one. Returns whether either changed.
   bool adopt_pool_map(ByteView encoded, TimePoint now);
+  /// Returns whether the map with `fingerprint` may have new revocations. 0 stands for no map.
+  [[nodiscard]] bool is_unknown_map(std::uint64_t fingerprint) const;
 
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);

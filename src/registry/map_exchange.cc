@@ -32,12 +32,11 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
     transport_.send_reply(route, header.sender, make_epoch_notice());
   }
   const auto* reply = std::get_if<replication::MapReply>(&messages.front());
-  if (header.epoch < pool_.get_epoch() ||
-      (header.epoch == pool_.get_epoch() &&
+  if ((header.epoch < pool_.get_epoch() && !pool_.is_peer(header.sender)) ||
+      (header.epoch <= pool_.get_epoch() &&
        !(reply != nullptr ? downloads_.contains(header.epoch) : has_unknown_map(messages)))) {
     return nullptr;
   }
-  downloads_.erase(downloads_.begin(), downloads_.lower_bound(pool_.get_epoch()));
   auto& [download, next_request_time] = find_or_add_download(header.epoch);
   const bool has_advanced = reply != nullptr && download.add_chunk(header.epoch, reply->chunk);
   if (const std::optional<Bytes> encoded = download.take_encoded_map(pool_.get_map().get())) {
@@ -58,7 +57,7 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
 }
 
 void MapExchange::announce_map(TimePoint now) {
-  downloads_.erase(pool_.get_epoch());
+  downloads_.erase(downloads_.begin(), downloads_.upper_bound(pool_.get_epoch()));
   poll_time_ = now;
   advance(now);
 }

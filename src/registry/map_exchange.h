@@ -12,8 +12,8 @@
 namespace roamlink {
 
 /// Brings two senders whose epochs differ to the newer pool map: the one with the older map
-/// downloads it from the other. Two servers with different maps of one epoch each download the
-/// other's.
+/// downloads it from the other. A server also downloads a peer's unknown map of the same or a lower
+/// epoch, for its revocations.
 class MapExchange {
  public:
   MapExchange(const PoolView& pool, PeerTransport& transport);
@@ -33,7 +33,7 @@ class MapExchange {
     return pool_.get_epoch() == 1 ? kNever : poll_time_;
   }
 
-  /// Ends the downloads of a map of the own epoch whose revocations the server has taken.
+  /// Ends the downloads of a map, unless it is newer, whose revocations the server has taken.
   void record_merged_map(std::uint64_t fingerprint) { merged_fingerprints_.insert(fingerprint); }
   /// Records why a map is not adopted, and pauses its download, because it will be offered again.
   void refuse_map(RefusedMap map, TimePoint now);

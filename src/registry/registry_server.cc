@@ -71,6 +71,7 @@ class RegistryServer::Implementation {
       // A command may have confirmed a revocation in the map that a peer has adopted.
       if (pool_.is_peer(header->sender) && merge_revocations(*map)) {
         pool_.set_other_map(map);
+        if (map->get_epoch() < pool_.get_epoch()) refuse_outdated_map(*map, now);
         start_epoch_notices(/*has_new_placement=*/false, now);
       }
     }
@@ -97,6 +98,10 @@ class RegistryServer::Implementation {
   }
 
   void record_dropped_requests(std::uint64_t count) { counters_.shed_count += count; }
+
+  void set_refused_versions(std::vector<std::uint8_t> versions) {
+    refused_versions_ = std::move(versions);
+  }
 
   void advance(TimePoint now) {
     input_time_ = kNever;
@@ -126,12 +131,7 @@ class RegistryServer::Implementation {
         map->get_fingerprint() == pool_.get_map()->get_fingerprint()) {
       return;
     }
-    if (!map->is_successor_of(*pool_.get_map())) {
-      return map_exchange_.refuse_map({map->get_epoch(), map->get_fingerprint(),
-                                       "it undoes a revocation or a change of servers, so an "
-                                       "outdated fleet directory signed it"},
-                                      now);
-    }
+    if (!map->is_successor_of(*pool_.get_map())) return refuse_outdated_map(*map, now);
     input_time_ = std::min(input_time_, now);
     transport_.flush_messages();
     const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
@@ -176,6 +176,8 @@ class RegistryServer::Implementation {
         .counters = counters_,
         .device_counts = versions_.get_device_counts(),
         .version_mismatch = versions_.get_last_mismatch()};
+    for (const std::uint8_t version : refused_versions_)
+      status.device_counts.try_emplace(version, 1);
     status.is_partitioned =
         2 * status.unreachable_servers.size() > synchronizer_.get_stream_count();
     status.counters.unsupported_version_count = versions_.get_mismatch_count();
@@ -184,6 +186,13 @@ class RegistryServer::Implementation {
   }
 
  private:
+  void refuse_outdated_map(const PoolMap& map, TimePoint now) {
+    map_exchange_.refuse_map({map.get_epoch(), map.get_fingerprint(),
+                              "it undoes a revocation or a change of servers, so an "
+                              "outdated fleet directory signed it"},
+                             now);
+  }
+
   /// Revocations that the own map lacks are not stored; a restart takes them from the peer again.
   /// Returns whether `other` had any.
   bool merge_revocations(const PoolMap& other) {
@@ -263,6 +272,7 @@ class RegistryServer::Implementation {
   StunResponder stun_;
   RegistryCounters counters_;
   VersionCensus versions_;
+  std::vector<std::uint8_t> refused_versions_;
   PoolView pool_;
   RecordTable table_;
   WriteLog log_;
@@ -303,6 +313,10 @@ void RegistryServer::handle_replication_datagram(const Route& route, MutableByte
 
 void RegistryServer::record_dropped_requests(std::uint64_t count) {
   implementation_->record_dropped_requests(count);
+}
+
+void RegistryServer::set_refused_versions(std::vector<std::uint8_t> versions) {
+  implementation_->set_refused_versions(std::move(versions));
 }
 
 void RegistryServer::advance(TimePoint now) { implementation_->advance(now); }

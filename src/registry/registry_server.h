@@ -43,6 +43,8 @@ class RegistryServer {
   void handle_replication_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   /// Counts client datagrams that the driver dropped because their queue was full.
   void record_dropped_requests(std::uint64_t count);
+  /// Sets the wire versions of devices whose TCP connections are refused before any request.
+  void set_refused_versions(std::vector<std::uint8_t> versions);
   /// Runs due timers, handles a completed commit, starts the next, and sends pending messages.
   void advance(TimePoint now);
   /// Returns when `advance` must be called next, including for the storage's completion time.

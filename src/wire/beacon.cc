@@ -12,6 +12,8 @@ namespace {
 enum MessageType : std::uint8_t { kBeacon = 0x48, kPoolMapRequest = 0x49, kPoolMapResponse = 0x4a };
 constexpr unsigned kMeteredBit = 0x80;
 constexpr unsigned kSlowBit = 0x40;
+constexpr std::uint64_t kMapFingerprintFieldType = 1;
+constexpr std::uint64_t kOtherMapFingerprintFieldType = 2;
 
 void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   writer.write(beacon.kind);
@@ -25,6 +27,12 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   writer.write_varint(beacon.pool_map_epoch);
   writer.write_sized_bytes(beacon.certificate);
   writer.write(beacon.nonce);
+  if (beacon.map_fingerprint != 0) {
+    write_integer_field(writer, kMapFingerprintFieldType, beacon.map_fingerprint);
+  }
+  if (beacon.other_map_fingerprint != 0) {
+    write_integer_field(writer, kOtherMapFingerprintFieldType, beacon.other_map_fingerprint);
+  }
 }
 
 Beacon decode_beacon(ByteReader& reader) {
@@ -40,6 +48,11 @@ Beacon decode_beacon(ByteReader& reader) {
   beacon.pool_map_epoch = reader.read_varint();
   beacon.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
   beacon.nonce = reader.read<std::uint32_t>();
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
+    const auto fingerprint = ByteReader(value).read<std::uint64_t>();
+    if (type == kMapFingerprintFieldType) beacon.map_fingerprint = fingerprint;
+    if (type == kOtherMapFingerprintFieldType) beacon.other_map_fingerprint = fingerprint;
+  });
   return beacon;
 }
 

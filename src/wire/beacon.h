@@ -45,6 +45,8 @@ struct Beacon {
   std::uint64_t pool_map_epoch = 0;
   ByteView certificate;     ///< The sender's.
   std::uint32_t nonce = 0;  ///< Differs between any two beacons, so that replays are recognized.
+  std::uint64_t map_fingerprint = 0;        ///< 0 in epoch 1.
+  std::uint64_t other_map_fingerprint = 0;  ///< Of a second map with further revocations, or 0.
 };
 
 struct PoolMapRequest {

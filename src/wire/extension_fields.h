@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "wire/byte_io.h"
@@ -13,6 +14,13 @@ template <typename Type>
 void write_extension_field(ByteWriter& writer, Type type, ByteView value) {
   writer.write_varint(static_cast<std::uint64_t>(type));
   writer.write_sized_bytes(value);
+}
+
+template <typename Value>
+void write_integer_field(ByteWriter& writer, std::uint64_t type, Value value) {
+  std::array<std::uint8_t, sizeof(Value)> bytes{};
+  ByteWriter(bytes).write(value);
+  write_extension_field(writer, type, bytes);
 }
 
 /// Calls `handle_field(type, value)` for each field up to the end of `reader`. A truncated field

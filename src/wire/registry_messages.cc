@@ -18,13 +18,6 @@ constexpr std::uint64_t kUnreplicatedFieldType = 1;
 constexpr std::uint64_t kFingerprintFieldType = 2;
 constexpr std::uint64_t kPacedDownloadFieldType = 3;
 
-template <typename Value>
-void write_integer_field(ByteWriter& writer, std::uint64_t type, Value value) {
-  std::array<std::uint8_t, sizeof(Value)> bytes{};
-  ByteWriter(bytes).write(value);
-  write_extension_field(writer, type, bytes);
-}
-
 bool has_record(RegistryReplyStatus status) {
   return status == RegistryReplyStatus::kRecord || status == RegistryReplyStatus::kStaleRecord;
 }

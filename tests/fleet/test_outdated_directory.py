@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 import subprocess
 
 import pytest
@@ -168,8 +169,8 @@ def test_one_stale_server_does_not_verify_a_revocation(
         wait_until(lambda: server.get_system_process().connections("udp"), "the server's sockets")
 
     bob.start_up().terminate()
-    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
     loopback_pool.servers[2].terminate()
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
     bob.start_up().terminate()
     for server in loopback_pool.servers[:2]:
         server.terminate()
@@ -270,3 +271,59 @@ def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(
     run_operator(backup, "pool", "sync")
     status = json.loads(run_operator(backup, "pool", "status", "--json").stdout)
     assert status["server_count"] == 4
+
+
+def test_replacement_that_never_registered_is_revoked_after_a_restore(
+    loopback_pool, bob, backup, run_operator
+):
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    run_operator(backup, "pool", "sync")
+    run_operator(backup, "fleet", "revoke", "bob")
+    expect_revoked(bob)
+
+
+def test_sync_moves_the_revoked_identity_of_a_replaced_name(loopback_pool, bob, backup, run_operator):
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    bob.start_up().terminate()
+    run_operator(backup, "pool", "sync")
+    assert not (backup / "devices" / "bob").exists()
+    assert len(list(backup.glob("replaced/bob-*/identity"))) == 1
+
+
+def test_backup_is_extracted_over_later_devices_and_servers(loopback_pool, backup, run_operator):
+    directory = loopback_pool.fleet_directory
+    names = ("carol", "dave", "erin")
+    run_operator(directory, "fleet", "enroll", *names)
+    with socket.socket(type=socket.SOCK_DGRAM) as replication_socket:
+        replication_socket.bind(("127.0.0.1", 0))
+        port = replication_socket.getsockname()[1] - 2
+        run_operator(directory, "pool", "add", "--no-wait", f"new=127.0.0.1:{port}")
+        for path in ("servers/new", *(f"devices/{name}" for name in names)):
+            shutil.copytree(directory / path, backup / path)
+        result = run_operator(backup, "pool", "sync", expected_status=1)
+    assert "was not confirmed by new;" in result.stderr
+    assert not (backup / "replaced").exists()
+    for command in ("enroll --skip-enrolled carol", "enroll --replace dave", "revoke erin"):
+        run_operator(backup, "fleet", *command.split(), "--no-publish")
+    devices, expected = (list_devices(run_operator, each) for each in (backup, directory))
+    assert devices["carol"] == expected["carol"]
+    assert devices["dave"]["serial"] > expected["dave"]["serial"]
+    assert devices["erin"] == expected["erin"] | {"revoked": True}
+
+
+def test_first_publication_stores_a_key_that_only_the_replaced_directory_has(
+    loopback_pool, backup, run_operator
+):
+    directory = loopback_pool.fleet_directory
+    loopback_pool.add_device("carol")
+    key = list_devices(run_operator, directory)["carol"]["public_key"]
+    run_operator(directory, "fleet", "enroll", "--replace", "--no-publish", "carol")
+    # Release 0.1.0 listed only the replacement's certificate, and no unverified revocations.
+    shutil.copy(backup / "certificates", directory)
+    run_operator(directory, "fleet", "enroll", "--skip-enrolled", "--no-publish", "carol")
+    (directory / "unverified-revocations").unlink()
+    run_operator(directory, "pool", "publish")
+
+    run_operator(backup, "pool", "sync")
+    result = run_operator(backup, "fleet", "enroll", "eve", "--public-key", key, expected_status=1)
+    assert "already belongs" in result.stderr

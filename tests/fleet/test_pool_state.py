@@ -190,3 +190,18 @@ def test_publish_includes_the_revocation_that_a_killed_replacement_left_staged(
     (directory / "pool-map").write_bytes(first_map)
     bob.state_directory.rename(directory / "staging" / bob.name)
     assert "epoch 2" in run_operator("pool", "publish").stdout
+
+
+def test_status_counts_a_phone_of_another_wire_version_on_tcp(loopback_pool, run_roamlink):
+    def get_server_status():
+        option = f"--fleet-dir={loopback_pool.fleet_directory}"
+        return json.loads(run_roamlink("pool", "status", "--json", option).stdout)["servers"][0]
+
+    host, port = get_server_status()["address"].split(":")
+
+    def send_preface():
+        with socket.socket() as connection:
+            return connection.connect_ex((host, int(port))) == 0 and connection.send(b"roamlink\x02" + bytes(7))
+
+    wait_until(send_preface, "the server's TCP port")
+    wait_until(lambda: get_server_status().get("device_counts") == {"2": 1}, "the count")

@@ -1,6 +1,9 @@
 """Revocations and replacements that are late or damaged."""
 
+import shutil
 import time
+
+import pytest
 
 from lab import wait_until
 from tests.known_issues.operator_support import (
@@ -43,3 +46,31 @@ def test_replaced_phone_that_registers_later_does_not_hide_its_replacement(lab):
     time.sleep(2)
     lookup = run_phone_command(alice, "lookup", "bob")
     assert lookup.exit_status == 0, lookup.stderr
+
+
+@pytest.mark.parametrize("missing_revocation_count", [1, 2])
+def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(lab, missing_revocation_count):
+    """The copied map has the epoch of the phones' map, or a lower one."""
+    operator, _ = create_pool(lab)
+    operator.check_command("fleet", "enroll", "lost", "spare0", "spare1")
+    operator.create_backup()
+    for index in range(missing_revocation_count):
+        operator.check_command("fleet", "revoke", f"spare{index}")
+    operator.check_command("fleet", "enroll", "alice", "bob", "carol")
+    mesh = lab.add_mesh()
+    alice, bob, carol, lost = (
+        operator.deploy_phone(name, mesh=mesh) for name in ("alice", "bob", "carol", "lost")
+    )
+    operator.restore_backup()
+    operator.check_command("fleet", "revoke", "--no-publish", "lost")
+    shutil.copy(operator.fleet_directory / "pool-map", alice.state_directory)
+    for source, neighbor in ((alice, bob), (bob, carol)):
+        neighbor.start(wait_for="ready")
+        source.start(wait_for="ready")
+        path = neighbor.state_directory / "cache" / "other-pool-map"
+        wait_until(path.exists, f"{neighbor.name} to store the map", 100)
+        source.process.terminate()
+        neighbor.process.terminate()
+    carol.start(wait_for="ready")
+    assert can_call(bob, "carol")
+    assert not can_call(lost, "carol")

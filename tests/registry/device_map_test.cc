@@ -278,6 +278,42 @@ TEST_F(DeviceMapTest, DeviceLearnsBothMapsOfOneEpochFromEitherServer) {
   EXPECT_EQ(reader.client->get_next_timeout(), kNever);
 }
 
+TEST_F(DeviceMapTest, ServersAndDevicesHonorPeersMapOfLowerEpoch) {
+  revoke_serials(pool.fleet, {100, 101});
+  revoke_serials(backup, {201});
+  isolate_server(third);
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.get_server(third).process->adopt_pool_map(backup.get_pool_map(), pool.now);
+  pool.run_for(1s);
+  pool.should_hold = nullptr;
+  pool.run_for(2s);
+  pool.stop_server(third);
+  for (const Node server : {first, second}) {
+    EXPECT_TRUE(pool.get_server(server).process->get_pool_map()->is_revoked(201));
+    EXPECT_EQ(pool.get_status(server).refused_map.epoch, 2);
+  }
+  ASSERT_NE(pool.run_update(reader), 0);
+  pool.run_for(1s);
+  expect_revocations({100, 101, 201});
+}
+
+TEST_F(DeviceMapTest, DeviceKeepsOtherMapUntilItsOwnHasTheRevocations) {
+  revoke_serials(pool.fleet, {100});
+  revoke_serials(backup, {201});
+  offer_map(pool.fleet);
+  offer_map(backup);
+  revoke_serials(pool.fleet, {101});
+  offer_map(pool.fleet);
+  pool.start_device(reader);
+  EXPECT_TRUE(
+      reader.client->get_pool_map().has_fingerprint(backup.get_pool_map()->get_fingerprint()));
+  revoke_serials(pool.fleet, {201});
+  offer_map(pool.fleet);
+  EXPECT_EQ(reader.client->get_pool_map().get_other_map(), nullptr);
+  pool.start_device(reader);
+  EXPECT_EQ(reader.client->get_pool_map().get_other_map(), nullptr);
+}
+
 class LargeMapTest : public DeviceMapTest {
  protected:
   void publish_revocations(std::uint32_t first_serial, std::size_t count) {

@@ -105,6 +105,8 @@ Json describe_endpoint(const EndpointStatus& status, std::span<const TransferSta
                                        return describe_transfer(transfer, status.links);
                                      })},
           {"pool_error", status.pool_error.empty() ? Json() : Json(status.pool_error)},
+          {"peer_version_error",
+           status.peer_version_error.empty() ? Json() : Json(status.peer_version_error)},
           {"dropped_datagrams",
            {{"malformed", drops.malformed_count},
             {"unauthenticated", drops.unauthenticated_count},

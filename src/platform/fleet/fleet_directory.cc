@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <ranges>
 #include <set>
 
@@ -44,6 +45,39 @@ constexpr std::uint32_t kMinReplacementSerialRange = 0x10'0000;
 bool path_exists(const fs::path& path) {
   std::error_code ignored;
   return fs::exists(fs::symlink_status(path, ignored));
+}
+
+bool has_server_directory(const fs::path& directory, const ServerInfo& server) {
+  const Result<Certificate> certificate =
+      load_certificate(get_server_directory(directory, server.name));
+  return certificate && certificate->public_key == server.public_key;
+}
+
+// Release 0.1.0 kept a replaced certificate only in its state directory.
+std::vector<Certificate> list_replaced_certificates(const fs::path& directory) {
+  std::vector<Certificate> certificates;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(directory / kReplacedDirectoryName, ignored)) {
+    if (Result<Certificate> certificate = load_certificate(entry.path())) {
+      certificates.push_back(*std::move(certificate));
+    }
+  }
+  return certificates;
+}
+
+// The state directory at `path` may hold files that are not the fleet's, so it is kept.
+Result<void> move_replaced_directory(const fs::path& directory, const fs::path& path,
+                                     const Certificate& successor) {
+  const fs::path replaced_directory = directory / kReplacedDirectoryName;
+  if (auto result = create_private_directories(replaced_directory); !result) return result;
+  const std::string name = fmt::format("{}-before-{}", successor.name, successor.serial);
+  fs::path target = replaced_directory / name;
+  // A backup that was extracted over the fleet directory can bring a moved directory back.
+  for (int number = 2; path_exists(target); ++number) {
+    target = replaced_directory / fmt::format("{}.{}", name, number);
+  }
+  if (std::rename(path.c_str(), target.c_str()) != 0) return make_file_error("rename", path);
+  return {};
 }
 
 Result<void> check_holds_no_fleet(const fs::path& directory) {
@@ -148,6 +182,9 @@ Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
       .and_then([&] { return load_fleet_authority(directory); })
       .and_then([&](FleetAuthority installed_authority) {
         fleet.authority_ = std::move(installed_authority);
+        return fleet.import_legacy_certificates();
+      })
+      .and_then([&] {
         return load_unverified_revocations(directory, fleet.certificates_,
                                            *fleet.authority_.get_pool_map());
       })
@@ -159,6 +196,15 @@ Result<FleetDirectory> FleetDirectory::open(const fs::path& directory) {
 
 Result<std::vector<std::string>> FleetDirectory::enroll_devices(
     std::span<const Enrollment> enrollments, ExistingNamePolicy policy, RandomSource& random) {
+  std::vector<std::string> imported_names;
+  for (const Enrollment& enrollment : enrollments) {
+    if (policy == ExistingNamePolicy::kReplace || !certificates_.newest.contains(enrollment.name)) {
+      imported_names.push_back(enrollment.name);
+    }
+  }
+  if (auto result = import_device_directories(imported_names); !result) {
+    return tl::unexpected(result.error());
+  }
   std::vector<Enrollment> selected;
   std::vector<std::string> names;
   for (const Enrollment& enrollment : enrollments) {
@@ -201,16 +247,51 @@ Result<void> FleetDirectory::import_certificates(std::span<const Certificate> ce
         std::ranges::count(certificates_.earlier, certificate) > 0) {
       continue;
     }
-    if (get_rank(certificate) > get_rank(entry->second)) std::swap(certificate, entry->second);
+    if (get_rank(certificate) > get_rank(entry->second)) {
+      std::swap(certificate, entry->second);
+      const fs::path path = get_device_directory(directory_, certificate.name);
+      const Result<Certificate> deployed = load_certificate(path);
+      if (deployed && *deployed != entry->second &&
+          authority_.get_pool_map()->is_revoked(*deployed)) {
+        if (auto result = move_replaced_directory(directory_, path, entry->second); !result)
+          return result;
+      }
+    }
     certificates_.earlier.push_back(std::move(certificate));
     has_change = true;
   }
   return has_change ? store_certificates(directory_, certificates_) : Result<void>();
 }
 
+Result<void> FleetDirectory::import_authentic_certificates(std::vector<Certificate> certificates) {
+  std::erase_if(certificates, [&](const Certificate& certificate) {
+    return certificate.role != CertificateRole::kDevice ||
+           !verify_certificate(certificate, authority_.get_authority_key());
+  });
+  return import_certificates(certificates);
+}
+
+Result<void> FleetDirectory::import_legacy_certificates() {
+  if (path_exists(directory_ / kUnverifiedRevocationsFileName)) return {};
+  return import_authentic_certificates(list_replaced_certificates(directory_));
+}
+
+Result<void> FleetDirectory::import_device_directories(std::span<const std::string> names) {
+  std::vector<Certificate> certificates;
+  for (const std::string& name : names) {
+    if (!validate_device_name(name)) continue;
+    Result<Certificate> certificate = load_certificate(get_device_directory(directory_, name));
+    if (certificate && certificate->name == name && !is_committed(*certificate)) {
+      certificates.push_back(*std::move(certificate));
+    }
+  }
+  return import_authentic_certificates(std::move(certificates));
+}
+
 Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) {
   // With nothing to revoke, the commit still completes one that a crash interrupted.
-  return sign_revocations(names)
+  return import_device_directories(names)
+      .and_then([&] { return sign_revocations(names); })
       .and_then([&] { return store_unverified_revocations(directory_, unverified_revocations_); })
       .and_then([&] { return commit_pool_map(authority_.get_pool_map().get()); });
 }
@@ -261,7 +342,10 @@ Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
   const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
   for (const ServerInfo& server : contents.servers) {
     const fs::path path = get_server_directory(directory_, server.name);
-    if (previous_map->find_server(server.id) != nullptr || !path_exists(path)) continue;
+    if (previous_map->find_server(server.id) != nullptr || !path_exists(path) ||
+        has_server_directory(directory_, server)) {
+      continue;
+    }
     return make_error(ErrorCode::kAlreadyExists,
                       fmt::format("'{}' belongs to an earlier server; move it, or give the new "
                                   "server another name",
@@ -337,12 +421,8 @@ std::map<PublicKey, std::string> FleetDirectory::list_key_owners() const {
   for (const Certificate& certificate : certificates_.earlier) {
     owners[certificate.public_key] = certificate.name;
   }
-  // Release 0.1.0 kept a replaced certificate only in its state directory.
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(directory_ / kReplacedDirectoryName, ignored)) {
-    if (const Result<Certificate> certificate = load_certificate(entry.path())) {
-      owners[certificate->public_key] = certificate->name;
-    }
+  for (const Certificate& certificate : list_replaced_certificates(directory_)) {
+    owners[certificate.public_key] = certificate.name;
   }
   return owners;
 }
@@ -396,6 +476,7 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
   const PoolMap& pool_map = *authority_.get_pool_map();
   for (const ServerInfo& server : pool_map.get_servers()) {
     if (previous_map != nullptr && previous_map->find_server(server.id) != nullptr) continue;
+    if (has_server_directory(directory_, server)) continue;
     if (auto result = stage_server(server); !result) return result;
   }
   Result<void> result =
@@ -436,12 +517,9 @@ Result<void> FleetDirectory::install_staged_directories() const try {
     const fs::path target = is_device ? get_device_directory(directory_, certificate->name)
                                       : get_server_directory(directory_, certificate->name);
     if (auto result = create_private_directories(target.parent_path()); !result) return result;
-    // The directory of a replaced device may hold files that are not the fleet's, so it is kept.
     if (path_exists(target)) {
-      const fs::path replaced_directory = directory_ / kReplacedDirectoryName;
-      if (auto result = create_private_directories(replaced_directory); !result) return result;
-      fs::rename(target, replaced_directory /
-                             fmt::format("{}-before-{}", certificate->name, certificate->serial));
+      if (auto result = move_replaced_directory(directory_, target, *certificate); !result)
+        return result;
     }
     fs::rename(path, target);
   }

@@ -73,6 +73,12 @@ class FleetDirectory {
   FleetDirectory(std::filesystem::path directory, FileDescriptor lock, FleetAuthority authority,
                  IssuedCertificates certificates);
 
+  [[nodiscard]] Result<void> import_authentic_certificates(std::vector<Certificate> certificates);
+  /// Imports those of `replaced/`, unless this release has revoked or published here.
+  [[nodiscard]] Result<void> import_legacy_certificates();
+  /// A backup that was extracted over the directory lacks the certificates of later devices.
+  [[nodiscard]] Result<void> import_device_directories(std::span<const std::string> names);
+
   [[nodiscard]] Result<void> validate_enrollments(std::span<const Enrollment> enrollments,
                                                   ExistingNamePolicy policy) const;
   /// Returns the name of each key that was ever certified.

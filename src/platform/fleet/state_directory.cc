@@ -84,7 +84,8 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& directory,
                   directory.string(), membership.certificate.name, kIdentityFileName));
 }
 
-// Returns the newer of the map in the identity file and the map in the pool map file, if any.
+// Returns the newer of the map in the identity file and the map in the pool map file, if any,
+// with the revocations of both.
 Result<std::shared_ptr<const PoolMap>> load_newest_pool_map(const std::filesystem::path& directory,
                                                             const Membership& membership) {
   auto initial_map = PoolMap::decode(membership.encoded_pool_map, membership.authority_key);
@@ -92,7 +93,9 @@ Result<std::shared_ptr<const PoolMap>> load_newest_pool_map(const std::filesyste
   auto stored_map = load_pool_map(directory, membership.authority_key);
   if (!stored_map)
     return stored_map.error().code == ErrorCode::kNotFound ? initial_map : stored_map;
-  return (*stored_map)->get_epoch() > (*initial_map)->get_epoch() ? stored_map : initial_map;
+  return (*stored_map)->get_epoch() > (*initial_map)->get_epoch()
+             ? PoolMap::merge_revocations(*stored_map, **initial_map)
+             : PoolMap::merge_revocations(*initial_map, **stored_map);
 }
 
 // Returns the identity and the secret that it shares with the other members of its role.

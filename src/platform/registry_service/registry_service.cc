@@ -19,6 +19,8 @@ namespace {
 using Queue = PortSockets::Queue;
 
 constexpr Duration kStatusInterval = 100ms;
+/// Several intervals between the connection attempts of an idle device.
+constexpr Duration kRefusedVersionLifetime = 120s;
 constexpr Duration kReopenInterval = 1s;
 constexpr std::size_t kReceiveBatchSize = 64;
 /// Limits on the reads between two calls of `advance`. Replication completes work that was already
@@ -52,7 +54,21 @@ class ThreadedRegistryService final : public RegistryService {
     return status_;
   }
 
+  void record_refused_version(std::uint8_t version) override {
+    const std::scoped_lock lock(status_mutex_);
+    refusal_times_[version] = read_clock();
+  }
+
  private:
+  [[nodiscard]] std::vector<std::uint8_t> list_refused_versions(TimePoint now) const {
+    const std::scoped_lock lock(status_mutex_);
+    std::vector<std::uint8_t> versions;
+    for (const auto& [version, time] : refusal_times_) {
+      if (now - time < kRefusedVersionLifetime) versions.push_back(version);
+    }
+    return versions;
+  }
+
   std::unique_ptr<RegistryServer> create_server() {
     return std::make_unique<RegistryServer>(config_.identity, *storage_, client_sockets_,
                                             replication_sockets_, random_, config_.options,
@@ -132,6 +148,7 @@ class ThreadedRegistryService final : public RegistryService {
     if (now < next_status_time_) return;
     next_status_time_ = now + kStatusInterval;
     server_->record_dropped_requests(client_sockets_.take_drop_count());
+    server_->set_refused_versions(list_refused_versions(now));
     RegistryStatus status = server_->get_status();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
@@ -148,6 +165,7 @@ class ThreadedRegistryService final : public RegistryService {
   TimePoint next_status_time_ = kDistantPast;
   mutable std::mutex status_mutex_;
   RegistryStatus status_;
+  std::map<std::uint8_t, TimePoint> refusal_times_;  ///< By wire version.
   std::string storage_damage_;
   TimePoint reopen_time_ = kDistantPast;
   std::jthread thread_;

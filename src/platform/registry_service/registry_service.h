@@ -43,6 +43,8 @@ class RegistryService {
   [[nodiscard]] virtual RegistryStatus get_status() const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::shared_ptr<const PoolMap> get_pool_map() const = 0;
+  /// Thread-safe. For 2 minutes, the status counts at least one device of `version`.
+  virtual void record_refused_version(std::uint8_t version) = 0;
 };
 
 }  // namespace roamlink

@@ -177,6 +177,7 @@ void StreamGateway::read_deferred_clients() {
 
 void StreamGateway::report_version_mismatch(const Client& client, std::uint8_t version) {
   const TimePoint now = read_clock();
+  if (config_.record_refused_version) config_.record_refused_version(version);
   if (!config_.report_version_mismatch || now - mismatch_report_time_ < kMismatchReportInterval)
     return;
   mismatch_report_time_ = now;

@@ -30,6 +30,8 @@ struct StreamGatewayConfig {
   SymmetricKey pool_secret{};
   /// Optional. Gets the description of a device of another wire version, at most once in 10 s.
   std::function<void(const std::string& description)> report_version_mismatch;
+  /// Optional. Runs on the gateway's thread for each connection of another wire version.
+  std::function<void(std::uint8_t version)> record_refused_version;
 };
 
 /// Gives devices without UDP access to a server's registry and relay. Each connection gets a local
