@@ -282,7 +282,9 @@ def test_replacement_that_never_registered_is_revoked_after_a_restore(
     expect_revoked(bob)
 
 
-def test_sync_moves_the_revoked_identity_of_a_replaced_name(loopback_pool, bob, backup, run_operator):
+def test_sync_moves_the_revoked_identity_of_a_replaced_name(
+    loopback_pool, bob, backup, run_operator
+):
     run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
     bob.start_up().terminate()
     run_operator(backup, "pool", "sync")

@@ -201,7 +201,9 @@ def test_status_counts_a_phone_of_another_wire_version_on_tcp(loopback_pool, run
 
     def send_preface():
         with socket.socket() as connection:
-            return connection.connect_ex((host, int(port))) == 0 and connection.send(b"roamlink\x02" + bytes(7))
+            return connection.connect_ex((host, int(port))) == 0 and connection.send(
+                b"roamlink\x02" + bytes(7)
+            )
 
     wait_until(send_preface, "the server's TCP port")
     wait_until(lambda: get_server_status().get("device_counts") == {"2": 1}, "the count")

@@ -49,7 +49,9 @@ def test_replaced_phone_that_registers_later_does_not_hide_its_replacement(lab):
 
 
 @pytest.mark.parametrize("missing_revocation_count", [1, 2])
-def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(lab, missing_revocation_count):
+def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(
+    lab, missing_revocation_count
+):
     """The copied map has the epoch of the phones' map, or a lower one."""
     operator, _ = create_pool(lab)
     operator.check_command("fleet", "enroll", "lost", "spare0", "spare1")
