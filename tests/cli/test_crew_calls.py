@@ -178,3 +178,25 @@ def test_member_returns_after_the_owner_was_out_of_reach(alice, bob, carol):
     up.wait_for_event("call_closed", timeout_s=90)
     call.resume()
     wait_until(lambda: len(up.get_events("incoming_call")) == 2, "a new invitation", timeout_s=60)
+
+
+def test_offline_member_that_joins_later_is_no_failure(alice, bob, carol):
+    bob.start_up()
+    carol.start_up().terminate()
+    call = alice.start_call("bob", "carol", "--silent")
+    assert call.wait_for_event("call_closed", timeout_s=60)["reason"] == "peer_unreachable"
+    carol.start_up().wait_for_event("incoming_call", timeout_s=60)
+    wait_until(lambda: len(call.get_events("call_connected")) == 2, "carol")
+    assert call.terminate() == 0
+
+
+def test_private_call_to_the_owner_does_not_leave_its_group(alice, bob, carol):
+    up = bob.start_up()
+    carol.start_up()
+    group_call = alice.start_call("bob", "carol", "--silent")
+    up.wait_for_event("group_member")
+    bob.run_command("call", "alice", "--silent", "--duration=0.5")
+    time.sleep(1)
+    assert not up.get_events("call_closed")
+    assert group_call.terminate() == 0
+    assert up.wait_for_event("call_closed")["reason"] == "peer_close"
