@@ -267,8 +267,27 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
          std::ranges::count(options_.peers, peer) > 0;
 }
 
+void Conversation::release_other_groups() {
+  const auto target = release_target_.lock();
+  if (!target) {
+    return;
+  }
+  for (const auto& [id, member] : members_) {
+    if (member.is_group && !member.is_outgoing && has_unlisted_member(id).value_or(false)) {
+      target->members_[id] = member;
+      target->handle_connection();
+    }
+  }
+  if (std::erase_if(members_, [&](const auto& entry) { return target->has_call(entry.first); }) >
+      0) {
+    context_.loop.post(on_released_);
+  }
+}
+
 void Conversation::hang_up() {
-  is_ending_ = true;
+  if (!std::exchange(is_ending_, true)) {
+    release_other_groups();
+  }
   for (const auto& [id, member] : members_) {
     const Call call = context_.endpoint.get_call(id);
     if (member.is_group && !member.is_outgoing && error_) {
@@ -541,17 +560,18 @@ bool Conversation::sends_to(CallId call, const Member& member) const {
   if (has_outgoing_call(member.peer)) {
     return false;
   }
+  // The owner of a merged group chooses its members, and only the listed peers may hear this
+  // device.
+  return !member.is_group || !has_unlisted_member(call).value_or(true);
+}
+
+Result<bool> Conversation::has_unlisted_member(CallId call) const {
   const auto is_listed = [this](const MemberStatus& status) {
     return status.state == MemberState::kLeft ||
            std::ranges::count(options_.peers, status.name) > 0;
   };
-  // The owner of a merged group chooses its members, and only the listed peers may hear this
-  // device.
-  return !member.is_group ||
-         context_.endpoint.get_group_call(call)
-             .list_members()
-             .map([&](const auto& all) { return std::ranges::all_of(all, is_listed); })
-             .value_or(false);
+  return context_.endpoint.get_group_call(call).list_members().map(
+      [&](const auto& all) { return !std::ranges::all_of(all, is_listed); });
 }
 
 void Conversation::update_bitrate() {

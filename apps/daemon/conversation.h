@@ -44,6 +44,12 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void add_incoming_call(const IncomingCallEvent& call);
   /// Takes the calls of `other` for which `can_merge` is true.
   void merge_calls(Conversation& other);
+  /// Makes `hang_up` move a merged group with unlisted members to `target`, because that is another
+  /// call than the one that the user ends. `on_released` follows on the main loop.
+  void set_release_target(std::weak_ptr<Conversation> target, Callback on_released) {
+    release_target_ = std::move(target);
+    on_released_ = std::move(on_released);
+  }
   /// Closes every call. Their CallClosedEvents follow.
   void hang_up();
   /// Closes the answered group calls so that their owners invite this device again. Does nothing
@@ -95,6 +101,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
   [[nodiscard]] bool sends_to(CallId call, const Member& member) const;
+  /// Returns whether the group `call` has a member that is not in ConversationOptions::peers.
+  [[nodiscard]] Result<bool> has_unlisted_member(CallId call) const;
+  void release_other_groups();
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
   void open_calls();
@@ -121,6 +130,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
   FrameCopyFilter copy_filter_;
+  std::weak_ptr<Conversation> release_target_;
+  Callback on_released_;
   Callback on_loaded_;
   bool has_opened_calls_ = false;
   bool is_media_started_ = false;

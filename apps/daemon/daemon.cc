@@ -42,6 +42,8 @@ Result<Endpoint> open_endpoint(const DaemonOptions& options) {
   EndpointOptions endpoint_options = options.endpoint;
   endpoint_options.transfer.resumes_stored_transfers = options.role == DaemonRole::kResident;
   endpoint_options.transfer.is_temporary = options.role != DaemonRole::kResident;
+  // The short commands also run on the state directory of an application.
+  endpoint_options.transfer.uses_queue_file = options.role != DaemonRole::kPrivate;
   endpoint_options.keeps_existing_record |= options.role == DaemonRole::kPrivate;
   endpoint_options.keeps_invitations = options.role != DaemonRole::kResident;
   endpoint_options.is_allowed_member = std::bind_front(is_allowed_caller, options);
@@ -54,6 +56,21 @@ Result<Endpoint> open_endpoint(const DaemonOptions& options) {
     }
   }
   return endpoint;
+}
+
+/// Returns an invalid descriptor if no other command can use the Endpoint.
+FileDescriptor open_listener(const DaemonOptions& options) {
+  if (options.role == DaemonRole::kPrivate) {
+    return {};
+  }
+  Result<FileDescriptor> listener = listen_on_control_socket(options.endpoint.state_directory);
+  if (!listener) {
+    // A device with a full disk must still make calls and send its files.
+    spdlog::warn("{}; other commands cannot use this Endpoint",
+                 escape_text(listener.error().message));
+    return {};
+  }
+  return std::move(*listener);
 }
 
 }  // namespace
@@ -77,18 +94,8 @@ Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, File
   if (!endpoint) {
     return tl::unexpected(endpoint.error());
   }
-  Result<FileDescriptor> listener =
-      options.role == DaemonRole::kPrivate
-          ? FileDescriptor()
-          : listen_on_control_socket(options.endpoint.state_directory);
-  if (!listener) {
-    // A device with a full disk must still make calls and send its files.
-    spdlog::warn("{}; other commands cannot use this Endpoint",
-                 escape_text(listener.error().message));
-    listener = FileDescriptor();
-  }
   return std::unique_ptr<Daemon>(new Daemon(options, std::move(lock), std::move(*endpoint),
-                                            std::move(*listener), std::move(*media)));
+                                            open_listener(options), std::move(*media)));
 }
 
 Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
@@ -133,6 +140,10 @@ bool Daemon::stop_if_unused() {
   loop_.post([&] {
     if (!has_active_client()) {
       stop_listening();
+      if (has_active_client()) {  // A command has connected meanwhile, so the Endpoint stays.
+        listener_ = open_listener(options_);
+        watch_listener();
+      }
     }
     is_unused.set_value(!has_active_client());
   });

@@ -96,9 +96,11 @@ Result<void> follow_conversation(DeviceSession& session, const std::vector<std::
       open_peers.insert(event->at("peer").get<std::string>());
     }
     if (name == "call_connected") {
-      // A member joins after a decline only if another command had its Endpoint then.
+      // A member that joins later was only offline, or another command had its Endpoint.
       std::erase_if(failures, [&](const Json& failure) {
-        return failure.at("peer") == event->at("peer") && failure.at("reason") == "declined";
+        const Json& reason = failure.at("reason");
+        return failure.at("peer") == event->at("peer") &&
+               (reason == "declined" || reason == "peer_unreachable" || reason == "unknown_peer");
       });
     }
     call_id = event->value("call", call_id);

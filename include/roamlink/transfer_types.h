@@ -56,6 +56,9 @@ struct TransferSettings {
   /// Each sender's quota of transfers and of file bytes.
   std::size_t max_transfers_per_sender = 50'000;
   std::optional<std::uint64_t> max_bytes_per_sender;
+  /// Set by the commands. The outgoing files of releases before 0.3.0, whose records do not say
+  /// how they were submitted, then count as those of TransferManager::queue_file.
+  bool uses_queue_file = false;
 };
 
 enum class TransferDirection : std::uint8_t { kOutgoing, kIncoming };

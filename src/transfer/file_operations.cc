@@ -30,6 +30,13 @@ Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
   return tl::unexpected(info.error());
 }
 
+Result<bool> remove_if_present(FileSystem& file_system, const std::string& path) {
+  const Result<void> removed = file_system.remove_file(path);
+  // A read-only file system gives the same error for a missing file.
+  if (!removed && !check_existence(file_system, path).value_or(true)) return false;
+  return removed.map([] { return true; });
+}
+
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output) {
   return file.read(offset, output).and_then([&](std::size_t size) -> Result<void> {
     if (size == output.size()) return {};

@@ -32,6 +32,9 @@ Result<void> remove_existing_file(FileSystem& file_system, const std::string& pa
 /// Returns whether `path` has an entry, and fails if that cannot be determined.
 Result<bool> check_existence(FileSystem& file_system, const std::string& path);
 
+/// Deletes the file at `path`. Returns whether it existed, and fails if it may remain.
+Result<bool> remove_if_present(FileSystem& file_system, const std::string& path);
+
 /// Fails with kCorruptData if `file` ends before `output` is full.
 Result<void> read_exactly(File& file, std::uint64_t offset, MutableByteView output);
 

@@ -59,10 +59,21 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
   }
   if (record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (record_.phase <= RecordPhase::kCompleted) announce_stream();
-  // A crash may have undone or prevented that after the confirmation.
-  if (record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream) {
-    tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), now);
-  }
+  delete_obsolete_bytes(now);
+}
+
+void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
+  const bool is_obsolete =
+      record_.phase == RecordPhase::kFailed
+          ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
+          : record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream;
+  if (!is_obsolete || has_ended_) return;
+  tasks_.run_task(
+      std::bind_front(&PartialFile::remove_bytes, file_),
+      [this](const Result<void>& result, TimePoint /*time*/) {
+        if (!result) context_.failed_deletions.insert(record_.id);
+      },
+      now);
 }
 
 void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
@@ -346,6 +357,7 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         if (--task_count_ == 0) has_final_write_ = false;
         adopt_record(std::move(outcome.first), time);
         if (!handle_save_result(outcome.second)) return;
+        delete_obsolete_bytes(time);
         // A cancellation is reported only once it is durable.
         if (std::exchange(is_cancellation_unreported_, false) &&
             record_.phase == RecordPhase::kFailed &&
@@ -460,8 +472,8 @@ void IncomingTransfer::confirm(TimePoint now) {
 void IncomingTransfer::store_confirmation(TimePoint now) {
   tasks_.run_task(
       std::bind_front(&PartialFile::confirm, file_),
-      [this, token = context_.sync_token](const Result<void>& result, TimePoint /*time*/) {
-        handle_save_result(result);
+      [this, token = context_.sync_token](const Result<void>& result, TimePoint time) {
+        if (handle_save_result(result)) delete_obsolete_bytes(time);
       },
       now);
 }
@@ -481,9 +493,7 @@ void IncomingTransfer::expire(TimePoint now) {
   retired.ids.insert(record_.id);
   ++retired.insertion_count;
   request_advance();
-  if (record_.phase == RecordPhase::kFailed || record_.kind == TransferKind::kStream) {
-    tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), now);
-  }
+  delete_obsolete_bytes(now);
 }
 
 void IncomingTransfer::remove(TimePoint now) {

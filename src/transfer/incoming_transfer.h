@@ -32,6 +32,8 @@ class IncomingTransfer final : public StoredTransfer {
   void handle_revocation();
   /// Returns whether the abort takes effect only when `has_durable_result()` becomes true.
   [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
+  /// Repeats the deletion of bytes that are no longer needed, which may have failed or been undone.
+  void delete_obsolete_bytes(TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
   // Precondition for the next seven methods: an attempt exists.

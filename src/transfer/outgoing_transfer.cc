@@ -147,10 +147,24 @@ void OutgoingTransfer::require_confirmation(TimePoint now) {
   if (std::exchange(record_.is_self_confirming, false)) save_record(now);
 }
 
-bool OutgoingTransfer::is_superseded_by(SourceVersion version) const {
-  return record_.is_self_confirming && record_.kind == TransferKind::kFile &&
-         accepts_submission() && is_confirmable() &&
-         (record_.size != version.size || record_.source_stamp != version.modification_stamp);
+void OutgoingTransfer::remove_if_superseded(SourceVersion version, TimePoint now) {
+  if (record_.kind != TransferKind::kFile || !accepts_submission() ||
+      (record_.size == version.size && record_.source_stamp == version.modification_stamp)) {
+    return;
+  }
+  if (is_confirmable()) {
+    if (record_.is_self_confirming) confirm(now);
+    return;
+  }
+  // An earlier release did not store whether it had offered the id, so no other version may use it.
+  const bool is_unstarted_legacy_record =
+      record_.submission_index == 0 && record_.acknowledged.size == 0 && !attempt_;
+  if (!is_unstarted_legacy_record && !has_expired_without_result()) return;
+  if (is_running_ && has_submission_) {
+    raise_event(make_failed_event(
+        record_, {TransferFailure::kSourceChanged, "a later submission has replaced it"}));
+  }
+  remove(now);
 }
 
 void OutgoingTransfer::prepare(TimePoint now) {
@@ -447,7 +461,7 @@ void OutgoingTransfer::handle_disconnected(TransferFailure reason, TimePoint now
   if (!is_running_ || is_delivery_reported_) return;
   if (reason == TransferFailure::kRevoked ||
       (reason == TransferFailure::kUnknownPeer && !has_waited_)) {
-    return fail({reason}, /*tells_peer=*/false, now);
+    return fail(make_unanswered_error(reason), /*tells_peer=*/false, now);
   }
   if (!is_prepared()) return;
   if (attempt_) end_attempt(now);
@@ -631,8 +645,8 @@ void OutgoingTransfer::read_ahead(TimePoint now) {
   attempt_->is_reading = true;
   attempt_->tasks.run_task(
       [reader = attempt_->reader, size, is_last,
-       stored = PrefixDigest{saved.size, saved.acknowledged.hash}](FileSystem& /*file_system*/) {
-        return reader->read_chunk(size, is_last, stored);
+       stored = PrefixDigest{saved.size, saved.acknowledged.hash}](FileSystem& file_system) {
+        return reader->read_chunk(file_system, size, is_last, stored);
       },
       std::bind_front(&OutgoingTransfer::handle_chunk, this), now);
 }
@@ -711,7 +725,8 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
     return save_record(now);
   }
   // The bytes of a stream exist nowhere else, so any failure that can be fixed keeps them.
-  if (is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size,
+  if (error.is_result_unknown ||
+      is_resumable(error.reason, is_stream ? input_.written_size : record_.acknowledged.size,
                    saved_record_.has_value())) {
     if (asks_peer) {
       cancellation_event_ = make_failed_event(record_, error);
@@ -824,12 +839,13 @@ void OutgoingTransfer::remove_files(TimePoint now) {
   if (record_.kind != TransferKind::kStream) {
     return enqueue_removal(context_, std::move(removal), std::move(token));
   }
+  removal.spool_path = record_.path;
   // The spool goes first, after the appends that precede this task.
   context_.storage.submit_task(
       record_.id,
-      [&context = context_, removal, token, path = record_.path](FileSystem& file_system) {
-        std::ignore = file_system.remove_file(path);
-        return [&context, removal, token, result = removal.file->remove(file_system)](
+      [&context = context_, removal, token](FileSystem& file_system) {
+        return [&context, removal, token,
+                result = apply_removal(file_system, removal, SyncMode::kImmediate)](
                    TimePoint /*time*/) { finish_removal(context, removal, result); };
       },
       now);
@@ -859,20 +875,33 @@ void OutgoingTransfer::confirm(TimePoint now) {
 }
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
-  const bool is_completed = record_.phase == RecordPhase::kCompleted;
+  const bool is_final = record_.phase == RecordPhase::kCompleted || has_expired_without_result();
   if (record_.is_self_confirming && is_retired(now)) return true;
-  const bool is_exempt = !is_running_ && (is_completed || context_.settings.is_temporary);
+  const bool is_exempt = !is_running_ && (is_final || context_.settings.is_temporary);
   return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }
 
 void OutgoingTransfer::expire(TimePoint now) {
   if (record_.phase == RecordPhase::kFailed || is_retired(now)) return remove(now);
-  fail({TransferFailure::kExpired}, attempt_ != nullptr, now);
+  const TransferError error = make_unanswered_error(TransferFailure::kExpired);
+  if (error.is_result_unknown) activity_time_ = now;
+  fail(error, attempt_ != nullptr && !error.is_result_unknown, now);
+}
+
+TransferError OutgoingTransfer::make_unanswered_error(TransferFailure reason) const {
+  return {.reason = reason,
+          .is_result_unknown = record_.may_be_delivered && record_.kind != TransferKind::kStream &&
+                               record_.phase <= RecordPhase::kSuspended};
+}
+
+bool OutgoingTransfer::has_expired_without_result() const {
+  return !has_ended_ && record_.phase == RecordPhase::kSuspended &&
+         record_.failure == TransferFailure::kExpired;
 }
 
 bool OutgoingTransfer::is_retired(TimePoint now) const {
-  return is_confirmable() && !is_running_ && !context_.settings.is_temporary &&
-         (now - activity_time_) / 2 >= context_.settings.expiry;
+  return (is_confirmable() || has_expired_without_result()) && !is_running_ &&
+         !context_.settings.is_temporary && (now - activity_time_) / 2 >= context_.settings.expiry;
 }
 
 }  // namespace roamlink

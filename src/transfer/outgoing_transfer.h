@@ -30,8 +30,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void require_confirmation(TimePoint now);
   /// See TransferManager::defer_failures.
   void defer_failure() { defers_failure_ = true; }
-  /// Returns whether this is a self-confirming delivery of another version than `version`.
-  [[nodiscard]] bool is_superseded_by(SourceVersion version) const;
+  /// Ends this transfer if a new one of `version` must replace it. See TransferManager::queue_file.
+  void remove_if_superseded(SourceVersion version, TimePoint now);
   [[nodiscard]] bool needs_preparation() const {
     return is_running_ && stage_ == Stage::kSubmitted;
   }
@@ -154,6 +154,11 @@ class OutgoingTransfer final : public StoredTransfer,
   /// compares them.
   [[nodiscard]] bool needs_source_comparison() const;
   [[nodiscard]] bool keeps_spool() const;
+  /// Returns the error for a `reason` that does not come from the receiver.
+  [[nodiscard]] TransferError make_unanswered_error(TransferFailure reason) const;
+  /// Returns whether it expired although the receiver may have delivered it. Its record is then
+  /// kept for as long as that of a delivery.
+  [[nodiscard]] bool has_expired_without_result() const;
 
   std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.
   std::optional<TransferRecord> saved_record_;

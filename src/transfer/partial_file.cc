@@ -345,7 +345,7 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;
   const Result<void> saved = record_file_.save(file_system, record_);
-  if (!keeps_bytes) remove_bytes(file_system);
+  if (!keeps_bytes) std::ignore = remove_bytes(file_system);
   return is_stored() ? saved : Result<void>();
 }
 
@@ -359,16 +359,21 @@ Result<void> PartialFile::confirm(FileSystem& file_system) {
   return saved;
 }
 
-void PartialFile::remove_bytes(FileSystem& file_system) {
+Result<void> PartialFile::remove_bytes(FileSystem& file_system) {
   close();
-  if (file_system.remove_file(get_path())) std::ignore = file_system.sync_directory(record_.path);
-  if (!record_.stored_name.starts_with('/')) return;
-  FileMover::remove_target(file_system, get_partial_path(record_.stored_name, record_.id));
+  const Result<bool> was_present = remove_if_present(file_system, get_path());
+  if (was_present.value_or(false)) std::ignore = file_system.sync_directory(record_.path);
+  if (record_.stored_name.starts_with('/')) {
+    FileMover::remove_target(file_system, get_partial_path(record_.stored_name, record_.id));
+  }
+  return was_present.map([](bool /*was_present*/) {});
 }
 
 void PartialFile::remove(FileSystem& file_system) {
-  remove_bytes(file_system);
-  std::ignore = record_file_.remove(file_system);
+  const bool is_delivered_file =
+      record_.kind != TransferKind::kStream && record_.phase == RecordPhase::kConfirmed;
+  if (remove_bytes(file_system) || is_delivered_file)
+    std::ignore = record_file_.remove(file_system);
 }
 
 TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,

@@ -45,8 +45,8 @@ class PartialFile {
   Result<void> abandon(FileSystem& file_system, TransferFailure failure, bool keeps_bytes);
   Result<void> confirm(FileSystem& file_system);
   /// Deletes the partial file.
-  void remove_bytes(FileSystem& file_system);
-  /// Deletes the partial file and the record.
+  Result<void> remove_bytes(FileSystem& file_system);
+  /// Deletes the partial file and, if that succeeds, the record.
   void remove(FileSystem& file_system);
   /// Returns verified bytes of a stream. If those of an open stream are lost, closes the file,
   /// resets the record and returns `std::nullopt`.

@@ -73,7 +73,8 @@ void decode_trailer(ByteView bytes, ByteReader& reader, TransferRecord& record) 
   const bool is_self_confirming = !is_version_1 && read_enumerator(reader, true);
   const TransferId commit_id = is_version_1 ? record.id : reader.read<TransferId>();
   record.is_offered = record.may_be_delivered = true;
-  if (version > kTrailerVersion || !verify_checksum(bytes, reader)) return;
+  record.lacks_trailer = version > kTrailerVersion || !verify_checksum(bytes, reader);
+  if (record.lacks_trailer) return;
   record.may_be_delivered = may_be_delivered;
   record.is_self_confirming = is_self_confirming;
   if (commit_id != record.id) record.commit_id = commit_id;

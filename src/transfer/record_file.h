@@ -50,7 +50,7 @@ struct TransferRecord {
   bool is_renamed = false;
 
   // Only the sender has the remaining members.
-  std::uint64_t submission_index = 0;  ///< Orders the queue.
+  std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.
   bool is_inspected = true;            ///< `kind`, `size` and `source_stamp` describe the source.
   /// The receiver may know the transfer. In RecordPhase::kFailed, it must still be told.
   bool is_offered = false;
@@ -60,6 +60,8 @@ struct TransferRecord {
   bool may_be_delivered = false;
   /// See TransferManager::queue_file.
   bool is_self_confirming = false;
+  /// The slot was read without a valid trailer, as releases before 0.3.0 wrote it. Not stored.
+  bool lacks_trailer = false;
   /// Set during `remove_records_atomically`: this record counts only while that one exists.
   std::optional<TransferId> commit_id;
 

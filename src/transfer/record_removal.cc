@@ -1,5 +1,7 @@
 #include "transfer/record_removal.h"
 
+#include "transfer/file_operations.h"
+
 namespace roamlink {
 namespace {
 
@@ -38,12 +40,20 @@ struct AttemptOutcome {
 
 }  // namespace
 
+Result<void> apply_removal(FileSystem& file_system, const RecordRemoval& removal, SyncMode mode) {
+  if (!removal.spool_path.empty()) {
+    const Result<bool> removed = remove_if_present(file_system, removal.spool_path);
+    if (!removed) return tl::unexpected(removed.error());
+  }
+  return removal.file->remove(file_system, mode);
+}
+
 void enqueue_removal(TransferContext& context, RecordRemoval removal, SyncToken token) {
   const std::shared_ptr<RecordFile> file = removal.file;
-  context.batcher.add_change({file,
-                              [file](FileSystem& file_system, SyncMode mode) {
-                                return file->remove(file_system, mode).map([] { return false; });
-                              },
+  auto apply_change = [removal](FileSystem& file_system, SyncMode mode) {
+    return apply_removal(file_system, removal, mode).map([] { return false; });
+  };
+  context.batcher.add_change({file, std::move(apply_change),
                               [&context, removal = std::move(removal), token = std::move(token)](
                                   const Result<void>& result, TimePoint /*time*/) {
                                 finish_removal(context, removal, result);

@@ -4,6 +4,9 @@
 
 namespace roamlink {
 
+/// Deletes the spool, if any, and only then the record, which a repetition needs. Blocks.
+Result<void> apply_removal(FileSystem& file_system, const RecordRemoval& removal, SyncMode mode);
+
 /// Removes a record in the next batch, and holds `token` until then.
 void enqueue_removal(TransferContext& context, RecordRemoval removal, SyncToken token);
 

@@ -26,6 +26,10 @@ TransferResult<void> check_reported_size(File& file, const FileInfo& info,
                   path, info.size));
 }
 
+bool is_recorded_version(const FileInfo& info, const TransferRecord& record) {
+  return info.size == record.size && info.modification_stamp == record.source_stamp;
+}
+
 }  // namespace
 
 TransferError to_source_error(const Error& error) {
@@ -76,7 +80,8 @@ TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
   return is_done;
 }
 
-TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, bool is_last,
+TransferResult<SourceReader::Chunk> SourceReader::read_chunk(FileSystem& file_system,
+                                                             std::size_t size, bool is_last,
                                                              const PrefixDigest& stored) {
   if (!file_) return Chunk{{}, hasher_.get_digest()};
   const SharedBuffer buffer = allocate_shared_bytes(size);
@@ -90,6 +95,7 @@ TransferResult<SourceReader::Chunk> SourceReader::read_chunk(std::size_t size, b
           : read_exactly(*file_, offset, data);
   const auto read = result.map_error(to_source_error).and_then([&] { return check_metadata(); });
   if (!read) return tl::unexpected(read.error());
+  if (is_replaced(file_system)) return make_transfer_error(TransferFailure::kSourceChanged);
   hasher_.append(data);
   if (!is_last) return Chunk{{buffer, data}, std::nullopt};
   return verify_whole_source().map([&](bool is_done) {
@@ -101,10 +107,21 @@ TransferResult<void> SourceReader::check_metadata() {
   if (record_.kind == TransferKind::kStream) return {};
   const Result<FileInfo> info = file_->get_info();
   if (!info) return tl::unexpected(to_source_error(info.error()));
-  if (info->size != record_.size || info->modification_stamp != record_.source_stamp) {
+  if (!is_recorded_version(*info, record_)) {
     return make_transfer_error(TransferFailure::kSourceChanged);
   }
   return {};
+}
+
+bool SourceReader::is_replaced(FileSystem& file_system) const {
+  if (record_.kind == TransferKind::kStream) return false;
+  Result<FileInfo> info = file_system.get_info(record_.path);
+  if (info && info->type != FileType::kRegular) {  // Only opening follows a symbolic link.
+    info = file_system.open_file(record_.path, OpenMode::kRead).and_then([](const auto& file) {
+      return file->get_info();
+    });
+  }
+  return info && !is_recorded_version(*info, record_);
 }
 
 /// No time stamp reveals a write through a memory mapping. A stream has the hash of its writer.

@@ -31,12 +31,16 @@ class SourceReader {
   /// With `is_last`, it must be called again with a `size` of 0 until the chunk has the digest.
   /// A stream's bytes are compared with `stored`, unless its hash is zero.
   /// Precondition: `verify_prefix` returned true.
-  TransferResult<Chunk> read_chunk(std::size_t size, bool is_last, const PrefixDigest& stored);
+  TransferResult<Chunk> read_chunk(FileSystem& file_system, std::size_t size, bool is_last,
+                                   const PrefixDigest& stored);
   void close() { file_.reset(); }
 
  private:
   /// Fails unless the size and the modification time are as recorded.
   TransferResult<void> check_metadata();
+  /// Returns whether the path names another version than the open file, as after an editor's
+  /// rename.
+  [[nodiscard]] bool is_replaced(FileSystem& file_system) const;
   /// Reads the source a second time. Returns false if it must be called again.
   TransferResult<bool> verify_whole_source();
 

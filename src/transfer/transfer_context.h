@@ -49,6 +49,7 @@ struct RetiredTransfers {
 struct RecordRemoval {
   std::shared_ptr<RecordFile> file;
   std::optional<TransferFailedEvent> event;
+  std::string spool_path;  ///< Of a stream.
 };
 
 /// The removal of the records of confirmed outgoing transfers, all or none.
@@ -74,6 +75,8 @@ struct TransferContext {
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
   std::deque<std::pair<RecordRemoval, Error>> failed_removals;
   std::deque<std::pair<Confirmation, Error>> failed_confirmations;
+  /// The finished incoming transfers whose partial file could not be deleted.
+  absl::btree_set<TransferId> failed_deletions;
   /// Includes each transfer for which OutgoingTransfer::is_blocked is true.
   absl::btree_set<QueueKey> blocked_transfers;
   std::map<DeviceId, RetiredTransfers> retired_transfers;

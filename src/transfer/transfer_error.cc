@@ -17,7 +17,7 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
     {"it was cancelled", ""},
     {"the peer cancelled it", ""},
     {"the pool has no device of that name", "check the name, and that the device has been online"},
-    {"it was stopped after its last byte, and the receiver did not say whether it has delivered it",
+    {"it was stopped, but the receiver did not say whether it has delivered it",
      "check at the receiver"},
     {"the receiver does not accept transfers of this kind or from this sender",
      "give the receiver a receive directory (roamlink up --receive-dir DIR) or enable streams, "
@@ -34,16 +34,25 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
     {"the key of the sender or the receiver was revoked", "enroll the revoked device again"},
     {"the sender has used up its quota at the receiver", "raise the quota there, or send later"},
 }};
+constexpr FailureText kUnknownResultExpiryText{
+    "it expired without an answer, and the receiver may have delivered it",
+    "send again, which makes no second copy"};
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
     "make that writable or free space there"};
 
+const FailureText& get_failure_text(const TransferError& error) {
+  if (error.is_record_unwritable) return kUnwritableRecordText;
+  if (error.is_result_unknown && error.reason == TransferFailure::kExpired) {
+    return kUnknownResultExpiryText;
+  }
+  return kFailureTexts.at(to_underlying(error.reason));
+}
+
 }  // namespace
 
 TransferFailedEvent make_failed_event(const TransferRecord& record, const TransferError& error) {
-  const FailureText& text = error.is_record_unwritable
-                                ? kUnwritableRecordText
-                                : kFailureTexts.at(to_underlying(error.reason));
+  const FailureText& text = get_failure_text(error);
   std::string message = fmt::format(
       R"(transfer of "{}" {} {} failed: {})", escape_transfer_name(record.name),
       record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);

@@ -13,6 +13,8 @@ struct TransferError {
   bool is_source_missing = false;
   /// The sender's record is the cause, not the source. The next start resumes the transfer.
   bool is_record_unwritable = false;
+  /// The receiver may have delivered the file, so only its record prevents a second copy.
+  bool is_result_unknown = false;
 };
 
 template <typename Value>

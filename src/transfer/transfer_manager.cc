@@ -84,7 +84,7 @@ class TransferManager::Implementation {
     }
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
-    if (transfer && version && transfer->is_superseded_by(*version)) transfer->confirm(now);
+    if (transfer && version) transfer->remove_if_superseded(*version, now);
     if (!transfer || !transfer->accepts_submission()) {
       if (const std::optional<Error>& error = context_.unread_records.error) {
         return make_error(ErrorCode::kIo,
@@ -265,11 +265,15 @@ class TransferManager::Implementation {
         table_.find_transfer(id)->retry_save(now);
       }
       retry_removals(kMaxSaveRetryCount);
+      for (const TransferId id : std::exchange(context_.failed_deletions, {})) {
+        const auto transfer = table_.find_transfer<IncomingTransfer>(id);
+        if (transfer) transfer->delete_obsolete_bytes(now);
+      }
       resumption_monitor_.check_transfers(now);
     }
     if (context_.unread_records.error || !context_.save_errors.empty() ||
         !context_.blocked_transfers.empty() || !context_.failed_removals.empty() ||
-        !context_.failed_confirmations.empty()) {
+        !context_.failed_confirmations.empty() || !context_.failed_deletions.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }
@@ -307,6 +311,9 @@ class TransferManager::Implementation {
     if (loaded.record.direction == TransferDirection::kIncoming) {
       table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
       return;
+    }
+    if (loaded.record.lacks_trailer && loaded.record.kind != TransferKind::kStream) {
+      loaded.record.is_self_confirming = context_.settings.uses_queue_file;
     }
     const bool should_resume =
         context_.settings.resumes_stored_transfers &&

@@ -185,6 +185,9 @@ Result<void> VirtualFileSystem::rename_file(const std::string& source, const std
 
 Result<void> VirtualFileSystem::remove_file(const std::string& path) {
   if (!entries_.contains(path)) return make_missing_error(path);
+  if (!undeletable_prefix_.empty() && path.starts_with(undeletable_prefix_)) {
+    return make_error(ErrorCode::kIo, "cannot delete " + path);
+  }
   return begin_operation().map([&] { change_entries({.removed_path = path}); });
 }
 

@@ -65,6 +65,8 @@ class VirtualFileSystem final : public FileSystem {
   }
   /// Makes opening and inspecting each path that starts with `prefix` fail, unless it is empty.
   void set_unreadable_prefix(std::string prefix) { unreadable_prefix_ = std::move(prefix); }
+  /// Makes deleting each file whose path starts with `prefix` fail, unless it is empty.
+  void set_undeletable_prefix(std::string prefix) { undeletable_prefix_ = std::move(prefix); }
   /// Makes a rename into or out of `directory` fail, as between two mounts.
   void set_mount_point(const std::string& directory) { mount_prefix_ = directory + "/"; }
   /// Makes every modification and sync fail, while the process goes on.
@@ -115,6 +117,7 @@ class VirtualFileSystem final : public FileSystem {
   std::vector<EntryChange> unsynced_changes_;
   std::string forbidden_characters_;
   std::string unreadable_prefix_;
+  std::string undeletable_prefix_;
   std::string mount_prefix_;
   bool is_read_only_ = false;
   bool is_copy_on_write_ = false;

@@ -188,3 +188,25 @@ def test_stale_socket_that_refuses_connections_blocks_nothing(alice):
     (alice.state_directory / "control.sock").symlink_to("control.sock")
     alice.start_up()
     assert "not running" not in alice.run_command("status", is_json=False).read_stdout()
+
+
+def test_endpoint_listens_again_for_a_command_that_connects_as_it_stops(
+    alice, bob, build_directory, monkeypatch
+):
+    bob.start_up()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(build_directory / "tests" / "libblocked_unlink.so"))
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        call = alice.start_call("bob", "--silent")
+    (alice.state_directory / "control.sock.block").touch()
+    marker = alice.state_directory / "control.sock.blocked"
+    call.send_signal(signal.SIGINT)
+    wait_until(marker.exists, "the removal of the socket")
+    monkeypatch.chdir(alice.state_directory)
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect("control.sock")
+        marker.unlink()
+        wait_until(lambda: "waiting for other commands" in call.read_stderr(), "the notice")
+        assert (alice.state_directory / "control.sock").exists()
+        assert alice.get_status()["name"] == "alice"
+    call.wait_for_success()

@@ -1,5 +1,6 @@
 // What remains of a transfer after an expiry, an upgrade, a new source or a failed deletion.
 
+#include "crypto/certificate.h"
 #include "support/result_matchers.h"
 #include "transfer/file_operations.h"
 #include "transfer/transfer_fixture.h"
@@ -24,8 +25,8 @@ class RecordLifecycleTest : public TransferFixture {
 
   /// Lets Bob deliver a submitted file, and kills him before Alice learns of that.
   void lose_delivery_report() {
-    ASSERT_TRUE(network.run_until(
-        [&] { return bob.get_disk().find_node("/inbox/map") != nullptr; }, 10s));
+    ASSERT_TRUE(
+        network.run_until([&] { return bob.get_disk().find_node("/inbox/map") != nullptr; }, 10s));
     set_links_down(true);
     ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
     bob.kill();
@@ -57,7 +58,7 @@ class RecordLifecycleTest : public TransferFixture {
 
   std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
 
-  void cancel_on_read_only_receiver() {
+  void cancel_with_undeletable_partial_file() {
     const TransferId id = create_and_send("map", kLargeFileSize);
     ASSERT_TRUE(wait_for_progress(1));
     alice.kill();
@@ -173,13 +174,13 @@ TEST_F(RecordLifecycleTest, SourceThatARenameReplacesFailsTheTransfer) {
 }
 
 TEST_F(RecordLifecycleTest, RepeatsTheDeletionOfAPartialFile) {
-  cancel_on_read_only_receiver();
+  cancel_with_undeletable_partial_file();
   network.run_for(4s);
   EXPECT_THAT(list_inbox(), IsEmpty());
 }
 
 TEST_F(RecordLifecycleTest, RepeatsTheDeletionOfAPartialFileAfterARestart) {
-  cancel_on_read_only_receiver();
+  cancel_with_undeletable_partial_file();
   restart_device(bob);
   network.run_for(1s);
   EXPECT_THAT(list_inbox(), IsEmpty());
