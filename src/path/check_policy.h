@@ -15,7 +15,7 @@ inline constexpr Duration kFileUseDuration = 2s;
 enum class CheckPurpose : std::uint8_t {
   kRenewal,      ///< Keeps a selected path leased. Usually exempt from the budget.
   kUrgent,       ///< Voice depends on it. Exempt from the budget.
-  kHolePunch,    ///< Opens a direct path that the next talkspurt may need. Takes a token.
+  kHolePunch,    ///< Opens a direct path that the next talkspurt may need. Usually takes a token.
   kValidation,   ///< Confirms a path, or lifts the suspension of a relay lease.
   kExploration,  ///< Looks for a direct path.
 };
@@ -47,6 +47,8 @@ class CheckPolicy {
   [[nodiscard]] PlannedCheck plan_selected_check(const Path& path) const;
   [[nodiscard]] PlannedCheck plan_relay_check(const Path& path) const;
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
+  /// Returns whether a link of `path` is silent, and an outage of the pool does not explain that.
+  [[nodiscard]] bool has_failed_link(const Path& path) const;
   /// Postpones an optional check of `path` until its bottlenecks have room for it.
   [[nodiscard]] TimePoint defer_exploration(const Path& path, TimePoint time) const;
   /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.
