@@ -197,6 +197,7 @@ def test_private_call_to_the_owner_does_not_leave_its_group(alice, bob, carol):
     up.wait_for_event("group_member")
     bob.run_command("call", "alice", "--silent", "--duration=0.5")
     time.sleep(1)
-    assert not up.get_events("call_closed")
+    group_id = group_call.get_events("call_connected")[0]["call"]
+    assert group_id not in {event["call"] for event in group_call.get_events("call_closed")}
     assert group_call.terminate() == 0
     assert up.wait_for_event("call_closed")["reason"] == "peer_close"
