@@ -98,6 +98,11 @@ class TransferStorage {
   /// Queues `task`. The tasks of one transfer run one at a time, in submission order. Those of
   /// different transfers may run in parallel.
   virtual void submit_task(TransferId transfer, StorageTask task, TimePoint now) = 0;
+  /// Queues a `task` that only reads, and may block indefinitely on an unresponsive mount. No other
+  /// task should wait for it, nor should the destructor. By default, it has a queue of its own.
+  virtual void submit_detached_task(StorageTask task, TimePoint now) {
+    submit_task(TransferId{~std::uint64_t{0}}, std::move(task), now);
+  }
   /// Returns the callback of the oldest finished task.
   [[nodiscard]] virtual std::optional<StorageCallback> poll_callback(TimePoint now) = 0;
   /// Returns when the next task finishes, or `kNever` if the storage wakes the driver by itself.

@@ -159,7 +159,8 @@ void OutgoingTransfer::remove_if_superseded(SourceVersion version, TimePoint now
   // An earlier release did not store whether it had offered the id, so no other version may use it.
   const bool is_unstarted_legacy_record =
       record_.submission_index == 0 && record_.acknowledged.size == 0 && !attempt_;
-  if (!is_unstarted_legacy_record && !has_expired_without_result()) return;
+  const bool has_deferred_change = !is_running_ && record_.failure == TransferFailure::kSourceChanged;
+  if (!is_unstarted_legacy_record && !has_deferred_change && !has_expired_without_result()) return;
   if (is_running_ && has_submission_) {
     raise_event(make_failed_event(
         record_, {TransferFailure::kSourceChanged, "a later submission has replaced it"}));
@@ -690,9 +691,15 @@ void OutgoingTransfer::release_digest(const Result<void>& flag_result, TimePoint
 void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoint now) {
   retry_time_ = kDistantPast;
   is_running_ = is_inspection_due_ = false;
+  // A check of the source shows when such a failure has ended.
+  if (!attempt_ || error.is_open_failure) has_retried_ = false;
   end_attempt(now);
   if (defers_failure_ && was_stored_ && record_.is_inspected) {
     record_.is_resubmitted = record_.phase == RecordPhase::kCompleted;
+    if (error.reason == TransferFailure::kSourceChanged) record_.failure = error.reason;
+    if (tells_peer && record_.is_offered && !record_.is_resubmitted) {
+      context_.aborts.push_back({shared_from_this(), error.reason});
+    }
     return save_record(now);
   }
   record_.is_resubmitted = false;

@@ -24,7 +24,7 @@ void ResumptionMonitor::check_transfers(TimePoint now) {
   next_key_ = key == keys.end() ? QueueKey() : *key;
   if (records.empty()) return;
   is_checking_ = true;
-  tasks_.run_task(
+  tasks_.run_detached_task(
       [records = std::move(records)](FileSystem& file_system) {
         std::vector<std::pair<QueueKey, bool>> results;
         results.reserve(records.size());

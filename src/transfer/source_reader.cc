@@ -67,7 +67,11 @@ TransferResult<bool> SourceReader::verify_prefix(FileSystem& file_system,
     // An empty stream has no spool file yet.
     const bool is_stream = record_.kind == TransferKind::kStream;
     auto file = file_system.open_file(record_.path, is_stream ? OpenMode::kWrite : OpenMode::kRead);
-    if (!file) return tl::unexpected(to_source_error(file.error()));
+    if (!file) {
+      TransferError error = to_source_error(file.error());
+      error.is_open_failure = true;
+      return tl::unexpected(error);
+    }
     file_ = std::move(*file);
     if (auto checked = check_metadata(); !checked) return tl::unexpected(checked.error());
   }

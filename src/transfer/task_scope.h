@@ -18,15 +18,13 @@ class TaskScope {
   /// Runs `work(file_system)` as a task, then `callback(result, now)` on the protocol thread.
   template <typename Work, typename Callback>
   void run_task(Work work, Callback callback, TimePoint now) {
-    storage_->submit_task(
-        transfer_,
-        [work = std::move(work), callback = std::move(callback),
-         token = std::weak_ptr(token_)](FileSystem& file_system) -> StorageCallback {
-          return [result = work(file_system), callback, token](TimePoint finish_time) mutable {
-            if (!token.expired()) callback(std::move(result), finish_time);
-          };
-        },
-        now);
+    storage_->submit_task(transfer_, make_task(std::move(work), std::move(callback)), now);
+  }
+
+  /// As `run_task`, with TransferStorage::submit_detached_task. `work` must own all that it uses.
+  template <typename Work, typename Callback>
+  void run_detached_task(Work work, Callback callback, TimePoint now) {
+    storage_->submit_detached_task(make_task(std::move(work), std::move(callback)), now);
   }
 
   /// Runs `work(file_system)` as a task without a result.
@@ -42,6 +40,16 @@ class TaskScope {
   }
 
  private:
+  template <typename Work, typename Callback>
+  StorageTask make_task(Work work, Callback callback) {
+    return [work = std::move(work), callback = std::move(callback),
+            token = std::weak_ptr(token_)](FileSystem& file_system) -> StorageCallback {
+      return [result = work(file_system), callback, token](TimePoint finish_time) mutable {
+        if (!token.expired()) callback(std::move(result), finish_time);
+      };
+    };
+  }
+
   TransferStorage* storage_;
   TransferId transfer_;
   std::shared_ptr<std::monostate> token_ = std::make_shared<std::monostate>();

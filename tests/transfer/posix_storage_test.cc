@@ -231,6 +231,27 @@ TEST(ThreadedTransferStorageTest, BlockedTransferDoesNotDelayAnother) {
   EXPECT_EQ(finished_transfer, TransferId{2});
 }
 
+TEST(ThreadedTransferStorageTest, BlockedDetachedTaskDelaysNeitherTasksNorTheDestructor) {
+  std::counting_semaphore<> wakeups(0);
+  auto storage = create_threaded_transfer_storage([&] { wakeups.release(); });
+  std::promise<void> mount_ready;
+  storage->submit_detached_task(
+      [is_ready = mount_ready.get_future().share()](FileSystem& /*file_system*/) {
+        is_ready.wait();
+        return StorageCallback();
+      },
+      {});
+  const StorageTask task = [](FileSystem& /*file_system*/) { return StorageCallback(); };
+  storage->submit_task(TransferId{}, task, {});
+  wakeups.acquire();
+  EXPECT_TRUE(storage->poll_callback({}));
+  storage->submit_detached_task(task, {});
+  wakeups.acquire();
+  EXPECT_TRUE(storage->poll_callback({}));
+  storage.reset();
+  mount_ready.set_value();
+}
+
 TEST(ThreadedTransferStorageTest, RunsAllTasksWhenNoFurtherThreadCanStart) {
   auto storage = create_threaded_transfer_storage([] {});
   pthread_attr_t original;

@@ -173,6 +173,36 @@ TEST_F(RecordLifecycleTest, SourceThatARenameReplacesFailsTheTransfer) {
   EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 0);
 }
 
+TEST_F(RecordLifecycleTest, DeferredFailureReachesTheReceiverAndTheEditedFileStarts) {
+  const std::array ids{create_and_send("map", kLargeFileSize)};
+  ASSERT_TRUE(wait_for_progress(1));
+  alice.get_manager().defer_failures(ids);
+  create_source("map", 20);
+  network.run_for(30s);
+  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kSourceChanged));
+  queue_file("map");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_TRUE(has_received("map", 20));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(RecordLifecycleTest, ResumesAfterASecondAbsenceThatNoCheckSees) {
+  const auto hide_source_until_failure = [&](TestDevice& device, std::size_t failure_count) {
+    ASSERT_THAT(alice.get_disk().rename_file("/outbox/map", "/outbox/hidden"), IsOk());
+    device.start();
+    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, failure_count));
+    ASSERT_THAT(alice.get_disk().rename_file("/outbox/hidden", "/outbox/map"), IsOk());
+  };
+  bob.kill();
+  create_and_send("map", 10);
+  network.run_for(1s);
+  alice.close();
+  hide_source_until_failure(alice, 1);
+  network.run_for(10s);
+  hide_source_until_failure(bob, 2);
+  EXPECT_TRUE(wait_for_completion());
+}
+
 TEST_F(RecordLifecycleTest, RepeatsTheDeletionOfAPartialFile) {
   cancel_with_undeletable_partial_file();
   network.run_for(4s);

@@ -21,11 +21,37 @@ namespace {
 /// Small files spend their time in fsync, and concurrent calls share one journal commit.
 constexpr std::size_t kMaxWorkerCount = 16;
 
+/// Signals belong to the application's threads. A blocked SIGXFSZ also becomes EFBIG.
+void block_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 class ThreadedTransferStorage final : public TransferStorage {
  public:
   explicit ThreadedTransferStorage(std::function<void()> wake_driver)
       : wake_driver_(std::move(wake_driver)) {
     start_worker();
+  }
+
+  ~ThreadedTransferStorage() override {
+    const std::scoped_lock lock(detached_target_->mutex);
+    detached_target_->storage = nullptr;
+  }
+
+  void submit_detached_task(StorageTask task, TimePoint now) override {
+    try {
+      std::thread([task, target = detached_target_] {
+        block_signals();
+        PosixFileSystem file_system;
+        StorageCallback callback = task(file_system);
+        const std::scoped_lock lock(target->mutex);
+        if (target->storage != nullptr) target->storage->add_callback(std::move(callback));
+      }).detach();
+    } catch (const std::system_error&) {  // At the thread limit.
+      TransferStorage::submit_detached_task(std::move(task), now);
+    }
   }
 
   void submit_task(TransferId transfer, StorageTask task, TimePoint /*now*/) override {
@@ -58,15 +84,28 @@ class ThreadedTransferStorage final : public TransferStorage {
   FileSystem& get_file_system() override { return file_system_; }
 
  private:
+  /// Where detached threads deliver their callbacks.
+  struct DetachedTarget {
+    explicit DetachedTarget(ThreadedTransferStorage* owner) : storage(owner) {}
+
+    std::mutex mutex;
+    ThreadedTransferStorage* storage;  ///< Null once it is destroyed.
+  };
+
+  void add_callback(StorageCallback callback) {
+    {
+      const std::scoped_lock lock(mutex_);
+      callbacks_.push(std::move(callback));
+    }
+    wake_driver_();
+  }
+
   void start_worker() {
     workers_.emplace_back(std::bind_front(&ThreadedTransferStorage::run_worker, this));
   }
 
   void run_worker(const std::stop_token& stop_token) {
-    // Signals belong to the application's threads. A blocked SIGXFSZ also becomes EFBIG.
-    sigset_t signals;
-    sigfillset(&signals);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    block_signals();
     std::unique_lock lock(mutex_);
     // After a stop request, the wait fails only when no task is ready.
     while (task_condition_.wait(lock, stop_token, [this] { return !ready_transfers_.empty(); })) {
@@ -98,6 +137,7 @@ class ThreadedTransferStorage final : public TransferStorage {
   std::map<TransferId, std::queue<StorageTask>> tasks_;
   std::queue<TransferId> ready_transfers_;  ///< Have a queued task and no running one.
   std::queue<StorageCallback> callbacks_;
+  std::shared_ptr<DetachedTarget> detached_target_ = std::make_shared<DetachedTarget>(this);
   /// Last, so that they are joined before the other members are destroyed.
   std::vector<std::jthread> workers_;
 };
