@@ -159,7 +159,8 @@ void OutgoingTransfer::remove_if_superseded(SourceVersion version, TimePoint now
   // An earlier release did not store whether it had offered the id, so no other version may use it.
   const bool is_unstarted_legacy_record =
       record_.submission_index == 0 && record_.acknowledged.size == 0 && !attempt_;
-  const bool has_deferred_change = !is_running_ && record_.failure == TransferFailure::kSourceChanged;
+  const bool has_deferred_change =
+      !is_running_ && record_.failure == TransferFailure::kSourceChanged;
   if (!is_unstarted_legacy_record && !has_deferred_change && !has_expired_without_result()) return;
   if (is_running_ && has_submission_) {
     raise_event(make_failed_event(
