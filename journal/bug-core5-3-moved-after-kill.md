@@ -1,11 +1,8 @@
 # core5-3: second copies of files that were moved while a killed receiver was down
 
 - **Found by:** a tester of the core (a model).
-- **Symptom:** They arrived again, with `receiver_data_lost`.
-- **Cause:** Two or three syncs lay between the rename and its record, and a file with neither name counted as lost.
-- **Fix:** The record notes the rename at once, without a sync.
-- **Test:** `ReceiverStorageTest.FileThatIsMovedAfterAKillIsNotDeliveredAgain`.
-- **Cost:** One more write for each file.
-- **Remainder:** A power loss, or a kill between the rename and that write, still gives a second copy of a moved file. That state equals
-  a deleted partial file, and calling it delivered could lose the file.
-  `tests/known_issues/test_files_moved_after_kill.py` shows it.
+- **Symptom:** They arrive again, with `receiver_data_lost`.
+- **Cause:** Two or three syncs lie between the rename and its record, and a file with neither name counts as lost.
+- **Failed attempt:** Recording the rename before its sync lost files (fix10-1), so it was undone. A moved file looks like
+  one that a power loss has destroyed, and a second copy is the safe error.
+- **Test:** `tests/known_issues/test_files_moved_after_kill.py`, expected to fail.

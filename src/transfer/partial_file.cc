@@ -106,7 +106,6 @@ Result<void> PartialFile::save_directory(FileSystem& file_system, const std::str
   TransferRecord record = record_;
   record.path = directory;
   record.source_stamp = 0;
-  record.is_renamed = false;
   if (record.phase == RecordPhase::kTransferring) record.stored_name.clear();
   return save_record(file_system, std::move(record));
 }
@@ -170,13 +169,6 @@ TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
   if (!delivery_ && record_.phase == RecordPhase::kPublishing) {
     const Result<bool> is_renamed = check_rename(file_system);
     if (!is_renamed) return tl::unexpected(to_receiver_error(is_renamed.error()));
-    // Another program has moved or deleted the delivered file.
-    if (!*is_renamed && record_.is_renamed &&
-        !check_existence(file_system, get_path()).value_or(true)) {
-      return finish_rename(file_system, record_.path)
-          .map([] { return true; })
-          .map_error(to_receiver_error);
-    }
     start_delivery(record_, *is_renamed);
   }
   if (!delivery_) return true;
@@ -284,7 +276,6 @@ Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRec
 Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Delivery& delivery) {
   TransferRecord record = delivery.record;
   record.phase = RecordPhase::kPublishing;
-  record.is_renamed = false;
   record.source_stamp = read_inode(file_system, record.path).value_or(0);
   const std::string_view base_name = get_base_name(record.name);
   const Result<std::string> parent = create_stored_directories(
@@ -298,19 +289,8 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
       return is_unchanged ? file_system.rename_file(get_path(), path) : Result<void>();
     });
   };
-  const auto save_rename_flag = [&](bool is_renamed) {
-    record_.is_renamed = is_renamed;
-    std::ignore = record_file_.save(file_system, record_, SyncMode::kDeferred);
-  };
   return create_stored_file(file_system, *parent, base_name, rename_partial_file)
-      .and_then([&] {
-        if (!is_unchanged) return Result<void>();
-        save_rename_flag(true);
-        // Without a journal, a rename that was not synced can lose both names.
-        return finish_rename(file_system, *parent).or_else([&](const Error& /*error*/) {
-          save_rename_flag(false);
-        });
-      })
+      .and_then([&] { return is_unchanged ? finish_rename(file_system, *parent) : Result<void>(); })
       .map([&] { return is_unchanged; });
 }
 

@@ -96,8 +96,7 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
   writer.write(record.direction);
   writer.write(record.kind);
   writer.write(record.phase);
-  writer.write(record.phase == RecordPhase::kPublishing ? TransferFailure{record.is_renamed}
-                                                        : record.failure);
+  writer.write(record.failure);
   writer.write(record.is_size_final);
   writer.write(record.size);
   writer.write(record.source_stamp);
@@ -149,9 +148,6 @@ Result<Slot> decode_slot(ByteView bytes) {
              read_text(),
              read_text()}};
   if (!verify_checksum(bytes, reader)) return make_error(ErrorCode::kCorruptData, {});
-  if (slot.record.phase == RecordPhase::kPublishing) {
-    slot.record.is_renamed = std::exchange(slot.record.failure, {}) != TransferFailure{};
-  }
   if (slot.record.direction == TransferDirection::kOutgoing) {
     decode_trailer(bytes, reader, slot.record);
   }

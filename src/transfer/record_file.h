@@ -46,8 +46,6 @@ struct TransferRecord {
   /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
   /// to which the partial file is being moved, if any.
   std::string stored_name;
-  /// Receiver, in RecordPhase::kPublishing: the rename has succeeded, but may not be durable.
-  bool is_renamed = false;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.

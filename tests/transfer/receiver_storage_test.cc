@@ -271,20 +271,21 @@ TEST_F(ReceiverStorageTest, FailedConfirmationIsReportedAndRepeated) {
   }
 }
 
-TEST_F(ReceiverStorageTest, FileThatIsMovedAfterAKillIsNotDeliveredAgain) {
-  std::size_t renamed_count = 0;
+TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain) {
+  std::size_t loss_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
     ReceiverWorld world;
     world.create_and_send("map", 1000);
     if (!world.crash_receiver(operation_index)) break;
-    // The operation that directly follows the rename records it.
-    if (!world.bob.get_disk().rename_file("/inbox/map", "/map") || ++renamed_count == 1) continue;
+    VirtualFileSystem& disk = world.bob.get_disk();
+    // The removal models a power loss on a file system without a journal.
+    if (disk.take_snapshot().contains("/inbox/map") || !disk.remove_file("/inbox/map")) continue;
+    ++loss_count;
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
-    EXPECT_THAT(world.list_inbox(), IsEmpty());
-    EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
+    EXPECT_TRUE(world.has_received("map", 1000));
   }
-  EXPECT_GT(renamed_count, 2);
+  EXPECT_GT(loss_count, 0);
 }
 
 TEST_F(ReceiverStorageTest, RestartedSenderLearnsThatItsCancellationIsTooLate) {
