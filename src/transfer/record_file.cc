@@ -73,7 +73,8 @@ void decode_trailer(ByteView bytes, ByteReader& reader, TransferRecord& record) 
   const bool is_self_confirming = !is_version_1 && read_enumerator(reader, true);
   const TransferId commit_id = is_version_1 ? record.id : reader.read<TransferId>();
   record.is_offered = record.may_be_delivered = true;
-  if (version > kTrailerVersion || !verify_checksum(bytes, reader)) return;
+  record.lacks_trailer = version > kTrailerVersion || !verify_checksum(bytes, reader);
+  if (record.lacks_trailer) return;
   record.may_be_delivered = may_be_delivered;
   record.is_self_confirming = is_self_confirming;
   if (commit_id != record.id) record.commit_id = commit_id;
@@ -95,8 +96,7 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
   writer.write(record.direction);
   writer.write(record.kind);
   writer.write(record.phase);
-  writer.write(record.phase == RecordPhase::kPublishing ? TransferFailure{record.is_renamed}
-                                                        : record.failure);
+  writer.write(record.failure);
   writer.write(record.is_size_final);
   writer.write(record.size);
   writer.write(record.source_stamp);
@@ -148,9 +148,6 @@ Result<Slot> decode_slot(ByteView bytes) {
              read_text(),
              read_text()}};
   if (!verify_checksum(bytes, reader)) return make_error(ErrorCode::kCorruptData, {});
-  if (slot.record.phase == RecordPhase::kPublishing) {
-    slot.record.is_renamed = std::exchange(slot.record.failure, {}) != TransferFailure{};
-  }
   if (slot.record.direction == TransferDirection::kOutgoing) {
     decode_trailer(bytes, reader, slot.record);
   }
