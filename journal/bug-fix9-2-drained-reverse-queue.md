@@ -7,6 +7,7 @@
   a drained outbound queue could raise the lower bound.
 - **Fix:** `DirectOffsetLimit` combines each measurement with the least favourable round trips of its time. The directions cancel only if they are
   equal. In a connection's first seconds, the excess of relayed round trips counts as an inbound queue, and a measured queue can lower the trusted offset.
+- **Tried:** Lowering the trusted offset for any reported queue dropped timely frames on thin links. It now needs an answer that can have met the queue.
 - **Test:** `QueueSweepTest`.
   Of its first 10,000 seeds, 94 had late frames before, and none has now.
 - **Cost:** In those seeds, direct calls drop 16.1% of their timely frames, against 14.5%.

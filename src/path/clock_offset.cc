@@ -50,7 +50,9 @@ Duration get_base_delay(Duration rtt, const PathBaseline& baseline) {
 
 }  // namespace
 
-bool ClockOffset::RoundTrip::has_queue() const { return (get_rtt() - return_detour) / 2 > base_delay + kRttJitter; }
+bool ClockOffset::RoundTrip::has_queue() const {
+  return (get_rtt() - return_detour) / 2 > base_delay + kRttJitter;
+}
 
 std::uint32_t ClockOffset::make_timestamp(TimePoint now) {
   return static_cast<std::uint32_t>(
@@ -134,7 +136,11 @@ void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseli
       trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
   } else {
     const bool has_exact_pool_delay = !baseline.is_mixed && !baseline.may_exceed_pool_delay;
-    direct_limit_.add_relayed_trip(trip.lower_bound + trip.base_delay, baseline.pool_delay && has_exact_pool_delay ? std::optional(trip.get_rtt() - 2 * *baseline.pool_delay) : std::nullopt, now);
+    direct_limit_.add_relayed_trip(trip.lower_bound + trip.base_delay,
+                                   baseline.pool_delay && has_exact_pool_delay
+                                       ? std::optional(trip.get_rtt() - 2 * *baseline.pool_delay)
+                                       : std::nullopt,
+                                   now);
     // This answer met no queue that the trusted offset could include.
     if (trip.upper_bound - trip.base_delay <= trusted_offset_ + kAsymmetryMargin) return;
   }
@@ -200,8 +206,12 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   route_change_.reset();
   const Duration bound = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   const Duration rtt = std::max(inbound_bound_ - bound, Duration{});
-  const Duration return_detour = std::clamp(std::min(2 * baseline.return_pool_delay - rtt, baseline.max_return_detour), Duration{}, rtt);
-  RoundTrip trip{.lower_bound = bound, .upper_bound = bound + rtt, .base_delay = std::min(get_base_delay(rtt, baseline), (rtt - return_detour) / 2), .return_detour = return_detour};
+  const Duration return_detour = std::clamp(
+      std::min(2 * baseline.return_pool_delay - rtt, baseline.max_return_detour), Duration{}, rtt);
+  RoundTrip trip{.lower_bound = bound,
+                 .upper_bound = bound + rtt,
+                 .base_delay = std::min(get_base_delay(rtt, baseline), (rtt - return_detour) / 2),
+                 .return_detour = return_detour};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {

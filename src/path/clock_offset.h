@@ -99,7 +99,7 @@ class ClockOffset {
     Duration doubt{};       ///< The part of `base_delay` that may be a queue nevertheless.
     bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
     std::optional<Duration> pool_delay;  ///< Absent if the round trip is mixed.
-    Duration return_detour{};  ///< What a more distant relay has added to the answer.
+    Duration return_detour{};            ///< What a more distant relay has added to the answer.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;

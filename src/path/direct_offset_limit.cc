@@ -47,7 +47,8 @@ void DirectOffsetLimit::add_direct_trip(Duration lower_bound, Duration upper_bou
   trips_.idle_bounds->lower = std::max(trips_.idle_bounds->lower, lower_bound);
 }
 
-void DirectOffsetLimit::add_relayed_trip(Duration offset, std::optional<Duration> excess, TimePoint now) {
+void DirectOffsetLimit::add_relayed_trip(Duration offset, std::optional<Duration> excess,
+                                         TimePoint now) {
   trips_.start_time = std::min(trips_.start_time, now);
   trips_.relayed_offset = std::max(trips_.relayed_offset, offset);
   if (excess) trips_.relayed_excess.add_sample(*excess, now);

@@ -19,7 +19,8 @@ class DirectOffsetLimit {
   void set_excess(const LinkExcess& excess, TimePoint now);
   /// `is_mixed` is `PathBaseline::is_mixed`.
   void add_direct_trip(Duration lower_bound, Duration upper_bound, bool is_mixed, TimePoint now);
-  /// `offset` is the lower bound plus the base delay, and `excess` the RTT less twice the pool delay.
+  /// `offset` is the lower bound plus the base delay, and `excess` the RTT less twice the pool
+  /// delay.
   void add_relayed_trip(Duration offset, std::optional<Duration> excess, TimePoint now);
   /// Discards all round trips, because a clock has stepped.
   void discard_trips() { trips_ = {}; }

@@ -66,8 +66,7 @@ bool is_detour(const Path& path, ServerId relay) {
 PathBaseline PathTable::get_baseline(const Path& path) const {
   PathBaseline baseline = path.get_baseline();
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
-  baseline.is_mixed = !has_same_links ||
-                      (arrival_relay_ && is_detour(path, *arrival_relay_));
+  baseline.is_mixed = !has_same_links || (arrival_relay_ && is_detour(path, *arrival_relay_));
   baseline.has_shorter_return = path.is_relayed() && !arrival_relay_;
   baseline.is_direct = !path.is_relayed();
   const LinkCandidates& local = path.local->candidates;
@@ -76,8 +75,10 @@ PathBaseline PathTable::get_baseline(const Path& path) const {
       !(path.is_relayed() ? has_measured_relay(local, path.remote->binding)
                           : shares_nearest_relays(local, remote_set_.find_link(path.remote->link)));
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
-  if (path.is_relayed() && baseline.may_exceed_pool_delay && arrival_relay_ && remote != nullptr && has_same_links) {
-    if (const auto detour = find_return_detour(local, *remote, path.remote->binding, *arrival_relay_)) {
+  if (path.is_relayed() && baseline.may_exceed_pool_delay && arrival_relay_ && remote != nullptr &&
+      has_same_links) {
+    if (const auto detour =
+            find_return_detour(local, *remote, path.remote->binding, *arrival_relay_)) {
       baseline.return_pool_delay = local.pool_delay + remote->pool_delay + detour->to_pool_delays;
       baseline.max_return_detour = detour->to_outbound_delay;
     }

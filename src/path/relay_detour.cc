@@ -40,7 +40,8 @@ std::optional<ReturnDetour> find_return_detour(const LinkCandidates& local,
   std::optional<Duration> remote_delay = find_extra_delay(remote, relay);
   for (const RelayBinding& binding : remote.bindings) {
     const std::optional<Duration> common_delay = find_extra_delay(local, binding.server);
-    if (!remote_delay && common_delay) remote_delay = binding.extra_delay + *local_delay - *common_delay;
+    if (!remote_delay && common_delay)
+      remote_delay = binding.extra_delay + *local_delay - *common_delay;
   }
   if (!remote_delay) return std::nullopt;
   return ReturnDetour{*local_delay + *remote_delay, 2 * (*remote_delay - outbound.extra_delay)};

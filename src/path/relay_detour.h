@@ -24,8 +24,9 @@ struct ReturnDetour {
   Duration to_outbound_delay{};
 };
 
-/// Returns the detour of an answer through `relay` to a packet that `local` sent through `outbound`,
-/// which is a binding of `remote`. Returns `std::nullopt` if no common relay relates the two.
+/// Returns the detour of an answer through `relay` to a packet that `local` sent through
+/// `outbound`, which is a binding of `remote`. Returns `std::nullopt` if no common relay relates
+/// the two.
 [[nodiscard]] std::optional<ReturnDetour> find_return_detour(const LinkCandidates& local,
                                                              const LinkCandidates& remote,
                                                              const RelayBinding& outbound,

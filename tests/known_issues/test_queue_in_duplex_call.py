@@ -1,4 +1,7 @@
-"""With the pool 25 ms away, a queue that begins in a duplex call silences the idle direction."""
+"""With the pool 25 ms away, a queue in a duplex call costs the idle direction frames.
+
+Feedback comes too late for the direct path's lease, so frames move to relays that are too slow.
+"""
 
 import time
 from dataclasses import replace
@@ -24,6 +27,6 @@ def test_idle_direction_stays_audible(lab):
     bob.run_command("start_talking", call=bob_call)
     time.sleep(4)
     start_time = time.monotonic()
-    bob.phone.lte.set_profile(replace(profile, delay_ms=130), Direction.UPLINK)
+    bob.phone.lte.set_profile(replace(profile, delay_ms=180), Direction.UPLINK)
     time.sleep(10)
     assert len(bob.get_events("received", start_time)) >= 400

@@ -260,7 +260,10 @@ Duration record_round_trip(ClockOffset& clock, TimePoint now, Duration outbound_
 
 TEST(ClockOffsetQueueTest, AnswersThroughAMoreDistantRelayNeverMakeAFrameLate) {
   ClockOffset clock(TimePoint(9s));
-  const PathBaseline baseline{.pool_delay = 71ms, .may_exceed_pool_delay = true, .return_pool_delay = 87ms, .max_return_detour = 32ms};
+  const PathBaseline baseline{.pool_delay = 71ms,
+                              .may_exceed_pool_delay = true,
+                              .return_pool_delay = 87ms,
+                              .max_return_detour = 32ms};
   for (TimePoint now(10s); now < TimePoint(70s); now += 100ms)
     ASSERT_LE(record_round_trip(clock, now, 51ms, 91ms, baseline), kDeadline);
 }
@@ -272,7 +275,9 @@ TEST(ClockOffsetQueueTest, OutboundQueueOnARelayPathIsNoClockStep) {
       TimePoint now(10s);
       for (; now < TimePoint(12s); now += 100ms)
         record_round_trip(clock, now, 40ms, 40ms, {.pool_delay = 90ms, .is_direct = true});
-      const PathBaseline baseline{.pool_delay = 90ms, .lowest_rtt = 90ms + queue + inbound_delay, .has_shorter_return = inbound_delay < 90ms};
+      const PathBaseline baseline{.pool_delay = 90ms,
+                                  .lowest_rtt = 90ms + queue + inbound_delay,
+                                  .has_shorter_return = inbound_delay < 90ms};
       EXPECT_GE(record_round_trip(clock, now, 90ms + queue, inbound_delay, baseline), 90ms);
     }
   }

@@ -39,6 +39,14 @@ TEST(TowerReturnTest, HoldOutlastsAQueueThatDropsEveryProof) {
   }
 }
 
+TEST(RelayDistanceTest, DirectionsThroughDifferentRelaysHaveNoLateFrame) {
+  for (const std::uint64_t seed : {90U, 240U, 271U, 416U, 421U, 429U, 438U, 456U, 621U, 808U}) {
+    const Summary summary = run_case("relays_at_different_distances", seed);
+    for (const Violation& violation : summary.violations.get_examples())
+      EXPECT_NE(violation.check, Check::kLateFrame) << "seed " << seed;
+  }
+}
+
 TEST(ThinLinkTest, ShortDelayStartsNoRecoveryThatFillsTheLink) {
   EXPECT_GE(run_case("thin_links").find_ratio("on_time_ratio_steady").value_or(0), 0.99);
 }
