@@ -62,6 +62,11 @@ Duration DelayEstimator::get_queue_threshold() const {
   return std::max(kMinQueueDelay, kNoiseFactor * (sample_noise_ - kLoadNoise));
 }
 
+bool DelayEstimator::is_delay_step() const {
+  // Jitter may have lowered one of the two values and raised the other.
+  return queue_delay_ - 2 * get_queue_threshold() <= lowest_queue_delay_ && !has_excess_loss();
+}
+
 Duration DelayEstimator::get_base_rtt() const {
   const Duration base_delay = get_base_delay();
   return std::min({get_rtt(), 2 * base_delay, 2 * get_pool_delay().value_or(base_delay)});
@@ -173,6 +178,7 @@ void DelayEstimator::update_queue(const DelaySample& sample) {
     queue_delay_ = gradient_queue_delay_ = {};
     has_false_queue_ = true;
   }
+  lowest_queue_delay_ = queue_delay_ > get_queue_threshold() ? std::min(lowest_queue_delay_, queue_delay_) : Duration::max();
   if (recent_count_ < 3) ++recent_count_;
 }
 

@@ -68,6 +68,9 @@ class DelayEstimator {
   [[nodiscard]] bool has_queue() const {
     return queue_delay_ > get_queue_threshold() && has_sample_series() && !is_stalled_;
   }
+  /// Returns whether the queue delay appeared at once and has neither grown nor caused excess loss
+  /// since, so that it may be a slower route.
+  [[nodiscard]] bool is_delay_step() const;
   /// Returns for how long every packet has met a queue.
   [[nodiscard]] Duration get_queue_duration() const { return send_time_ - empty_send_time_; }
   /// Returns whether the newest packet arrived right behind one that was sent much earlier.
@@ -134,6 +137,8 @@ class DelayEstimator {
   Duration base_transit_time_{};
   std::array<Duration, 2> recent_transit_times_{};  ///< Of the last samples, the newest first.
   Duration queue_delay_{};
+  /// The lowest `queue_delay_` since it rose above the threshold, or the maximum if it has not.
+  Duration lowest_queue_delay_ = Duration::max();
   /// The mean distance by which a sample lies outside its two neighbors.
   Duration sample_noise_ = 1ms;
   TimePoint empty_send_time_ = kDistantPast;  ///< Of the last packet that met no queue.

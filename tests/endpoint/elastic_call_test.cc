@@ -113,6 +113,49 @@ TEST(ElasticCallTest, LowPriorityIsNotRefusedForAQueueThatDrainsAtTheMinimumBitr
   EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
 }
 
+TEST(ElasticCallTest, LowPriorityLeavesAShortQueueForAnIdleStandby) {
+  ElasticFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 70ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  fixture.talk(20, 2ms);
+  fixture.talk(200);
+  fixture.network.run_for(200ms);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
+  EXPECT_EQ(fixture.bob.deliveries.size(), 270);
+}
+
+TEST(ElasticCallTest, RefusalEndsWhenAStandbyBecomesUsable) {
+  for (const CallPriority priority : {CallPriority::kLow, CallPriority::kNormal}) {
+    ElasticFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 150ms}}, priority);
+    fixture.talk(50);
+    // The standby cannot meet the default deadline.
+    for (int index = 0; fixture.alice.get_events<TalkspurtRefusedEvent>().empty(); ++index) {
+      ASSERT_LT(index, 200);
+      fixture.talk(1, 1ms);
+    }
+    // The share recovers before the refusal of at least 5 s ends.
+    fixture.talk(205);
+    ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, fixture.network.now));
+    fixture.talk(25);
+    fixture.bob.deliveries.clear();
+    fixture.talk(100);
+    EXPECT_GE(fixture.bob.deliveries.size(), 99);
+  }
+}
+
+TEST(ElasticCallTest, LowPriorityIsNotRefusedForASlowerRoute) {
+  for (const Duration pause : {0s, 3s}) {
+    for (const Duration increase : {20ms, 35ms, 50ms}) {
+      ElasticFixture fixture({{LinkKind::kWifi, 20ms}}, CallPriority::kLow);
+      fixture.talk(50);
+      fixture.network.segments[0].delay += increase;
+      fixture.network.run_for(pause);
+      fixture.talk(200);
+      EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty())
+          << "pause " << to_seconds(pause) << " s, increase " << to_seconds(increase) << " s";
+    }
+  }
+}
+
 TEST(ElasticCallTest, SpeakerLearnsWhatTheListenerReceives) {
   ElasticFixture fixture;
   fixture.talk(110);

@@ -55,6 +55,16 @@ TEST(LinkBudgetTest, SlowerRouteUndoesItsReduction) {
   EXPECT_EQ(path.get_share(), kFullShare);
 }
 
+TEST(LinkBudgetTest, JitterOnASlowerRouteRefusesNothing) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  path.budget.restart(path.now, path.now);
+  for (int index = 0; index < 20; ++index) {
+    path.add_packets(100ms, index % 2 == 0 ? 39'500us : 35'000us);
+    ASSERT_EQ(get_admission_ratio(path.get_share()), 1) << "interval " << index;
+  }
+}
+
 TEST(LinkBudgetTest, RefusesOnlyForAQueueThatKeepsGrowingAtTheMinimumBitrate) {
   SimulatedPath path;
   path.add_packets(1s);
