@@ -151,7 +151,7 @@ TEST(ElasticCallTest, LowPriorityIsNotRefusedForASlowerRoute) {
       fixture.network.run_for(pause);
       fixture.talk(200);
       EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty())
-          << "pause " << to_seconds(pause) << " s, increase " << to_seconds(increase) << " s";
+          << "pause " << pause / 1ms << " ms, increase " << increase / 1ms << " ms";
     }
   }
 }

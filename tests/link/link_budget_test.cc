@@ -60,7 +60,7 @@ TEST(LinkBudgetTest, JitterOnASlowerRouteRefusesNothing) {
   path.add_packets(1s);
   path.budget.restart(path.now, path.now);
   for (int index = 0; index < 20; ++index) {
-    path.add_packets(100ms, index % 2 == 0 ? 39'500us : 35'000us);
+    path.add_packets(100ms, 35ms + index % 3 * 4500us);
     ASSERT_EQ(get_admission_ratio(path.get_share()), 1) << "interval " << index;
   }
 }
