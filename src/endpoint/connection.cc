@@ -91,7 +91,9 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
     const float share = get_share(now);
     const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
     if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),
-                               now)) {
+                               now) &&
+        !(channel_ && channel_->get_paths().request_standby(now))) {
+      call.rate.refuse_talkspurt(context, now);
       ++call.next_sequence;
       ++call.stats.submitted_frame_count;
       ++call.stats.refused_frame_count;

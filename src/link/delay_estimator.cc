@@ -178,7 +178,9 @@ void DelayEstimator::update_queue(const DelaySample& sample) {
     queue_delay_ = gradient_queue_delay_ = {};
     has_false_queue_ = true;
   }
-  lowest_queue_delay_ = queue_delay_ > get_queue_threshold() ? std::min(lowest_queue_delay_, queue_delay_) : Duration::max();
+  lowest_queue_delay_ = queue_delay_ > get_queue_threshold()
+                            ? std::min(lowest_queue_delay_, queue_delay_)
+                            : Duration::max();
   if (recent_count_ < 3) ++recent_count_;
 }
 

@@ -64,7 +64,8 @@ bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duratio
       std::min(delay_limit,
                std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
   // A short queue that is full neither grows nor makes frames late, but drops them.
-  const bool is_overfilled = (estimate.is_queue_growing() && !estimate.is_delay_step()) || estimate.has_excess_loss();
+  const bool is_overfilled =
+      (estimate.is_queue_growing() && !estimate.is_delay_step()) || estimate.has_excess_loss();
   return (is_overfilled && duration > kMaxGrowthDuration) ||
          (estimate.get_optimistic_delay(now) > limit && duration > kMaxLateDuration);
 }

@@ -173,10 +173,11 @@ struct Path {
            ((local->budget.is_congested(now) || local->overload.is_overloaded(now)) &&
             !estimate.is_local());
   }
-  /// Returns the current queue delay if the path is congested, or 0. A queue that is draining or may be a slower route counts as 0.
+  /// Returns the current queue delay if the path is congested, or 0. A queue that is draining or
+  /// may be a slower route counts as 0.
   [[nodiscard]] Duration get_congestion_delay(TimePoint now) const {
-    const bool is_queued =
-        estimate.has_queue() && !estimate.is_queue_draining() && !estimate.is_delay_step() && !estimate.is_stale(now);
+    const bool is_queued = estimate.has_queue() && !estimate.is_queue_draining() &&
+                           !estimate.is_delay_step() && !estimate.is_stale(now);
     return is_queued && is_congested(now) ? estimate.get_queue_delay() : Duration{};
   }
 

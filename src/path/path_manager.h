@@ -92,6 +92,8 @@ class PathManager {
   void request_check(Path& path, TimePoint now);
 
   void invalidate_selection() { selector_.invalidate_selection(); }
+  /// See `PathSelector::request_standby`.
+  [[nodiscard]] bool request_standby(TimePoint now) { return selector_.request_standby(now); }
   /// Applies timeouts and selects paths. Returns whether the selection may have changed.
   bool update_selection(const PathDemand& demand, TimePoint now);
   /// Sends the checks and announcements that are due. Precondition: the selection is current.

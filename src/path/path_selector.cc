@@ -219,6 +219,7 @@ bool PathSelector::update_selection(const PathDemand& demand, TimePoint now) {
   if (last_failure_ && now - last_failure_->time > kFailureMemory) last_failure_.reset();
   drop_removed_paths();
   select_active(now);
+  is_standby_requested_ = false;
   was_active_healthy_ = active_ != nullptr && active_->is_healthy(now);
   select_standbys(now);
   return true;
@@ -301,7 +302,20 @@ void PathSelector::end_recovery(TimePoint now) {
 
 Path* PathSelector::find_uncongested_standby(TimePoint now) const {
   const Path* active = get_active();
-  if (active == nullptr || active->get_share(now) >= kMinimumBitrateShare) return nullptr;
+  const bool is_needed =
+      is_standby_requested_ || (active != nullptr && active->get_share(now) < kMinimumBitrateShare);
+  return is_needed ? find_available_standby(now) : nullptr;
+}
+
+bool PathSelector::request_standby(TimePoint now) {
+  is_standby_requested_ = find_available_standby(now) != nullptr;
+  if (is_standby_requested_) invalidate_selection();
+  return is_standby_requested_;
+}
+
+Path* PathSelector::find_available_standby(TimePoint now) const {
+  const Path* active = get_active();
+  if (active == nullptr) return nullptr;
   const auto* standby = std::ranges::find_if(standbys_, [&](const Path* path) {
     return path->is_healthy(now) && path->avoids_radio_link(*active) && !path->uses_neighbor() &&
            path->get_share(now) >= kMinimumBitrateShare && now >= path->budget.get_spare_time() &&

@@ -92,6 +92,9 @@ class PathSelector {
   /// Returns a standby on other radio links with room for the voice that the active path's budget
   /// would refuse, or null. The next selection makes it active.
   [[nodiscard]] Path* find_uncongested_standby(TimePoint now) const;
+  /// Makes the next selection leave the active path, on which a call would be refused, for a
+  /// standby with room. Returns false if there is none.
+  [[nodiscard]] bool request_standby(TimePoint now);
   /// Returns when this device's last talkspurt began.
   [[nodiscard]] TimePoint get_talk_time() const { return talk_time_; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
@@ -150,6 +153,8 @@ class PathSelector {
   template <typename Predicate>
   [[nodiscard]] Path* find_cheapest_eligible_path(TimePoint now,
                                                   const Predicate& is_eligible) const;
+  /// Returns a standby on other radio links with room for voice that meets the deadline, or null.
+  [[nodiscard]] Path* find_available_standby(TimePoint now) const;
   /// Returns the part of the cost that applies only to the frames of a group call.
   [[nodiscard]] Duration get_fan_out_cost(const Path& path) const;
   /// Returns whether a path with a base delay of `delay` leaves frames no room for jitter.
@@ -188,6 +193,7 @@ class PathSelector {
   std::optional<Recovery> recovery_;
   std::optional<Failure> last_failure_;
   bool was_active_healthy_ = false;
+  bool is_standby_requested_ = false;
   std::uint32_t table_revision_ = 0;
   TimePoint review_time_ = kDistantPast;
   TimePoint failover_time_ = kNever;

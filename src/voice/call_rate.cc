@@ -54,12 +54,15 @@ bool CallRate::admit_frame(const Context& context, float share, TimePoint now) {
   const bool exceeds_queue_limit =
       is_low_priority && now >= settled_time_ &&
       context.congestion_delay > kMaxLowPriorityQueueDelay - rank * kLowPriorityQueueDelayRange;
-  if (!exceeds_queue_limit && get_admission_ratio(share) >= low + rank * (high - low)) return true;
+  return !exceeds_queue_limit && get_admission_ratio(share) >= low + rank * (high - low);
+}
+
+void CallRate::refuse_talkspurt(const Context& context, TimePoint now) {
+  if (refusal_end_time_ != kDistantPast) return;
   refusal_end_time_ = now + kRefusalDuration;
-  if (is_low_priority)
+  if (context.options.priority == CallPriority::kLow)
     refusal_end_time_ += std::chrono::duration_cast<Duration>(rank_ * kMaxRetryJitter);
   context.events.emplace_back(TalkspurtRefusedEvent{context.call});
-  return false;
 }
 
 void CallRate::set_links(std::uint32_t local_generation, LinkId remote_link) {

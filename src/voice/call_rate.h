@@ -23,9 +23,11 @@ class CallRate {
     Duration congestion_delay{};  ///< Of the active path; see `Path::get_congestion_delay`.
   };
 
-  /// Returns whether the frame that is submitted at `now` is carried. If not, neither is the rest
-  /// of its talkspurt.
+  /// Returns whether the frame that is submitted at `now` may take the current links. If not,
+  /// the caller either moves the call to other links or calls `refuse_talkspurt`.
   [[nodiscard]] bool admit_frame(const Context& context, float share, TimePoint now);
+  /// Refuses the rest of the talkspurt and tells the application, unless it is refused already.
+  void refuse_talkspurt(const Context& context, TimePoint now);
   /// Records the links that the call's frames take. A refusal ends when they change.
   void set_links(std::uint32_t local_generation, LinkId remote_link);
   /// Returns whether the peer may be too far behind `sequence` to expand its truncated value.
