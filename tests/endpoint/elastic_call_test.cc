@@ -123,6 +123,17 @@ TEST(ElasticCallTest, LowPriorityLeavesAShortQueueForAnIdleStandby) {
   EXPECT_EQ(fixture.bob.deliveries.size(), 270);
 }
 
+TEST(ElasticCallTest, LowPriorityIsRefusedIfEveryStandbyHasTheQueue) {
+  ElasticFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  for (int index = 0; index < 200; ++index) {
+    fixture.alice.uplink_delay = 30ms + index % 30 * 1ms;
+    fixture.talk(1);
+  }
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(1));
+  EXPECT_GE(fixture.alice.core->get_call_stats(fixture.call)->refused_frame_count, 50);
+}
+
 TEST(ElasticCallTest, RefusalEndsWhenAStandbyBecomesUsable) {
   for (const CallPriority priority : {CallPriority::kLow, CallPriority::kNormal}) {
     ElasticFixture fixture({{LinkKind::kWifi, 20ms}, {LinkKind::kMesh, 150ms}}, priority);
