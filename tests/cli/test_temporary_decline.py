@@ -1,12 +1,32 @@
 """A member whose Endpoint belongs to another command declines a group call only until its `up`."""
 
+import sys
 import time
 import wave
 
 import pytest
 
 from lab.process import wait_until
-from tests.support.audio_signals import write_tone
+from tests.support.audio_signals import measure_tone_duration_s, write_tone
+
+# Echoes 50 frames, and then declines the call.
+LATE_DECLINE_APPLICATION = """
+import roamlink
+from roamlink import events
+frame_count = 0
+with roamlink.Endpoint() as endpoint:
+    while True:
+        match endpoint.wait_event():
+            case events.Registered():
+                print('{"event": "registered"}', flush=True)
+            case events.FrameReady(call=call_id) if frame_count < 50:
+                call = endpoint.get_call(call_id)
+                while frame := call.receive_frame():
+                    call.send_frame(frame.payload)
+                    frame_count += 1
+                if frame_count >= 50:
+                    call.decline()
+"""
 
 
 @pytest.fixture
@@ -50,6 +70,21 @@ def test_declined_group_call_keeps_the_output(alice, tmp_path):
     call = alice.start_command("call", "bob", "carol", "--output", output)
     assert call.wait_for_exit(60) == 1
     assert output.read_bytes() == b"an earlier recording"
+
+
+def test_output_keeps_the_audio_before_a_decline(alice, bob, carol, other_calls, tmp_path):
+    other_calls[0].terminate()
+    application = bob.start_application(sys.executable, "-B", "-c", LATE_DECLINE_APPLICATION)
+    application.wait_for_event("registered")
+    tone, output = write_tone(tmp_path / "tone.wav", 400, 30), tmp_path / "answer.wav"
+    call = alice.start_command("call", "bob", "carol", "--input", tone, "--output", output)
+    wait_until(lambda: len(call.get_events("call_closed")) == 2, "both declines")
+    earlier_count = len(call.get_events("call_connected"))
+    other_calls[1].terminate()
+    carol.start_up()
+    wait_until(lambda: len(call.get_events("call_connected")) > earlier_count, "carol")
+    call.terminate()
+    assert measure_tone_duration_s(output, 400) > 0
 
 
 def test_input_waits_for_a_member_that_has_declined(alice, bob, other_calls, tmp_path):

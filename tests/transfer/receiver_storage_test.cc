@@ -247,6 +247,32 @@ TEST_F(ReceiverStorageTest, FileCancelledAfterADiskFailureAtEveryOperationIsNeve
   EXPECT_GT(counts[TransferFailure::kPeerUnreachable], 0);
 }
 
+TEST_F(ReceiverStorageTest, UndecidedCancellationByTheSenderFailsNoSync) {
+  std::size_t undecided_count = 0;
+  for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+    ReceiverWorld world;
+    const TransferId id = world.create_and_send("map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    VirtualFileSystem& disk = world.bob.get_disk();
+    if (disk.find_node("/inbox/map") == nullptr) continue;
+    disk.set_unreadable_prefix("/inbox");
+    world.bob.start();
+    world.network.run_for(20s);
+    if (!world.alice.get_manager().cancel_transfer(id, world.get_time())) continue;
+    ++undecided_count;
+    world.network.run_for(10s);
+    EXPECT_EQ(list_failures(world.alice).back(), TransferFailure::kPeerUnreachable);
+    bool is_synced = false;
+    world.bob.get_manager().request_sync(
+        [&](const Result<void>& result) { is_synced = result.has_value(); });
+    world.network.run_for(1s);
+    EXPECT_TRUE(is_synced);
+    disk.set_unreadable_prefix("");
+    EXPECT_TRUE(world.wait_for_events<FileReceivedEvent>(world.bob));
+  }
+  EXPECT_GT(undecided_count, 0);
+}
+
 TEST_F(ReceiverStorageTest, FailedConfirmationIsReportedAndRepeated) {
   for (const bool closes : {true, false}) {
     ReceiverWorld world;

@@ -786,6 +786,43 @@ TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothin
   EXPECT_EQ(confirmed_kill_count, 1);  // During the sync of the commit.
 }
 
+TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
+  const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
+                       create_and_send("2", 10)};
+  create_source("map", 10);
+  ASSERT_TRUE(wait_for_completion(3));
+  VirtualFileSystem& disk = alice.get_disk();
+  disk.set_operation_limit(disk.get_operation_count() + 9);
+  alice.get_manager().try_confirm_files(ids, [](const Result<void>& /*result*/) {});
+  ASSERT_TRUE(network.run_until([&] { return disk.is_halted(); }, 1s));
+  alice.kill();
+  disk.set_operation_limit(std::nullopt);
+  ASSERT_EQ(disk.list_directory("/state/transfers")->size(), 2);  // The undo log and one record.
+  disk.set_capacity(0);
+  alice.start();
+  EXPECT_EQ(count_transfers(), 3);
+  const auto map_id = alice.get_manager().send_file("bob", "/outbox/map", {}, get_time());
+  ASSERT_THAT(map_id, IsOk());
+  network.run_for(10s);
+  EXPECT_TRUE(has_received("map", 10));
+  EXPECT_THAT(try_confirm_files(std::array{*map_id}), IsOk());
+  const VirtualFileSystem::Snapshot full_disk = disk.take_snapshot();
+
+  disk.set_capacity(kFileSize);
+  network.run_for(10s);
+  restart_after_power_loss();
+  EXPECT_EQ(count_transfers(), 3);
+  EXPECT_THAT(try_confirm_files(ids), IsOk());
+  EXPECT_THAT(disk.list_directory("/state/transfers").value(), testing::IsEmpty());
+
+  alice.kill();
+  disk.restore_snapshot(full_disk);
+  alice.start();
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    EXPECT_EQ(send_file(std::to_string(index)), ids.at(index));
+  }
+}
+
 TEST_F(SenderStorageTest, FailedConfirmationAttemptUndoesNoLaterOne) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
                        create_and_send("2", 10)};

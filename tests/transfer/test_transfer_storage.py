@@ -191,6 +191,19 @@ def fill_file_system(path):
 
 
 @requires_root
+def test_full_record_directory_keeps_no_empty_recording(alice, bob, tmp_path):
+    directory = tmp_path / "recordings"
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=1m", "tmpfs"):
+        up = bob.start_up("--record-dir", directory)
+        fill_file_system(directory / "filler")
+        call = alice.start_command("call", "bob", "--silent")
+        assert "cannot write audio file" in up.wait_for_event("warning")["message"]
+        call.wait_for_exit()
+        up.terminate()
+        assert not list(directory.glob("*.wav"))
+
+
+@requires_root
 def test_sender_with_a_full_disk_resumes(alice, bob, outbox):
     bob.start_receiver()
     source = write_source(outbox / "map.bin", 200 << 20)
