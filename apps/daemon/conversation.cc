@@ -126,7 +126,8 @@ Conversation::~Conversation() {
                              error = error_, emit = emit_, has_recording]() mutable {
     const Result<void> finished = has_recording ? media->finish() : Result<void>();
     media.reset();
-    if (!has_recording) {
+    if (std::error_code size_error;
+        !has_recording || std::filesystem::file_size(options.media.output_path, size_error) == 0) {
       release_recording_path(options);
     }
     if (const auto event = make_final_event(options, has_recording, error, finished)) {
@@ -362,6 +363,7 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     if (frame->age + (read_clock() - take_time) > frame->deadline) {
       continue;
     }
+    is_answered_ = true;
     const Member& member = members_.at(event.call);
     if (!member.is_group) {
       frame->speaker = member.peer;

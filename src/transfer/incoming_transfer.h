@@ -25,6 +25,10 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] bool is_finished() const { return record_.phase >= RecordPhase::kCompleted; }
   /// Returns whether it is finished, and no restart can turn a failure into a delivery.
   [[nodiscard]] bool has_durable_result() const;
+  /// Returns whether the file may have its name, and this device has not cancelled it.
+  [[nodiscard]] bool is_delivery_undecided() const {
+    return record_.phase == RecordPhase::kPublishing && !is_cancellation_unreported_;
+  }
   /// Replaces the current attempt. `directory` will hold the partial file.
   void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
   void end_attempt(TimePoint now);

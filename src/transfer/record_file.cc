@@ -249,9 +249,10 @@ Result<bool> recover_removal(FileSystem& file_system, const TransferStore& store
 }
 
 /// Saves the records of `log` that have no file, and adds them to `records`. A torn log ends early,
-/// but no record was deleted before it was durable.
+/// but no record was deleted before it was durable. With `accepts_markers`, an id marker suffices
+/// for a record that does not fit.
 Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
-                            File& log, std::vector<LoadedRecord>& records) {
+                            File& log, bool accepts_markers, std::vector<LoadedRecord>& records) {
   for (std::uint64_t offset = 0;;) {
     Bytes entry(sizeof(std::uint16_t));
     Result<Slot> slot = read_exactly(log, offset, entry)
@@ -269,7 +270,12 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
     if (info) continue;
     if (info.error().code != ErrorCode::kNotFound) return tl::unexpected(info.error());
     RecordFile file(store, slot->record.id);
-    if (auto saved = file.save(file_system, slot->record); !saved) return saved;
+    const std::string marker_path = make_marker_path(*store, slot->record);
+    if (file_system.get_info(marker_path)) file.adopt_marker(slot->record);
+    if (auto saved = file.save(file_system, slot->record); !saved) {
+      const bool is_full = saved.error().code == ErrorCode::kLimitExceeded;
+      if (!accepts_markers || !is_full || !file_system.get_info(marker_path)) return saved;
+    }
     records.push_back({std::move(slot->record), std::move(file), slot->save_uptime});
   }
 }
@@ -280,7 +286,7 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
   std::vector<LoadedRecord> records;
   const auto log = file_system.open_file(path, OpenMode::kRead);
   if (!log && log.error().code != ErrorCode::kNotFound) return tl::unexpected(log.error());
-  return (log ? apply_undo_log(file_system, store, **log, records) : Result<void>())
+  return (log ? apply_undo_log(file_system, store, **log, /*accepts_markers=*/false, records) : Result<void>())
       .and_then([&] { return remove_existing_file(file_system, path); })
       .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
 }
@@ -620,19 +626,27 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     return is_removed.value_or(true);
   });
   for (const std::string& name : *names) {
-    const std::string path = fmt::format("{}/{}", directory, name);
     if (const auto marker = parse_marker_name(name)) {
       if (!file_system.get_info(make_store_path(*store, marker->second, kRecordExtension))) {
         unread.markers.insert(*marker);
       }
     }
+  }
+  for (const std::string& name : *names) {
     if (!name.ends_with(kUndoLogExtension)) continue;
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const std::size_t first_restored_index = records.size();
     const Result<void> applied =
         file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& log) {
-          return apply_undo_log(file_system, store, *log, records);
+          return apply_undo_log(file_system, store, *log, /*accepts_markers=*/true, records);
         });
+    for (const LoadedRecord& restored : std::span(records).subspan(first_restored_index)) {
+      unread.markers.erase(compute_submission_key(restored.record));
+    }
     if (applied) {
-      if (!file_system.remove_file(path)) store->add_undo_log(path);
+      if (!file_system.sync_directory(directory) || !file_system.remove_file(path)) {
+        store->add_undo_log(path);
+      }
     } else {
       record_failure(name, applied.error());
     }

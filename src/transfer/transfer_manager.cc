@@ -248,6 +248,8 @@ class TransferManager::Implementation {
       return make_error(ErrorCode::kIo, context_.failed_removals.front().second.message);
     }
     for (const auto& [id, error] : context_.save_errors) {
+      const auto incoming = table_.find_transfer<IncomingTransfer>(id);
+      if (incoming && incoming->is_delivery_undecided()) continue;
       const TransferRecord& record = table_.find_transfer(id)->get_record();
       if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
       return make_error(ErrorCode::kIo,
@@ -318,8 +320,10 @@ class TransferManager::Implementation {
     const bool should_resume =
         context_.settings.resumes_stored_transfers &&
         (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
+    const bool is_stored = loaded.file.is_stored();
     const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
     table_.insert_transfer(transfer);
+    if (!is_stored) transfer->retry_save(now);
     if (should_resume) enqueue_transfer(transfer, now);
     if (transfer->needs_abort()) {
       context_.aborts.push_back({transfer, transfer->get_record().failure});
