@@ -136,8 +136,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   bool has_opened_calls_ = false;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
-  bool is_declined_ = false;                  ///< By some peer.
-  bool is_answered_ = false;                  ///< Some peer sent a frame, or left without declining.
+  bool is_declined_ = false;  ///< By some peer.
+  bool is_answered_ = false;  ///< Some peer sent a frame, or left without declining.
   std::optional<TimePoint> connection_time_;  ///< Of the first peer.
   /// Received before the Media was open, with the time of that.
   std::vector<std::tuple<CallId, TimePoint, Frame>> early_frames_;

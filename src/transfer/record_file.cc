@@ -286,7 +286,8 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
   std::vector<LoadedRecord> records;
   const auto log = file_system.open_file(path, OpenMode::kRead);
   if (!log && log.error().code != ErrorCode::kNotFound) return tl::unexpected(log.error());
-  return (log ? apply_undo_log(file_system, store, **log, /*accepts_markers=*/false, records) : Result<void>())
+  return (log ? apply_undo_log(file_system, store, **log, /*accepts_markers=*/false, records)
+              : Result<void>())
       .and_then([&] { return remove_existing_file(file_system, path); })
       .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
 }
