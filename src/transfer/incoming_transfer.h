@@ -25,6 +25,10 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] bool is_finished() const { return record_.phase >= RecordPhase::kCompleted; }
   /// Returns whether it is finished, and no restart can turn a failure into a delivery.
   [[nodiscard]] bool has_durable_result() const;
+  /// Returns whether the file may have its name, and this device has not cancelled it.
+  [[nodiscard]] bool is_delivery_undecided() const {
+    return record_.phase == RecordPhase::kPublishing && !is_cancellation_unreported_;
+  }
   /// Replaces the current attempt. `directory` will hold the partial file.
   void start_attempt(const TransferOffer& offer, const std::string& directory, TimePoint now);
   void end_attempt(TimePoint now);
@@ -32,6 +36,8 @@ class IncomingTransfer final : public StoredTransfer {
   void handle_revocation();
   /// Returns whether the abort takes effect only when `has_durable_result()` becomes true.
   [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
+  /// Repeats the deletion of bytes that are no longer needed, which may have failed or been undone.
+  void delete_obsolete_bytes(TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
   // Precondition for the next seven methods: an attempt exists.

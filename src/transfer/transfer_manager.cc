@@ -84,7 +84,7 @@ class TransferManager::Implementation {
     }
     if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
-    if (transfer && version && transfer->is_superseded_by(*version)) transfer->confirm(now);
+    if (transfer && version) transfer->remove_if_superseded(*version, now);
     if (!transfer || !transfer->accepts_submission()) {
       if (const std::optional<Error>& error = context_.unread_records.error) {
         return make_error(ErrorCode::kIo,
@@ -248,6 +248,8 @@ class TransferManager::Implementation {
       return make_error(ErrorCode::kIo, context_.failed_removals.front().second.message);
     }
     for (const auto& [id, error] : context_.save_errors) {
+      const auto incoming = table_.find_transfer<IncomingTransfer>(id);
+      if (incoming && incoming->is_delivery_undecided()) continue;
       const TransferRecord& record = table_.find_transfer(id)->get_record();
       if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
       return make_error(ErrorCode::kIo,
@@ -265,11 +267,15 @@ class TransferManager::Implementation {
         table_.find_transfer(id)->retry_save(now);
       }
       retry_removals(kMaxSaveRetryCount);
+      for (const TransferId id : std::exchange(context_.failed_deletions, {})) {
+        const auto transfer = table_.find_transfer<IncomingTransfer>(id);
+        if (transfer) transfer->delete_obsolete_bytes(now);
+      }
       resumption_monitor_.check_transfers(now);
     }
     if (context_.unread_records.error || !context_.save_errors.empty() ||
         !context_.blocked_transfers.empty() || !context_.failed_removals.empty() ||
-        !context_.failed_confirmations.empty()) {
+        !context_.failed_confirmations.empty() || !context_.failed_deletions.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }
@@ -308,11 +314,16 @@ class TransferManager::Implementation {
       table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
       return;
     }
+    if (loaded.record.lacks_trailer && loaded.record.kind != TransferKind::kStream) {
+      loaded.record.is_self_confirming = context_.settings.uses_queue_file;
+    }
     const bool should_resume =
         context_.settings.resumes_stored_transfers &&
         (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
+    const bool is_stored = loaded.file.is_stored();
     const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
     table_.insert_transfer(transfer);
+    if (!is_stored) transfer->retry_save(now);
     if (should_resume) enqueue_transfer(transfer, now);
     if (transfer->needs_abort()) {
       context_.aborts.push_back({transfer, transfer->get_record().failure});
