@@ -97,7 +97,7 @@ void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
   if (decrease_time <= budget_decrease_time_) return;
   budget_decrease_time_ = decrease_time;
   // Queues that recur at the lowest limit are jitter, or other traffic.
-  follows_budget_ &= rate_ > kMinRate && is_lowered();
+  follows_budget_ &= rate_ > kMinRate && rate_ < max_rate_;
   if (follows_budget_ && now - refusal_time_ < kRefusalMemory)
     set_rate(rate_ * kBudgetDecreaseFactor, now);
 }

@@ -37,7 +37,6 @@ class ForwardingLimiter {
   /// `adapt_rate` measures it. After a decrease by `adapt_rate`, a limit that datagrams exceed
   /// falls with that budget.
   void follow_budget(TimePoint decrease_time, TimePoint now);
-  [[nodiscard]] bool is_lowered() const { return rate_ < max_rate_; }
   void restore_rate(TimePoint now);
 
  private:

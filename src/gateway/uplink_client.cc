@@ -137,10 +137,9 @@ std::size_t UplinkClient::select_slot() const {
 }
 
 bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) const {
-  const std::optional<GatewayLink>& link = links_.at(select_slot());
   return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) &&
          !shares_network(fast_routes_, offer) &&
-         (link ? is_unusable(link) : std::ranges::any_of(links_, is_unusable));
+         !std::ranges::all_of(links_, is_open) && std::ranges::any_of(links_, is_unusable);
 }
 
 bool UplinkClient::is_improvement(const UplinkOffer& offer) const {
@@ -324,7 +323,7 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   std::optional<GatewayLink>& link = links_.at(slot);
   const DeviceId neighbor = compute_device_id(candidate.certificate.name);
   const bool is_trial = needs_trial(neighbor, candidate.offer);
-  if (link && !is_trial &&
+  if (link &&
       (!is_improvement(candidate.offer) || now - replacement_time_ < kMinReplacementInterval)) {
     return;
   }
@@ -336,7 +335,7 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
     const auto route = std::ranges::find(routes_, link->get_uplink());
     if (route != routes_.end()) routes_.erase(route);
     link->close(now);
-    if (!is_trial) replacement_time_ = now;
+    replacement_time_ = now;
   }
   if (is_trial) tried_neighbors_.insert(neighbor);
   link.emplace(context_, tunnels_, get_link_id(slot), *tunnels_.find_tunnel(*tunnel),

@@ -204,11 +204,9 @@ void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traff
   }
 }
 
-void UplinkForwarder::protect_own_voice(LinkId uplink, bool is_media, TimePoint now) {
+void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
   const LocalLink* link = context_.links.find_link(uplink);
   if (link == nullptr) return;
-  // The checks of clients whose calls are interrupted can fill a thin uplink by themselves.
-  if (!is_media && !outbound_limiter_.is_lowered() && !link->overload.is_overloaded(now)) return;
   outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
   if (now - adaptation_time_ < kAdaptationInterval) return;
   const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
@@ -275,7 +273,7 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
   }
   const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
   const bool is_file = forward != nullptr && is_file_packet(forward->packet);
-  protect_own_voice(uplink.id, forward != nullptr && is_media_packet(forward->packet), now);
+  if (forward != nullptr && is_media_packet(forward->packet)) protect_own_voice(uplink.id, now);
   const TrafficClass traffic_class = carried.traffic_class;
   if (is_file) {
     const auto send = [this, relay = *route, channel = client->channel](ByteView datagram,

@@ -68,7 +68,7 @@ class UplinkForwarder {
   /// Returns whether the client's status changed.
   bool assign_uplink(Client& client, const Tunnel& tunnel, TimePoint now);
   void send_status(const Client& client, TimePoint now);
-  void protect_own_voice(LinkId uplink, bool is_media, TimePoint now);
+  void protect_own_voice(LinkId uplink, TimePoint now);
   /// An idle gateway would otherwise notice a slower or failed uplink only at its next bursts.
   void measure_uplinks(const Tunnel& tunnel, TimePoint now);
   void watch_bind_request(Client& client, LinkId uplink, TimePoint now);

@@ -370,6 +370,16 @@ TEST(GatewayTest, PhoneWithoutAnUplinkPrefersAFastStandbyOnAnotherTower) {
   }
 }
 
+TEST(GatewayTest, LongDeadlineCallKeepsItsGatewaysBesideSlowerCrewmates) {
+  for (const int index : {3, 4}) {
+    Overrides overrides = make_uplink_overrides({{"wifi", 40}, {"wifi", 660}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
+    overrides.insert(overrides.end(),
+                     {"duration_s=40", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']", "faults.delay0.enabled=false", kLateCrewmate, "faults.late.indexes=[1, 2]",
+                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    EXPECT_LE(measure_gap(5, overrides, kAfterFault) / 1ms, kMaxGap / 1ms) << "phone " << index;
+  }
+}
+
 TEST(GatewayTest, LateCallMovesToAFastCrewmateThatAppears) {
   for (const int rtt_ms : {120, 300}) {
     for (const std::string network : {"lte", "lte2", "wifi"}) {
@@ -509,6 +519,20 @@ TEST(GatewayTest, SteadyOverloadByClientsDoesNotInterruptItsOwnCall) {
              "links.slow={like='lte', uplink_rate_mbit_s=0.4}",
              make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
     EXPECT_LE(count_lost_frames(run, 0, 20s), 15U) << delay_ms << " ms";
+  }
+}
+
+TEST(GatewayTest, PastQueueOfAStandbyGatewayDoesNotLimitALaterFailover) {
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const std::vector<UplinkCase> uplinks = {{"wifi", 40}, {"lte", 40}};
+    Overrides overrides = make_uplink_overrides(uplinks, 5);
+    overrides.insert(overrides.end(),
+                     {"duration_s=46", "populations.dispatcher.count=2", "calls.pair={enabled=true, count=2}", "faults.delay1.enabled=false",
+                      "links.slow={like='lte', uplink_rate_mbit_s=0.04, queue_ms=500}",
+                      make_fault("queue", "link_change", "indexes=[1], links=['lte'], profile='slow', start_s=8, duration_s=20"),
+                      make_network_failure(uplinks, 40)});
+    const TestRun run(make_mesh_only_overrides(2, overrides), seed);
+    EXPECT_LE(count_lost_frames(run, 0, 39s), 15U) << "seed " << seed;
   }
 }
 
