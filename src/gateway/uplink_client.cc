@@ -138,8 +138,8 @@ std::size_t UplinkClient::select_slot() const {
 
 bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) const {
   return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) &&
-         !shares_network(fast_routes_, offer) &&
-         !std::ranges::all_of(links_, is_open) && std::ranges::any_of(links_, is_unusable);
+         !shares_network(fast_routes_, offer) && !std::ranges::all_of(links_, is_open) &&
+         std::ranges::any_of(links_, is_unusable);
 }
 
 bool UplinkClient::is_improvement(const UplinkOffer& offer) const {

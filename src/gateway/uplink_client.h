@@ -73,7 +73,8 @@ class UplinkClient {
   /// Returns the index in `links_` of the link to release first.
   [[nodiscard]] std::size_t select_worst_link() const;
   [[nodiscard]] bool has_surplus_link(const Uplinks& uplinks) const;
-  /// Returns whether a free slot should measure `offer` of the untried `neighbor`, beside a link that misses the default deadline. An offer does not show how slow its uplink is.
+  /// Returns whether a free slot should measure `offer` of the untried `neighbor`, beside a link
+  /// that misses the default deadline. An offer does not show how slow its uplink is.
   [[nodiscard]] bool needs_trial(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;

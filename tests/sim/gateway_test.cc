@@ -372,10 +372,13 @@ TEST(GatewayTest, PhoneWithoutAnUplinkPrefersAFastStandbyOnAnotherTower) {
 
 TEST(GatewayTest, LongDeadlineCallKeepsItsGatewaysBesideSlowerCrewmates) {
   for (const int index : {3, 4}) {
-    Overrides overrides = make_uplink_overrides({{"wifi", 40}, {"wifi", 660}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
-    overrides.insert(overrides.end(),
-                     {"duration_s=40", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']", "faults.delay0.enabled=false", kLateCrewmate, "faults.late.indexes=[1, 2]",
-                      make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    Overrides overrides = make_uplink_overrides(
+        {{"wifi", 40}, {"wifi", 660}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
+    overrides.insert(
+        overrides.end(),
+        {"duration_s=40", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+         "faults.delay0.enabled=false", kLateCrewmate, "faults.late.indexes=[1, 2]",
+         make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
     EXPECT_LE(measure_gap(5, overrides, kAfterFault) / 1ms, kMaxGap / 1ms) << "phone " << index;
   }
 }
@@ -526,15 +529,22 @@ TEST(GatewayTest, PastQueueOfAStandbyGatewayDoesNotLimitALaterFailover) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const std::vector<UplinkCase> uplinks = {{"wifi", 40}, {"lte", 40}};
     Overrides overrides = make_uplink_overrides(uplinks, 5);
-    overrides.insert(overrides.end(),
-                     {"duration_s=46", "populations.dispatcher.count=2", "calls.pair={enabled=true, count=2}", "faults.delay1.enabled=false",
-                      "links.slow={like='lte', uplink_rate_mbit_s=0.04, queue_ms=500}",
-                      make_fault("queue", "link_change", "indexes=[1], links=['lte'], profile='slow', start_s=8, duration_s=20"),
-                      make_network_failure(uplinks, 40)});
+    overrides.insert(
+        overrides.end(),
+        {"duration_s=46", "populations.dispatcher.count=2", "calls.pair={enabled=true, count=2}",
+         "faults.delay1.enabled=false",
+         "links.slow={like='lte', uplink_rate_mbit_s=0.04, queue_ms=500}",
+         make_fault("queue", "link_change",
+                    "indexes=[1], links=['lte'], profile='slow', start_s=8, duration_s=20"),
+         make_network_failure(uplinks, 40)});
     // Each silent call adds checks of the standby.
     for (int index = 0; index < 6; ++index) {
       const auto suffix = static_cast<char>('a' + index);
-      overrides.insert(overrides.end(), {fmt::format("populations.peer{}.links=['wired']", suffix), fmt::format("calls.silent{0}={{from='phone', to='peer{0}', pairing='in_order', talk_share=0, start_s={1}}}", suffix, 2 + index * 0.6)});
+      overrides.insert(overrides.end(),
+                       {fmt::format("populations.peer{}.links=['wired']", suffix),
+                        fmt::format("calls.silent{0}={{from='phone', to='peer{0}', "
+                                    "pairing='in_order', talk_share=0, start_s={1}}}",
+                                    suffix, 2 + index * 0.6)});
     }
     const TestRun run(make_mesh_only_overrides(2, overrides), seed);
     EXPECT_LE(count_lost_frames(run, 0, 39s), 15U) << "seed " << seed;
