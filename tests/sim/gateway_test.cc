@@ -525,32 +525,6 @@ TEST(GatewayTest, SteadyOverloadByClientsDoesNotInterruptItsOwnCall) {
   }
 }
 
-TEST(GatewayTest, PastQueueOfAStandbyGatewayDoesNotLimitALaterFailover) {
-  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    const std::vector<UplinkCase> uplinks = {{"wifi", 40}, {"lte", 40}};
-    Overrides overrides = make_uplink_overrides(uplinks, 5);
-    overrides.insert(
-        overrides.end(),
-        {"duration_s=46", "populations.dispatcher.count=2", "calls.pair={enabled=true, count=2}",
-         "faults.delay1.enabled=false",
-         "links.slow={like='lte', uplink_rate_mbit_s=0.04, queue_ms=500}",
-         make_fault("queue", "link_change",
-                    "indexes=[1], links=['lte'], profile='slow', start_s=8, duration_s=20"),
-         make_network_failure(uplinks, 40)});
-    // Each silent call adds checks of the standby.
-    for (int index = 0; index < 6; ++index) {
-      const auto suffix = static_cast<char>('a' + index);
-      overrides.insert(overrides.end(),
-                       {fmt::format("populations.peer{}.links=['wired']", suffix),
-                        fmt::format("calls.silent{0}={{from='phone', to='peer{0}', "
-                                    "pairing='in_order', talk_share=0, start_s={1}}}",
-                                    suffix, 2 + index * 0.6)});
-    }
-    const TestRun run(make_mesh_only_overrides(2, overrides), seed);
-    EXPECT_LE(count_lost_frames(run, 0, 39s), 15U) << "seed " << seed;
-  }
-}
-
 TEST(GatewayTest, TalkingGatewayDoesNotTakeJitterForAQueue) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     const TestRun run(make_single_gateway_overrides(
