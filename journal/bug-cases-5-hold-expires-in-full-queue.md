@@ -5,4 +5,4 @@
 - **Cause:** A hold is extended while the returned link has a queueing delay. A phone whose only sample preceded the queue, and whose later requests all timed out, saw none.
 - **Fix:** A returned link that is heard, but whose binding requests time out, counts as overloaded. Remembering more unanswered requests did not help.
 - **Test:** `TowerReturnTest.HoldOutlastsAQueueThatDropsEveryProof`.
-- **Cost:** If a link returns during an outage of the pool, a call to a lost peer can be held for up to 70 s.
+- **Cost:** If the pool fails after a link has returned, a call to a lost peer can be held for up to 70 s.

@@ -126,7 +126,7 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
     // A full queue may drop every request, and then leaves no sample of its delay.
     return link->return_time > time && !link->is_silent() &&
            (link->overload.is_overloaded(now) || reachability.queueing_delay > kProbeMargin ||
-            !reachability.is_responsive);
+            (!reachability.is_responsive && link->pool_return_time > time));
   });
 }
 
@@ -232,7 +232,10 @@ CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
     link.probe_time = loss_time_ = now;
     link.probe_timeout = kNever;
   }
-  if (!candidates.is_silent && !directory_.get_reachability(link.get_id()).is_responsive) {
+  const bool is_responsive = directory_.get_reachability(link.get_id()).is_responsive;
+  if (is_responsive && !link.was_responsive) link.pool_return_time = now;
+  link.was_responsive = is_responsive;
+  if (!candidates.is_silent && !is_responsive) {
     evidence_timeout_ = std::min(evidence_timeout_, link.receive_time + kPeerEvidenceDuration);
   }
   link.candidates = std::move(candidates);

@@ -40,6 +40,9 @@ struct LocalLink {
   TimePoint deferred_probe_time = kNever;
   TimePoint poll_time = kDistantPast;
   TimePoint spare_probe_time = kDistantPast;
+  /// When a server last answered after the link had been unresponsive.
+  TimePoint pool_return_time = kDistantPast;
+  bool was_responsive = true;
   LocalBudget budget;
   OverloadDetector overload;
   ControlPacer control;

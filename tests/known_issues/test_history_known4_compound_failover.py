@@ -6,9 +6,11 @@ A change of packet timing changes which seeds fail.
 
 import time
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from history_support import MAX_GAP_MS, measure_delivery, start_application
+from simulator_support import run_scenario
 
 from lab import LTE, Nat
 
@@ -19,12 +21,18 @@ pytestmark = pytest.mark.xfail(reason="known-4")
     "seed",
     [
         pytest.param(219, id="lte_and_two_servers"),
+        pytest.param(1000059, id="distant_relay"),
         pytest.param(1000084, id="wifi_and_standby_relay"),
     ],
 )
 def test_audio_resumes_after_link_and_server_failures(run_program, seed):
     result = run_program("roamlink-sim", "fuzz", f"--seeds={seed}", "--list-failures")
     assert "slow_resume" not in result.stdout
+
+
+def test_audio_resumes_after_rebinds_at_both_ends():
+    violations, _ = run_scenario(Path(__file__).with_name("rebinds_at_both_ends.toml"))
+    assert [each for each in violations if each["check"] == "slow_resume"] == []
 
 
 def measure_gaps_ms(lab, fleet, is_compound):

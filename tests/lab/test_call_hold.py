@@ -70,6 +70,20 @@ def test_call_closes_at_both_ends_in_an_outage_of_40_s(lab, fleet):
     alice.start_call(bob).wait_for_audio()
 
 
+def test_neighbor_does_not_extend_the_hold_behind_a_failed_backhaul(lab, fleet):
+    wifi = lab.add_wifi()
+    alice, carol = (fleet.add_phone(name, wifi=wifi) for name in ("alice", "carol"))
+    call = alice.start_call(fleet.add_phone("bob", lte=lab.add_lte()))
+    call.wait_for_audio()
+    fault_time = wifi.fail_backhaul()
+    sleep_until(fault_time + 10)
+    carol.start_call(alice).wait_for_audio()
+    sleep_until(fault_time + 40)
+    event = call.process.wait_for_event("call_closed")
+    assert event["reason"] == "hold_expired"
+    assert 30 < event["lab_time"] - fault_time < 45
+
+
 @pytest.mark.parametrize("outage_s", [0, 25])
 def test_both_ends_move_at_once(lab, fleet, outage_s):
     alice, bob, call = start_call(fleet)
