@@ -370,6 +370,19 @@ TEST(GatewayTest, PhoneWithoutAnUplinkPrefersAFastStandbyOnAnotherTower) {
   }
 }
 
+TEST(GatewayTest, LongDeadlineCallKeepsItsGatewaysBesideSlowerCrewmates) {
+  for (const int index : {3, 4}) {
+    Overrides overrides = make_uplink_overrides(
+        {{"wifi", 40}, {"wifi", 660}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
+    overrides.insert(
+        overrides.end(),
+        {"duration_s=40", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+         "faults.delay0.enabled=false", kLateCrewmate, "faults.late.indexes=[1, 2]",
+         make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=30", index))});
+    EXPECT_LE(measure_gap(5, overrides, kAfterFault) / 1ms, kMaxGap / 1ms) << "phone " << index;
+  }
+}
+
 TEST(GatewayTest, LateCallMovesToAFastCrewmateThatAppears) {
   for (const int rtt_ms : {120, 300}) {
     for (const std::string network : {"lte", "lte2", "wifi"}) {
