@@ -55,6 +55,16 @@ TEST(LinkBudgetTest, SlowerRouteUndoesItsReduction) {
   EXPECT_EQ(path.get_share(), kFullShare);
 }
 
+TEST(LinkBudgetTest, JitterOnASlowerRouteRefusesNothing) {
+  SimulatedPath path;
+  path.add_packets(1s);
+  path.budget.restart(path.now, path.now);
+  for (int index = 0; index < 20; ++index) {
+    path.add_packets(100ms, 35ms + index % 3 * 4500us);
+    ASSERT_EQ(get_admission_ratio(path.get_share()), 1) << "interval " << index;
+  }
+}
+
 TEST(LinkBudgetTest, RefusesOnlyForAQueueThatKeepsGrowingAtTheMinimumBitrate) {
   SimulatedPath path;
   path.add_packets(1s);
