@@ -10,4 +10,4 @@
 - **Tried:** Lowering the trusted offset for any reported queue dropped timely frames on thin links. It now needs an answer that can have met the queue.
 - **Test:** `QueueSweepTest`.
   Of its first 10,000 seeds, 94 had late frames before, and none has now.
-- **Cost:** In those seeds, direct calls drop 16.1% of their timely frames, against 14.5%.
+- **Cost:** In those seeds, direct calls drop 15.3% of their timely frames, against 14.5%.

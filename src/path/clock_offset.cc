@@ -79,8 +79,10 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   route_key_ = route_key;
   if (inbound_bound_ < upper_bound_) lower_upper_bound(time);
   floor_ = std::max(floor_, upper_bound_);
-  if (is_at_floor())
+  if (is_at_floor()) {
     floor_duration_ += std::min(now - std::exchange(floor_time_, now), kMaxFloorInterval);
+    floor_links_key_ = static_cast<std::uint8_t>(route_key);
+  }
   inbound_plateau_.add_sample(inbound_bound_, now);
   has_plateau_trip_ &= inbound_plateau_.is_stable();
   update_trusted_offset();
@@ -123,6 +125,7 @@ void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
                           first.reverse_delay + second.reverse_delay,
                           std::max(first.age, second.age)};
   direct_limit_.set_excess(excess, *update_time_);
+  excess_links_key_ = static_cast<std::uint8_t>(route_key_);
   if (!inbound_plateau_.contains(inbound_bound_)) return;
   link_excess_time_ = *update_time_;
   link_excess_ = excess;
@@ -144,6 +147,8 @@ void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseli
     // This answer met no queue that the trusted offset could include.
     if (trip.upper_bound - trip.base_delay <= trusted_offset_ + kAsymmetryMargin) return;
   }
+  // A queue on other links is no part of `upper_bound_`.
+  if (excess_links_key_ != floor_links_key_) return;
   const std::optional<Duration> max_offset =
       direct_limit_.get_max_initial_offset(std::max(lower_bound_, trip.lower_bound), now);
   if (max_offset && *max_offset + kJitter < trusted_offset_) trusted_offset_ = *max_offset;

@@ -57,7 +57,8 @@ class ClockOffset {
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
-  /// Packets with equal `route_key` came over the same links and relay.
+  /// Packets with equal `route_key` came over the same links and relay. Its low byte identifies the
+  /// two links.
   PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route_key = 0);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
   /// its estimated delay. Follows `record_inbound` for the packet that reported this. Returns
@@ -187,6 +188,9 @@ class ClockOffset {
   DirectOffsetLimit direct_limit_;
   OutboundDelayTracker outbound_delay_;
   std::uint64_t route_key_ = 0;  ///< Of the last packet.
+  /// The low bytes of the route keys of the last packet at the floor, and of the last excess.
+  std::uint8_t floor_links_key_ = 0;
+  std::uint8_t excess_links_key_ = 0;
   std::optional<RouteChange> route_change_;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};

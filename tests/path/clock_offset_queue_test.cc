@@ -291,6 +291,17 @@ TEST(ClockOffsetQueueTest, QueueThatNoDirectAnswerHasMetLowersNoOffset) {
   EXPECT_GE(record_round_trip(clock, TimePoint(11s), 60ms, 60ms, baseline), 90ms);
 }
 
+TEST(ClockOffsetQueueTest, QueueOnOtherLinksLowersNoOffset) {
+  ClockOffset clock(TimePoint(9s));
+  record_round_trip(clock, TimePoint(10s), 70ms, 70ms, {.pool_delay = 90ms, .is_direct = true});
+  const TimePoint time(11s);
+  const PeerTime answer_time =
+      clock.record_inbound(ClockOffset::make_timestamp(time), time + 160ms, /*route_key=*/0x111);
+  clock.set_link_excess(std::nullopt, LinkExcess{.forward_delay = 80ms});
+  clock.record_outbound(time - 80ms, answer_time, {.pool_delay = 80ms});
+  EXPECT_LE(clock.get_deadline_margin(), 20ms);
+}
+
 TEST(ClockOffsetQueueTest, EqualExcessInBothDirectionsCostsNoFrameOnADirectPath) {
   Listener listener;
   Route route = make_direct_route(40ms, LinkExcess{80ms, 80ms});
