@@ -13,7 +13,7 @@
 - **Cost:** If the standbys have the same queue, a low-priority call tries them before it yields.
 - **Not fixed:** Without a standby, a slower route can still refuse. The table counts refusals in 200 runs of the estimator and
   its budget alone, with a deadline of 400 ms. A large level delay with some loss looks like the full queue of
-  bug-storm-4-long-deadline-queue.md, which must refuse.
+  bug-storm-4-long-deadline-queue.md, which must refuse. `tests/known_issues/test_refusal_on_slower_route.py` shows it.
 
 | Route | Before | After |
 |---|---|---|
