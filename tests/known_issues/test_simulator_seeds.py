@@ -12,7 +12,7 @@ pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, sim-9")
     ("seed", "check"),
     [
         pytest.param(3206368, "transfer_stuck", id="sim-4"),
-        pytest.param(3000015, "unexplained_loss", id="sim-9"),
+        pytest.param(4000006, "slow_resume", id="sim-9"),
         pytest.param(3100392, "slow_resume", id="sim-10"),
     ],
 )
