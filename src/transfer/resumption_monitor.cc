@@ -1,21 +1,27 @@
 #include "transfer/resumption_monitor.h"
 
+#include "transfer/file_names.h"
+
 namespace roamlink {
 namespace {
 
 constexpr std::size_t kMaxCheckCount = 256;
+/// Each stalled directory occupies a thread.
+constexpr std::size_t kMaxStalledDirectoryCount = 64;
 
 }  // namespace
 
 void ResumptionMonitor::check_transfers(TimePoint now) {
-  if (is_checking_) return;
+  if (batch_) abandon_stalled_batch();
+  if (batch_) return;
   auto& keys = context_.blocked_transfers;
   std::vector<TransferRecord> records;
   auto key = keys.lower_bound(next_key_);
   for (std::size_t count = 0; key != keys.end() && count < kMaxCheckCount; ++count) {
     const auto transfer = table_.find_transfer<OutgoingTransfer>(key->second);
     if (transfer && transfer->is_blocked()) {
-      records.push_back(transfer->get_record());
+      const TransferRecord& record = transfer->get_record();
+      if (!stalled_directories_.contains(get_parent_path(record.path))) records.push_back(record);
       ++key;
     } else {
       key = keys.erase(key);
@@ -23,19 +29,28 @@ void ResumptionMonitor::check_transfers(TimePoint now) {
   }
   next_key_ = key == keys.end() ? QueueKey() : *key;
   if (records.empty()) return;
-  is_checking_ = true;
+  batch_ = std::make_shared<Batch>();
+  batch_->records = std::move(records);
   tasks_.run_detached_task(
-      [records = std::move(records)](FileSystem& file_system) {
+      [batch = batch_](FileSystem& file_system) {
         std::vector<std::pair<QueueKey, bool>> results;
-        results.reserve(records.size());
-        for (const TransferRecord& record : records) {
+        results.reserve(batch->records.size());
+        for (const TransferRecord& record : batch->records) {
+          if (batch->is_abandoned) break;
+          ++batch->started_count;
           results.emplace_back(QueueKey(record.submission_index, record.id),
                                !inspect_record(file_system, record, /*is_submission=*/false).error);
         }
         return results;
       },
-      [this](const auto& results, TimePoint time) {
-        is_checking_ = false;
+      [this, batch = batch_](const auto& results, TimePoint time) {
+        if (batch->is_abandoned) {
+          stalled_directories_.erase(batch->stalled_directory);
+          // The results from before the stall are outdated.
+          handle_check(results.back().first, results.back().second, time);
+          return;
+        }
+        batch_.reset();
         bool has_resumed = false;
         for (const auto& [checked_key, is_readable] : results) {
           has_resumed |= handle_check(checked_key, is_readable, time);
@@ -43,6 +58,18 @@ void ResumptionMonitor::check_transfers(TimePoint now) {
         if (has_resumed) check_transfers(time);
       },
       now);
+}
+
+void ResumptionMonitor::abandon_stalled_batch() {
+  const std::size_t started_count = batch_->started_count;
+  if (std::exchange(batch_->observed_count, started_count) != started_count || started_count == 0 ||
+      stalled_directories_.size() >= kMaxStalledDirectoryCount) {
+    return;
+  }
+  batch_->stalled_directory = get_parent_path(batch_->records[started_count - 1].path);
+  stalled_directories_.insert(batch_->stalled_directory);
+  batch_->is_abandoned = true;
+  batch_.reset();
 }
 
 bool ResumptionMonitor::handle_check(QueueKey key, bool is_source_readable, TimePoint now) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <set>
 
 #include "transfer/transfer_table.h"
 
@@ -20,6 +22,18 @@ class ResumptionMonitor {
   void check_transfers(TimePoint now);
 
  private:
+  /// The records that one detached task checks in order.
+  struct Batch {
+    std::vector<TransferRecord> records;
+    std::atomic<std::size_t> started_count = 0;
+    std::atomic<bool> is_abandoned = false;
+    // The task does not access the following members.
+    std::size_t observed_count = 0;
+    std::string stalled_directory;
+  };
+
+  /// Abandons `batch_` if it runs the same check as at the previous call.
+  void abandon_stalled_batch();
   /// Returns whether the transfer of `key` resumed.
   bool handle_check(QueueKey key, bool is_source_readable, TimePoint now);
 
@@ -28,7 +42,9 @@ class ResumptionMonitor {
   Callback enqueue_transfer_;
   TaskScope tasks_{context_.storage, TransferId{}};
   QueueKey next_key_;
-  bool is_checking_ = false;
+  std::shared_ptr<Batch> batch_;
+  /// Each has a blocked check, and its files are skipped until that check returns.
+  std::set<std::string> stalled_directories_;
 };
 
 }  // namespace roamlink

@@ -1,0 +1,55 @@
+"""A suspended file whose mount does not answer affects no other suspended file."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab import wait_until
+
+TIMEOUT_S = 60
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK), reason="mounting FUSE needs root"
+)
+
+
+@contextlib.contextmanager
+def mount_unresponsive_file_system(mount_point):
+    """Blocks each access below `mount_point` until the end of the context."""
+    with Path("/dev/fuse").open("r+b", buffering=0) as device:
+        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
+        command = ["mount", "-i", "-t", "fuse", "-o", options, "share", mount_point]
+        subprocess.run(command, pass_fds=[device.fileno()], check=True)
+        try:
+            yield
+        finally:
+            device.close()
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+def test_suspended_file_resumes_while_another_mount_is_unresponsive(alice, bob, tmp_path):
+    sources = [tmp_path / "share" / "map", tmp_path / "card" / "photo"]
+    for source in sources:
+        source.parent.mkdir()
+        source.write_text(source.name)
+    bob.start_receiver().terminate()
+    send = alice.start_command("send", "bob", *sources)
+    wait_until(lambda: len(send.get_events("transfer_interrupted")) == 2, "both files in the queue")
+    send.terminate()
+    for source in sources:
+        source.parent.rename(source.parent.with_suffix(".absent"))
+    up = alice.start_up()
+    bob.start_receiver()
+    wait_until(lambda: len(up.get_events("transfer_failed")) == 2, "both suspensions", TIMEOUT_S)
+
+    def restore_and_receive(source):
+        source.parent.with_suffix(".absent").rename(source.parent)
+        wait_until((bob.receive_directory / source.name).exists, source.name, TIMEOUT_S)
+
+    sources[0].parent.mkdir()
+    with mount_unresponsive_file_system(sources[0].parent):
+        restore_and_receive(sources[1])
+    restore_and_receive(sources[0])
