@@ -6,3 +6,5 @@
 - **Fix:** Such a file becomes suspended, and its record lasts as long as that of a delivery. The message says that it may have been delivered.
 - **Test:** `RecordLifecycleTest.*UnreportedDelivery*` and `*UnknownResult*`.
 - **Remains:** An expired stream is still forgotten, because opening its name again must start a new stream.
+  Its message says that it may have been delivered (`TransferErrorTest`). `tests/known_issues/test_files_expired_stream_repeats.py`
+  shows the second copy.

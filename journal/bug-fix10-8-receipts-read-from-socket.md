@@ -4,4 +4,4 @@
 - **Symptom:** The reader had read 19 of 20, and the next `up` repeated all 20.
 - **Cause:** `SIOCOUTQ` gives no offset, so the fix of api5-3 confirms receipts only when the socket is empty.
 - **Fix:** None in the code, because a repeated receipt is the safe error. The manual states the condition.
-- **Test:** None.
+- **Test:** `tests/known_issues/test_files_read_receipts_repeat.py`, expected to fail.

@@ -7,4 +7,5 @@
   replaces one without acknowledged bytes, under a new id. The message of `peer_unreachable` no longer claims a last byte.
 - **Test:** `RecordLifecycleTest.*WithoutTrailer`.
 - **Remains:** While the receiver is offline, `cancel` stops such a file but exits with 1. The record of a small file that was
-  delivered without an answer has the same fields, so "Cancelled" could be false.
+  delivered without an answer has the same fields, so "Cancelled" could be false
+  (`tests/known_issues/test_files_cancel_after_upgrade.py`).

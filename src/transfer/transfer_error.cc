@@ -37,14 +37,21 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
 constexpr FailureText kUnknownResultExpiryText{
     "it expired without an answer, and the receiver may have delivered it",
     "send again, which makes no second copy"};
+constexpr FailureText kUnansweredStreamExpiryText{
+    kUnknownResultExpiryText.cause,
+    "check at the receiver, because sending the stream again can make a second copy"};
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
     "make that writable or free space there"};
 
-const FailureText& get_failure_text(const TransferError& error) {
+const FailureText& get_failure_text(const TransferRecord& record, const TransferError& error) {
   if (error.is_record_unwritable) return kUnwritableRecordText;
   if (error.is_result_unknown && error.reason == TransferFailure::kExpired) {
     return kUnknownResultExpiryText;
+  }
+  if (error.reason == TransferFailure::kExpired && record.kind == TransferKind::kStream &&
+      record.direction == TransferDirection::kOutgoing && record.may_be_delivered) {
+    return kUnansweredStreamExpiryText;
   }
   return kFailureTexts.at(to_underlying(error.reason));
 }
@@ -52,7 +59,7 @@ const FailureText& get_failure_text(const TransferError& error) {
 }  // namespace
 
 TransferFailedEvent make_failed_event(const TransferRecord& record, const TransferError& error) {
-  const FailureText& text = get_failure_text(error);
+  const FailureText& text = get_failure_text(record, error);
   std::string message = fmt::format(
       R"(transfer of "{}" {} {} failed: {})", escape_transfer_name(record.name),
       record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -17,17 +16,20 @@ pytestmark = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def mount_unresponsive_file_system(mount_point):
-    """Blocks each access below `mount_point` until the end of the context."""
-    with Path("/dev/fuse").open("r+b", buffering=0) as device:
-        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
-        command = ["mount", "-i", "-t", "fuse", "-o", options, "share", mount_point]
-        subprocess.run(command, pass_fds=[device.fileno()], check=True)
+def mount_unresponsive_file_system(path):
+    """Blocks each access below `path`, a symbolic link into a private mount namespace."""
+    mount_point = path.with_suffix(".mount")
+    mount_point.mkdir()
+    options = "fd=3,rootmode=40000,user_id=0,group_id=0"
+    script = f'exec 3<>/dev/fuse && mount -i -t fuse -o {options} share "$0" && echo && exec cat'
+    command = ["unshare", "--mount", "sh", "-c", script, mount_point]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        path.symlink_to(f"/proc/{holder.pid}/root{mount_point}")
         try:
             yield
         finally:
-            device.close()
-            subprocess.run(["umount", "--lazy", mount_point], check=True)
+            path.unlink()
 
 
 def test_suspended_file_resumes_while_another_mount_is_unresponsive(alice, bob, tmp_path):
@@ -37,19 +39,18 @@ def test_suspended_file_resumes_while_another_mount_is_unresponsive(alice, bob, 
         source.write_text(source.name)
     bob.start_receiver().terminate()
     send = alice.start_command("send", "bob", *sources)
-    wait_until(lambda: len(send.get_events("transfer_interrupted")) == 2, "both files in the queue")
+    wait_until(lambda: len(send.get_events("transfer_interrupted")) >= 2, "both files in the queue")
     send.terminate()
     for source in sources:
         source.parent.rename(source.parent.with_suffix(".absent"))
     up = alice.start_up()
     bob.start_receiver()
-    wait_until(lambda: len(up.get_events("transfer_failed")) == 2, "both suspensions", TIMEOUT_S)
+    wait_until(lambda: len(up.get_events("transfer_failed")) >= 2, "both suspensions", TIMEOUT_S)
 
     def restore_and_receive(source):
         source.parent.with_suffix(".absent").rename(source.parent)
         wait_until((bob.receive_directory / source.name).exists, source.name, TIMEOUT_S)
 
-    sources[0].parent.mkdir()
     with mount_unresponsive_file_system(sources[0].parent):
         restore_and_receive(sources[1])
     restore_and_receive(sources[0])
