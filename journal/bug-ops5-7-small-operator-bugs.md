@@ -6,4 +6,4 @@
 - **Fix:** (a) A directory of an earlier release imports them. (b) The remedy quotes that error. (c) `Totals` is a summary, and a lone cell without a digit is refused below an empty row that follows a numbered device. (d) The import moves it to `replaced/`.
 - **Test:** `test_first_publication_stores_a_key_that_only_the_replaced_directory_has`, `DiagnosisTest`, `RosterTest.RefusesRowsThatMayNotBeDevices` and `test_sync_moves_the_revoked_identity_of_a_replaced_name`.
 - **Cost:** `status --json` has one more field.
-- **Remainder:** A one-word title that has the form of the devices around it is still enrolled.
+- **Remainder:** A one-word title or footer in any other position is still enrolled.

@@ -351,6 +351,19 @@ Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions
     serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
     if (!newest || contents.epoch > newest->epoch) newest = contents;
   }
+  // The servers that adopted a conflicting map may be gone, and their peers have it only in memory.
+  const auto other_maps = download_pool_maps(get_operator_identity(authority),
+                                             newest ? newest->servers : own_map.get_servers(),
+                                             kDownloadTimeout, /*selects_other_maps=*/true);
+  if (!other_maps) return tl::unexpected(other_maps.error());
+  for (const Bytes& encoded : *other_maps) {
+    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
+    if (!map) return tl::unexpected(map.error());
+    serials.insert((*map)->get_revoked_serials().begin(), (*map)->get_revoked_serials().end());
+  }
+  if (!newest && serials.size() > own_map.get_revoked_serials().size()) {
+    newest = own_map.get_contents();
+  }
   if (!newest) return fleet->restore_server_directories();
   // The other maps then differ only in revocations, and the servers that have the own map would
   // refuse their server lists.

@@ -376,7 +376,11 @@ class RosterBuilder {
   [[nodiscard]] bool resembles_header(const CsvRow& row, std::string_view name) const {
     const std::vector<std::size_t> indexes = find_columns(row, label_);
     if (indexes.empty()) return false;
-    const auto is_value = [&](std::size_t index) { return label_classifier_.is_value(row, index); };
+    const bool is_numbered = has_digit(name) && !has_name_without_digit_;
+    const auto is_value = [&](std::size_t index) {
+      return (is_numbered && row.cells[index] != header_.row.cells[header_.name_indexes[0]]) ||
+             label_classifier_.is_value(row, index);
+    };
     const bool has_unusual_name =
         !enrollments_.empty() && !has_name_without_digit_ && !has_digit(name);
     return !std::ranges::all_of(indexes, is_value) || has_unusual_name ||

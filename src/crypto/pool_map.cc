@@ -125,11 +125,18 @@ std::shared_ptr<const PoolMap> PoolMap::add_revocations(
 std::shared_ptr<const PoolMap> PoolMap::merge_revocations(const std::shared_ptr<const PoolMap>& map,
                                                           const PoolMap& source) {
   const std::vector<std::uint32_t>& serials = map->get_revoked_serials();
-  if (std::ranges::includes(serials, source.get_revoked_serials())) return map;
+  // Holding a newer map that lacks the own revocations shows neighbors that they need the older
+  // one.
+  const bool is_conflict =
+      !map->other_map_ && source.get_epoch() > map->get_epoch() &&
+      !std::ranges::includes(source.contents_.revoked_serials, map->contents_.revoked_serials);
+  if (!is_conflict && std::ranges::includes(serials, source.get_revoked_serials())) return map;
   auto merged = std::make_shared<PoolMap>(*map->add_revocations(source.get_revoked_serials()));
   for (const PoolMap* other : {&source, source.get_other_map()}) {
-    if (other == nullptr || std::ranges::includes(serials, other->contents_.revoked_serials))
+    if (other == nullptr ||
+        (!is_conflict && std::ranges::includes(serials, other->contents_.revoked_serials))) {
       continue;
+    }
     merged->other_map_ = std::make_shared<PoolMap>(PoolMap(other->contents_, other->encoded_));
     break;
   }

@@ -112,7 +112,9 @@ class RegistryClient::Implementation {
       record_known_map(reply->map_fingerprint);
     }
     record_known_map(channel_.pool_map->get_fingerprint());
-    record_known_map(fingerprint);
+    // A map that a neighbor cannot make the device adopt may still be that of the servers.
+    record_fingerprint(reply != nullptr ? known_fingerprints_ : neighbor_fingerprints_,
+                       fingerprint);
     auto merged =
         merge_device_pool_map(channel_.pool_map, *map, is_from_server, *identity_, cache_);
     if (merged->has_lost_revocations() && reply != nullptr &&
@@ -158,6 +160,10 @@ class RegistryClient::Implementation {
   [[nodiscard]] bool is_unknown_map(std::uint64_t fingerprint) const {
     return fingerprint != 0 && fingerprint != channel_.pool_map->get_fingerprint() &&
            std::ranges::count(known_fingerprints_, fingerprint) == 0;
+  }
+
+  [[nodiscard]] bool is_neighbor_map(std::uint64_t fingerprint) const {
+    return std::ranges::count(neighbor_fingerprints_, fingerprint) > 0;
   }
 
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
@@ -248,12 +254,15 @@ class RegistryClient::Implementation {
     return range;
   }
 
+  static void record_fingerprint(std::vector<std::uint64_t>& fingerprints,
+                                 std::uint64_t fingerprint) {
+    std::erase(fingerprints, fingerprint);
+    if (fingerprints.size() == kMaxKnownMapCount) fingerprints.erase(fingerprints.begin());
+    fingerprints.push_back(fingerprint);
+  }
+
   void record_known_map(std::uint64_t fingerprint) {
-    std::erase(known_fingerprints_, fingerprint);
-    if (known_fingerprints_.size() == kMaxKnownMapCount) {
-      known_fingerprints_.erase(known_fingerprints_.begin());
-    }
-    known_fingerprints_.push_back(fingerprint);
+    record_fingerprint(known_fingerprints_, fingerprint);
   }
 
   /// Returns whether the sender of `reply` has a map that its epoch does not reveal as new.
@@ -480,6 +489,7 @@ class RegistryClient::Implementation {
   std::uint64_t announced_epoch_ = 0;         ///< The highest that a server has reported.
   /// Of the last maps whose revocations the device has taken, oldest first.
   std::vector<std::uint64_t> known_fingerprints_;
+  std::vector<std::uint64_t> neighbor_fingerprints_;  ///< The same for maps from neighbors.
   std::map<LinkId, Duration> min_rtts_;
   unsigned probe_count_ = 0;
   TimePoint next_probe_time_ = kNever;
@@ -539,6 +549,7 @@ void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_backgrou
 
 bool RegistryClient::is_unknown_map(std::uint64_t fingerprint) const {
   return implementation_->is_unknown_map(fingerprint) &&
+         !implementation_->is_neighbor_map(fingerprint) &&
          !get_pool_map().has_fingerprint(fingerprint);
 }
 

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxDownloadCount = 4;
 constexpr double kNoticesPerSecond = 200;
 constexpr double kNoticeBurstCount = 64;
 
+PoolMapChunk select_chunk(const PoolView& pool, PoolMapRange range) {
+  if (range.base_fingerprint != kOtherMapSelector) return pool.get_map_chunk(range);
+  range.base_fingerprint = pool.get_map()->get_fingerprint();
+  const bool has_other_map = pool.get_offered_fingerprint() != range.base_fingerprint;
+  return has_other_map ? pool.get_device_map_chunk(range) : PoolMapChunk{};
+}
+
 }  // namespace
 
 MapExchange::MapExchange(const PoolView& pool, PeerTransport& transport)
@@ -25,7 +32,7 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   // Map requests and replies travel alone.
   if (const auto* request = std::get_if<replication::MapRequest>(&messages.front())) {
     transport_.send_reply(route, header.sender,
-                          replication::MapReply{pool_.get_map_chunk(request->range)});
+                          replication::MapReply{select_chunk(pool_, request->range)});
     return nullptr;
   }
   if (header.epoch < pool_.get_epoch() && notice_budget_.try_consume(1, now)) {

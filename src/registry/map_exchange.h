@@ -11,6 +11,10 @@
 
 namespace roamlink {
 
+/// The base fingerprint with which an operator requests the peer's map whose revocations a server
+/// has taken. No map has an even fingerprint.
+inline constexpr std::uint64_t kOtherMapSelector = 2;
+
 /// Brings two senders whose epochs differ to the newer pool map: the one with the older map
 /// downloads it from the other. A server also downloads a peer's unknown map of the same or a lower
 /// epoch, for its revocations.

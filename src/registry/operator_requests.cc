@@ -59,6 +59,11 @@ void answer_operator_request(ReplicaContext& context, const Synchronizer& synchr
       context.transport.send_reply(route, kOperatorId,
                                    replication::Confirmation{read->request_id, /*version=*/0});
       return;
+    } else if (!certificates.empty()) {
+      // The name has never registered, and has a replacement.
+      const DeviceId id = *context.table.get_tombstone_ids(read->device).begin();
+      reply.newer_record = context.table.find_entry(id)->get_view(now);
+      reply.newer_record->content = certificates;
     }
     context.transport.send_reply(route, kOperatorId, reply);
   } else if (const auto* forward = std::get_if<replication::Forward>(&message);

@@ -45,6 +45,13 @@ TEST(RosterTest, IgnoresHeaderTextAmongValuesOfAnotherColumn) {
   }
 }
 
+TEST(RosterTest, ReadsNumberedDeviceBesideHeaderText) {
+  for (const char* text :
+       {"Radio,Type\nn1,radio\n", "Radio,Type\nn1,radio\nn2,phone\nn3,tablet\nn4,radio\n"}) {
+    EXPECT_THAT(parse_roster(text, "Radio"), IsOk()) << text;
+  }
+}
+
 TEST(RosterTest, RefusesRowThatMayStartListWithOtherColumnOrder) {
   for (const char* text : {
            "name,crew\na,North\nteam,name\nSouth,b\n",

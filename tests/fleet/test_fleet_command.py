@@ -2,6 +2,7 @@
 
 import json
 import resource
+import shutil
 import signal
 import stat
 import subprocess
@@ -150,3 +151,25 @@ def test_only_selected_devices_get_emergency_priority(tmp_path, run_fleet):
     run_fleet("enroll", "--roster", roster)
     records = list_certificates(run_fleet)
     assert [name for name, record in records.items() if record.get("emergency")] == ["bob", "carol"]
+
+
+def test_revocation_covers_replaced_device_after_restore_in_place(
+    fleet_directory, run_fleet, tmp_path
+):
+    backup = shutil.copytree(fleet_directory, tmp_path / "backup")
+    run_fleet("enroll", "--no-publish", "carol")
+    serial = json.loads(run_fleet("list", "--json").stdout)["serial"]
+    run_fleet("enroll", "--no-publish", "--replace", "carol")
+    shutil.copytree(backup, fleet_directory, dirs_exist_ok=True)
+    run_fleet("revoke", "--no-publish", "carol")
+    assert serial.to_bytes(4, "big") in (fleet_directory / "pool-map").read_bytes()
+
+
+def test_addition_refuses_unpublished_server_after_restore_in_place(
+    fleet_directory, run_roamlink, tmp_path
+):
+    backup = shutil.copytree(fleet_directory, tmp_path / "backup")
+    command = ("pool", "add", "--no-wait", f"--fleet-dir={fleet_directory}")
+    run_roamlink(*command, "b=127.0.0.2:7400")
+    shutil.copytree(backup, fleet_directory, dirs_exist_ok=True)
+    assert "earlier server" in run_roamlink(*command, "b=127.0.0.3:7400", expected_status=1).stderr

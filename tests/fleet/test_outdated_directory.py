@@ -329,3 +329,12 @@ def test_first_publication_stores_a_key_that_only_the_replaced_directory_has(
     run_operator(backup, "pool", "sync")
     result = run_operator(backup, "fleet", "enroll", "eve", "--public-key", key, expected_status=1)
     assert "already belongs" in result.stderr
+
+
+def test_publication_reports_a_replacement_of_a_name_that_never_registered(
+    loopback_pool, backup, run_operator
+):
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    run_operator(backup, "fleet", "revoke", "--no-publish", "bob")
+    result = run_operator(backup, "pool", "publish", expected_status=1)
+    assert "another phone of bob" in result.stderr

@@ -153,3 +153,22 @@ def poll_until(predicate, timeout_s, interval_s=0.2):
             return False
         time.sleep(interval_s)
     return True
+
+
+def revoke_phone_on_one_server(lab):
+    """Give the first server a conflicting map. Return the operator, the servers and the phone."""
+    operator, (source, *others) = create_pool(lab)
+    operator.check_command("fleet", "enroll", "lost", "spare")
+    lost = operator.deploy_phone("lost")
+    operator.create_backup()
+    source.process.terminate()
+    operator.check_command("fleet", "revoke", "spare")
+    operator.restore_backup()
+    operator.check_command("fleet", "revoke", "--no-publish", "lost")
+    shutil.copy(operator.fleet_directory / "pool-map", source.state_directory)
+    source.start()
+    wait_until(
+        lambda: all("pool_map_refused" in each.process.stderr_path.read_text() for each in others),
+        "the other servers to take the revocation",
+    )
+    return operator, [source, *others], lost

@@ -1,11 +1,7 @@
 """What remains of the bugs of rosters and of conflicting pool maps."""
 
-import shutil
-
 import pytest
-from operator_support import create_pool, run_phone_command
-
-from lab import wait_until
+from operator_support import revoke_phone_on_one_server, run_phone_command
 
 
 @pytest.mark.xfail(reason="ops4-10")
@@ -25,20 +21,7 @@ def test_roster_row_with_the_form_of_a_device_is_not_enrolled(
 
 @pytest.mark.xfail(reason="ops5-1")
 def test_revocation_of_a_conflicting_map_survives_restarts_without_its_server(lab):
-    operator, (source, *others) = create_pool(lab)
-    operator.check_command("fleet", "enroll", "lost", "spare")
-    lost = operator.deploy_phone("lost")
-    operator.create_backup()
-    source.process.terminate()
-    operator.check_command("fleet", "revoke", "spare")
-    operator.restore_backup()
-    operator.check_command("fleet", "revoke", "--no-publish", "lost")
-    shutil.copy(operator.fleet_directory / "pool-map", source.state_directory)
-    source.start()
-    wait_until(
-        lambda: all("pool_map_refused" in each.process.stderr_path.read_text() for each in others),
-        "the other servers to take the revocation",
-    )
+    _, (source, *others), lost = revoke_phone_on_one_server(lab)
     for server in (source, *others):
         server.process.terminate()
     for server in others:

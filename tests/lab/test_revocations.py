@@ -10,6 +10,7 @@ from tests.known_issues.operator_support import (
     can_call,
     create_pool,
     poll_until,
+    revoke_phone_on_one_server,
     run_phone_command,
 )
 
@@ -76,3 +77,12 @@ def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(
     carol.start(wait_for="ready")
     assert can_call(bob, "carol")
     assert not can_call(lost, "carol")
+
+
+def test_sync_takes_a_conflicting_revocation_whose_server_is_gone(lab):
+    operator, servers, _ = revoke_phone_on_one_server(lab)
+    servers[0].process.terminate()
+    operator.restore_backup()
+    operator.run_command("pool", "sync")
+    devices = operator.check_command("fleet", "list").events
+    assert {each["name"] for each in devices if each["revoked"]} == {"lost", "spare"}

@@ -314,6 +314,29 @@ TEST_F(DeviceMapTest, DeviceKeepsOtherMapUntilItsOwnHasTheRevocations) {
   EXPECT_EQ(reader.client->get_pool_map().get_other_map(), nullptr);
 }
 
+TEST_F(DeviceMapTest, ConflictingMapOfNeighborIsKeptWithoutNewRevocations) {
+  revoke_serials(backup, {201});
+  restart_with_map(backup);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_THAT(pool.fleet.publish_pool_map(pool.fleet.get_pool_map()->get_contents()), IsOk());
+  }
+  offer_map(pool.fleet);
+  EXPECT_NE(reader.client->get_pool_map().get_other_map(), nullptr);
+}
+
+TEST_F(DeviceMapTest, AdoptsMapOfServersThatANeighborOfferedFirst) {
+  revoke_serials(backup, {201});
+  restart_with_map(backup);
+  revoke_serials(pool.fleet, {100});
+  offer_map(pool.fleet);
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(1s);
+  ASSERT_NE(pool.run_update(reader), 0);
+  pool.run_for(1s);
+  EXPECT_EQ(reader.client->get_pool_map().get_contents(),
+            pool.fleet.get_pool_map()->get_contents());
+}
+
 class LargeMapTest : public DeviceMapTest {
  protected:
   void publish_revocations(std::uint32_t first_serial, std::size_t count) {

@@ -278,12 +278,18 @@ Result<void> FleetDirectory::import_legacy_certificates() {
 
 Result<void> FleetDirectory::import_device_directories(std::span<const std::string> names) {
   std::vector<Certificate> certificates;
+  std::set<std::string_view> imported_names;
   for (const std::string& name : names) {
     if (!validate_device_name(name)) continue;
     Result<Certificate> certificate = load_certificate(get_device_directory(directory_, name));
     if (certificate && certificate->name == name && !is_committed(*certificate)) {
       certificates.push_back(*std::move(certificate));
+      imported_names.insert(name);
     }
+  }
+  if (certificates.empty()) return {};
+  for (Certificate& certificate : list_replaced_certificates(directory_)) {
+    if (imported_names.contains(certificate.name)) certificates.push_back(std::move(certificate));
   }
   return import_authentic_certificates(std::move(certificates));
 }
@@ -342,7 +348,10 @@ Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
   const std::shared_ptr<const PoolMap> previous_map = authority_.get_pool_map();
   for (const ServerInfo& server : contents.servers) {
     const fs::path path = get_server_directory(directory_, server.name);
-    if (previous_map->find_server(server.id) != nullptr || !path_exists(path) ||
+    if (previous_map->find_server(server.id) != nullptr || !path_exists(path)) continue;
+    // The server would prefer its stored map to a new one of the same epoch.
+    const Result<ServerIdentity> identity = load_server_identity(path);
+    if (identity && identity->pool_map->get_epoch() <= contents.epoch &&
         has_server_directory(directory_, server)) {
       continue;
     }

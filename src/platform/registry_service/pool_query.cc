@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "platform/io/clock.h"
 #include "platform/registry_service/operator_exchange.h"
+#include "registry/map_exchange.h"
 #include "registry/tombstone.h"
 
 namespace roamlink {
@@ -89,8 +90,8 @@ Result<std::vector<ServerId>> find_reachable_servers(const ServerIdentity& ident
 }
 
 Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
-                                              std::span<const ServerInfo> servers,
-                                              Duration timeout) {
+                                              std::span<const ServerInfo> servers, Duration timeout,
+                                              bool selects_other_maps) {
   return run_query(identity, servers, timeout, [&](OperatorExchange& exchange) {
     std::vector<PoolMapDownload> downloads(servers.size());
     std::vector<Job> jobs;
@@ -99,10 +100,13 @@ Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
     exchange.run_jobs(
         jobs,
         [&](Job job, std::uint64_t) {
-          return replication::MapRequest{downloads[job.server].start_request(read_clock())};
+          PoolMapRange range = downloads[job.server].start_request(read_clock());
+          if (selects_other_maps) range.base_fingerprint = kOtherMapSelector;
+          return replication::MapRequest{range};
         },
         [&](Job job, const ReplicationHeader& header, const ReplicationMessage& message) {
           const auto* reply = std::get_if<replication::MapReply>(&message);
+          if (reply != nullptr && reply->chunk.total_size == 0) return JobStatus::kComplete;
           if (reply == nullptr || !downloads[job.server].add_chunk(header.epoch, reply->chunk)) {
             return JobStatus::kUnanswered;
           }

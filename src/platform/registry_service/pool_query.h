@@ -25,9 +25,11 @@ using ServerStatuses = std::vector<std::optional<RegistryStatus>>;
     const ServerIdentity& identity, std::span<const ServerInfo> servers, Duration timeout);
 /// Returns the encoded map, unverified, of each of `servers` that answers within `timeout`. One
 /// with the id `kAnyServerId` stands for whichever server has its address.
+/// With `selects_other_maps`, returns the peers' maps whose revocations they have taken instead.
 [[nodiscard]] Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
                                                             std::span<const ServerInfo> servers,
-                                                            Duration timeout);
+                                                            Duration timeout,
+                                                            bool selects_other_maps = false);
 
 /// The device certificates in the records of the pool, revoked ones included.
 struct RegisteredCertificates {
