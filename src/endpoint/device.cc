@@ -197,6 +197,14 @@ void Device::process_candidate_change(TimePoint now) {
 void Device::advance_connections(TimePoint now) {
   groups_.advance(now);
   connections_.advance(now);
+  if (!peer_version_error_.empty()) {
+    // The error quotes the name of its peer, and a channel shows that the peer was upgraded.
+    const std::string_view name =
+        std::string_view(peer_version_error_).substr(peer_version_error_.find('\'') + 1);
+    const Connection* connection =
+        connections_.find_by_peer(compute_device_id(name.substr(0, name.find('\''))));
+    if (connection != nullptr && connection->get_channel() != nullptr) peer_version_error_.clear();
+  }
   fan_out_.flush(now);
   groups_.advance(now);
 }

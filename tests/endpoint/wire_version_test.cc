@@ -65,6 +65,10 @@ TEST_F(WireVersionTest, CallerNamesTheCalleeAndClosesTheCall) {
 
   expect_mismatch();
   EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
+
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  network_.run_for(3s);
+  EXPECT_EQ(alice_.core->get_peer_version_error(), "");
 }
 
 TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
