@@ -130,7 +130,7 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   Slot& slot = slots_.find(name)->second;
   if (slot.dial_time != kNever) slot.dial_time = now;
   // A member that has left during an outage refuses the redials of its last invitation.
-  if (is_owner() && !slot.member.is_present()) {
+  if (is_owner() && (!slot.member.is_present() || slot.member.is_closing())) {
     slot.invitation_number = ++invitation_number_;
     slot.addition_age = was_member ? get_owner_age(now) : 0ms;
   }
@@ -468,7 +468,8 @@ void GroupSession::advance(TimePoint now) {
     if (name != definition_.owner) std::ignore = slot.member.poll_update(now);
     report_status(slot.member);
     // The member has not left, so `add_member` had nothing to do.
-    if (slot.member.get_status().state == MemberState::kConnected) {
+    if (slot.member.get_status().state == MemberState::kConnected && slot.member.find_call() &&
+        !slot.member.is_closing()) {
       slot.invitation_number = slot.dialed_number;
       slot.addition_age = {};
     }

@@ -148,6 +148,16 @@ TEST_F(FanOutTest, FrameAfterSilenceArrivesAlthoughTheCallClosesAtOnce) {
   }
 }
 
+TEST_F(FanOutTest, MemberThatIsAddedWhileItsHangUpIsPendingIsInvitedAgain) {
+  bob.core->close_call(bob.get_events<IncomingCallEvent>().at(0).call, network.now);
+  network.run_for(60ms);
+  ASSERT_TRUE(alice.core->add_member(call, "bob", network.now));
+  network.run_for(3s);
+  EXPECT_EQ(bob.get_events<IncomingCallEvent>().size(), 2);
+  speak(50);
+  EXPECT_EQ(bob.deliveries.size(), 50);
+}
+
 TEST_F(FanOutTest, ListenerCanHearAfterAShortUnmarkedTalkspurtThatFollowsAnOutage) {
   speak(50);
   bob.set_connectivity(false);
