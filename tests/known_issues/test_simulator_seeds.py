@@ -11,7 +11,7 @@ pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, sim-9")
 @pytest.mark.parametrize(
     ("seed", "check"),
     [
-        pytest.param(3206368, "transfer_stuck", id="sim-4"),
+        pytest.param(3101434, "transfer_stuck", id="sim-4"),
         pytest.param(4000006, "slow_resume", id="sim-9"),
         pytest.param(3100392, "slow_resume", id="sim-10"),
     ],
