@@ -6,4 +6,4 @@
 - **Fix:** Such a record is loaded from the log, and an id marker replaces its file until there is space.
 - **Test:** `SenderStorageTest.SendsOnAFullDiskAfterAKillDuringAConfirmation`.
 - **Remainder:** If not even an empty file fits, new files are refused until it does
-  (`tests/known_issues/test_files_undo_log_without_free_inode.py`). The log would have to stay, which blocks every confirmation.
+  (`tests/known_issues/test_files_undo_log_on_full_disk.py`). The log would have to stay, which blocks every confirmation.

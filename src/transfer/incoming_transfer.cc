@@ -59,7 +59,11 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
   }
   if (record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (record_.phase <= RecordPhase::kCompleted) announce_stream();
-  delete_obsolete_bytes(now);
+  // A former receive directory may block a storage worker, so its partial files await the expiry.
+  if (record_.kind == TransferKind::kStream ||
+      record_.path == context_.settings.receive_directory) {
+    delete_obsolete_bytes(now);
+  }
 }
 
 void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {

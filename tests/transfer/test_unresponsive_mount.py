@@ -1,4 +1,4 @@
-"""A suspended file whose mount does not answer affects no other suspended file."""
+"""A mount that does not answer affects no transfer that does not use it."""
 
 import contextlib
 import os
@@ -54,3 +54,21 @@ def test_suspended_file_resumes_while_another_mount_is_unresponsive(alice, bob, 
     with mount_unresponsive_file_system(sources[0].parent):
         restore_and_receive(sources[1])
     restore_and_receive(sources[0])
+
+
+def test_send_ignores_the_unresponsive_directory_of_a_cancelled_transfer(alice, bob, tmp_path):
+    video, note = tmp_path / "video", tmp_path / "note"
+    note.write_text("note")
+    with video.open("wb") as file:
+        file.truncate(1 << 30)
+    up = bob.start_receiver()
+    send = alice.start_command("send", "bob", video)
+    send.wait_for_event("transfer_started")
+    send.kill()
+    bob.run_command("cancel", send.get_events("transfer_started")[0]["id"])
+    wait_until(lambda: not any(bob.receive_directory.iterdir()), "the deletion", TIMEOUT_S)
+    up.terminate()
+    alice.start_receiver()
+    bob.receive_directory.rmdir()
+    with mount_unresponsive_file_system(bob.receive_directory):
+        bob.start_command("send", "alice", note).wait_for_success()

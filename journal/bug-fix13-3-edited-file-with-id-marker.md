@@ -1,0 +1,8 @@
+# fix13-3: an edited file whose record was restored as an id marker fails once
+
+- **Found by:** a tester of the transfer fixes (a model).
+- **Symptom:** After a kill during a confirmation and a start on a full disk, edited files fail with `source_changed`. The next
+  `send` delivers them.
+- **Cause:** An id marker does not store the source's version, so the new version is offered under the id of the delivered one.
+- **Fix:** None. It needs a new marker format.
+- **Test:** `tests/known_issues/test_files_undo_log_on_full_disk.py`, expected to fail.

@@ -1,0 +1,49 @@
+"""A sender is killed during a confirmation, and its disk fills before the next start."""
+
+import shutil
+import subprocess
+
+import pytest
+from files_support import start_up_with_library, write_random_file
+
+from tests.transfer.loop_disk import mount_file_system, requires_root
+
+pytestmark = requires_root
+
+
+def write_photos(tmp_path, size):
+    for index in range(40):
+        write_random_file(tmp_path / "photos" / f"{index}.jpg", size)
+    return tmp_path / "photos"
+
+
+@pytest.fixture
+def record_directory(alice, bob, tmp_path):
+    """Alice's record directory: a tmpfs that holds an undo log."""
+    bob.start_receiver()
+    up = start_up_with_library(alice, tmp_path, "files_kill_before_undo_log_removal.c")
+    send = alice.start_command("send", "bob", write_photos(tmp_path, 10))
+    up.wait_for_exit()
+    send.kill()
+    directory = alice.state_directory / "transfers"
+    stored_directory = directory.rename(tmp_path / "transfers")
+    assert list(stored_directory.glob("*.undo"))
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=1m,mode=700", "tmpfs"):
+        shutil.copytree(stored_directory, directory, dirs_exist_ok=True)
+        yield directory
+
+
+@pytest.mark.xfail(reason="fix10-5")
+def test_sender_with_an_undo_log_and_no_free_inode_sends(alice, record_directory, tmp_path):
+    options = f"remount,nr_inodes={len(list(record_directory.iterdir())) + 1}"
+    subprocess.run(["mount", "-o", options, record_directory], check=True)
+    alice.run_command("send", "bob", write_random_file(tmp_path / "map.pdf", 10))
+
+
+@pytest.mark.xfail(reason="fix13-3")
+def test_edited_files_that_were_restored_as_id_markers_are_sent(alice, record_directory, tmp_path):
+    filler = record_directory / "filler"
+    filler.write_bytes(bytes(shutil.disk_usage(record_directory).free))
+    alice.run_command("send", "bob", write_random_file(tmp_path / "map.pdf", 10))
+    filler.unlink()
+    alice.run_command("send", "bob", write_photos(tmp_path, 20))
