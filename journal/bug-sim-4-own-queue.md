@@ -7,7 +7,7 @@
   rate was tried, and starved files beside CUBIC.
 - **Test:** `ThinLinkTest.SenderDoesNotCompeteWithItsOwnQueue` (949 ms of mean queue before).
 - **Cost:** None measured.
-- **Remainder:** Seed 3206368 still shows a file that stalls on a thin shared link, so the bug stays open. A path starts at
+- **Remainder:** Seed 3101434 (not traced) still shows a file that stalls on a thin shared link, so the bug stays open. A path starts at
   69 kbit/s and times out before it has a delay sample; checks and handshakes take much of such a link.
 - **Attempts:** One packet in flight per link after two timeouts gave `transfer_stuck` in 7 of 12,000 fresh seeds, against 4
   without it, and was undone. Longer timeouts, packets of 140 or 200 bytes, and file bytes in place of probes each left at
