@@ -79,6 +79,7 @@ class _Application:
             if bitrate != self._bitrate or time.monotonic() >= self._report_time:
                 self._bitrate, self._report_time = bitrate, time.monotonic() + REPORT_INTERVAL_S
                 self._print_event("target_bitrate", bits_per_s=bitrate)
+            self._print_frame("sending", time.monotonic(), header)
             send_time = time.monotonic()
             call.send_frame(encode_frame(bitrate), fallback_payload=encode_frame(MIN_BITS_PER_S))
         except roamlink.RoamlinkError as error:

@@ -59,7 +59,9 @@ class _Application:
             if frame_time >= self._change_time:
                 self._change_members(self._call)
             with _ignore_closed_call():
-                header, send_time = next(headers), self._get_true_time()
+                header = next(headers)
+                print_frame("sending", self._get_true_time(), header)
+                send_time = self._get_true_time()
                 self._call.send_frame(header.ljust(FRAME_SIZE, b"\0"))
                 duration_s = self._get_true_time() - send_time
                 speaker = self._arguments.name

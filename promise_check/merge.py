@@ -101,6 +101,7 @@ class _Merger:
         self._history.link_names[ROAMER] = [f"{ROAMER}/wlan0"]
         self._transfers: dict[str, TransferRecord] = {}
         self._status_runs: list[CommandRun] = []
+        self._unfinished_sends: dict[tuple[str, float], FrameRecord] = {}
         self._frames: dict[tuple[str, int, str], list[FrameRecord]] = defaultdict(list)
         self._disk_scans: dict[str, list[Record]] = defaultdict(list)
         self._delivered_files: list[Record] = []
@@ -172,7 +173,12 @@ class _Merger:
             case "event" if "frame" in record["event"]:
                 event, phone = record["event"], self._runs[record["id"]].phone
                 frame = FrameRecord(time, event["frame"].encode())
+                run_key = (phone, self._runs[record["id"]].start_time)
+                if event["event"] == "sending":
+                    self._unfinished_sends[run_key] = frame
+                    return
                 if event["event"] == "sent":
+                    self._unfinished_sends.pop(run_key, None)
                     history.send_durations_s[frame.data] = event["duration_s"]
                 for call_index in _list_call_indexes(history, phone, event.get("speaker", phone)):
                     self._frames[event["event"], call_index, phone].append(frame)
@@ -267,7 +273,14 @@ class _Merger:
                 self._history.unleased_control_packet_count += 1
 
     def _create_stream(self, call_index: int, sender: str, receiver: str) -> StreamRecord:
-        sent = self._frames["sent", call_index, sender]
+        received_data = {frame.data for frame in self._frames["received", call_index, receiver]}
+        # A kill can come between an application's last `send_frame` and its "sent" event.
+        sent = self._frames["sent", call_index, sender] + [
+            frame
+            for (phone, _), frame in self._unfinished_sends.items()
+            if phone == sender and frame.data in received_data
+        ]
+        sent.sort(key=lambda frame: frame.time)
         sent_data = {frame.data for frame in sent}
 
         def is_missing_from_journal(frame: FrameRecord) -> bool:
