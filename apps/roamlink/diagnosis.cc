@@ -170,7 +170,10 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
   if (paths.empty()) {
     const std::string error = version_error.is_string() ? version_error.get<std::string>() : "";
     if (error.starts_with(fmt::format("device '{}' ", name))) {
-      return add_problem(finding, "fault", fmt::format("A handshake failed: {}.", error));
+      return add_problem(
+          finding, "fault",
+          fmt::format("The last handshake failed: {}. If that is done, run 'roamlink up' on {}.",
+                      error, name));
     }
     return add_problem(finding, "fault",
                        record.value("is_unknown", false)

@@ -46,8 +46,10 @@ void ResumptionMonitor::check_transfers(TimePoint now) {
       [this, batch = batch_](const auto& results, TimePoint time) {
         if (batch->is_abandoned) {
           stalled_directories_.erase(batch->stalled_directory);
-          // The results from before the stall are outdated.
-          handle_check(results.back().first, results.back().second, time);
+          // Directories that stall in turn may let no batch complete.
+          for (const auto& [checked_key, is_readable] : results) {
+            handle_check(checked_key, is_readable, time);
+          }
           return;
         }
         batch_.reset();

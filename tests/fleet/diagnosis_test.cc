@@ -13,6 +13,8 @@ TEST(DiagnosisTest, NamesVersionMismatchOnlyForItsPeer) {
     return diagnose_peer(name, Json::object(), Json(), error).value("remedy", "");
   };
   EXPECT_THAT(get_remedy("bob2"), testing::HasSubstr("upgrade that device"));
+  EXPECT_THAT(get_remedy("bob2"), testing::HasSubstr("If that is done, run 'roamlink up'"));
+  EXPECT_THAT(get_remedy("bob"), testing::Not(testing::HasSubstr("upgrade")));
   EXPECT_THAT(get_remedy("bob"), testing::HasSubstr("roamlink up"));
 }
 

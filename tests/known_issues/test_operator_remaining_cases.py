@@ -27,3 +27,15 @@ def test_revocation_of_a_conflicting_map_survives_restarts_without_its_server(la
     for server in others:
         server.start()
     assert "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr
+
+
+@pytest.mark.xfail(reason="ops4-10")
+def test_second_header_with_a_digit_is_not_enrolled(stopped_pool, tmp_path, build_directory):
+    path = tmp_path / "roster.csv"
+    path.write_text("Name,Crew\nn1,north\nn2,north\nCrew2,name\nsouth,s1\neast,s2\n")
+    directory = stopped_pool.fleet_directory
+    options = ("--no-publish", f"--fleet-dir={directory}", f"--roster={path}")
+    stopped_pool.start_process(
+        build_directory / "bin/roamlink", "fleet", "enroll", *options
+    ).wait_for_exit()
+    assert {each.name for each in directory.glob("devices/*")} <= {"n1", "n2", "s1", "s2"}
