@@ -310,6 +310,8 @@ TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_TRUE(world.has_received("map", 1000));
+    EXPECT_THAT(world.list_inbox(), testing::SizeIs(1));
+    EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
   }
   EXPECT_GT(loss_count, 0);
 }
