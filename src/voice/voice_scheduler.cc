@@ -81,10 +81,15 @@ void plan_recovery(const FrameConditions& conditions, FramePlan& plan) {
   if (uses_standby) {
     // The standby's relay may have failed too, so it alternates with the other paths of its links.
     const auto alternatives = std::span(groups.front()).subspan(1);
+    // If that would leave one untried in a full recovery, the standby gets one turn per round.
+    const bool alternates = 2 * alternatives.size() <= kFullRecoveryFrameCount - fan_out_index + 1;
+    const std::size_t round_size = alternates ? 2 : alternatives.size() + 1;
+    const std::size_t position = turn + (has_other_radio ? 1 : 0);
     const bool is_standby_turn =
-        index < fan_out_index || alternatives.empty() || turn % 2 == (has_other_radio ? 1 : 0);
+        index < fan_out_index || alternatives.empty() || position % round_size == 0;
+    const std::size_t alternative_turn = position - position / round_size - 1;
     plan.copies.push_back(
-        {.path_index = is_standby_turn ? 1 : alternatives[turn / 2 % alternatives.size()],
+        {.path_index = is_standby_turn ? 1 : alternatives[alternative_turn % alternatives.size()],
          .requests_feedback = requests_feedback || !is_standby_turn,
          .is_urgent = true,
          .is_small = true});

@@ -100,8 +100,7 @@ def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
     run_command(operator, fleet.directory, "pool", "publish")
     operator.wired.set_profile(LinkProfile(delay_ms=25, loss_ratio=0.15))
     command = (find_program("roamlink"), "pool", "sync", "--fleet-dir", fleet.directory)
-    # A loss of many requests in a row may end the command with an error.
-    assert operator.start_process(*command).wait_for_exit(45) in (0, 1)
+    operator.start_process(*command).wait_for_success(45)
 
 
 def test_names_that_are_still_recovering_hide_no_registered_name(lab, fleet):

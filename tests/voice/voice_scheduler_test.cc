@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <vector>
 
 namespace roamlink {
@@ -76,17 +77,22 @@ TEST(VoiceSchedulerTest, FeedbackKeepsTheLeaseOfTheSlowerPath) {
 }
 
 TEST(VoiceSchedulerTest, RecoveryTriesEveryPathWithinTenFrames) {
-  std::vector paths(8, make_path(60ms, true));
-  for (std::size_t index = 0; index < paths.size(); ++index)
-    paths[index].links.first = static_cast<LinkId>((index + 1) / 3);
-  std::vector<int> copy_counts(paths.size());
-  for (std::uint32_t index = 0; index < 10; ++index) {
-    for (const FrameCopy& copy :
-         plan_frame(paths, {.phase = VoicePhase::kRecovering, .phase_frame_count = index}).copies) {
-      ++copy_counts.at(copy.path_index);
+  // Each bit of `boundaries` starts another pair of links, so this covers all sizes of their
+  // groups.
+  for (unsigned boundaries = 0; boundaries < 128; ++boundaries) {
+    std::vector paths(8, make_path(60ms, true));
+    for (std::size_t index = 0; index < paths.size(); ++index)
+      paths[index].links.first = static_cast<LinkId>(std::popcount(boundaries >> index));
+    std::vector<int> copy_counts(paths.size());
+    for (std::uint32_t index = 0; index < 10; ++index) {
+      for (const FrameCopy& copy :
+           plan_frame(paths, {.phase = VoicePhase::kRecovering, .phase_frame_count = index})
+               .copies) {
+        ++copy_counts.at(copy.path_index);
+      }
     }
+    EXPECT_GE(std::ranges::min(copy_counts), 1) << "boundaries " << boundaries;
   }
-  EXPECT_GE(std::ranges::min(copy_counts), 1);
 }
 
 TEST(VoiceSchedulerTest, RecoveryRotatesOneCopyOverThePathsOfOnePairOfLinks) {
