@@ -2,6 +2,7 @@
 
 - **Found by:** a tester of the transfer and call fixes (a model).
 - **Symptom:** The reader had read 19 of 20, and the next `up` repeated all 20.
-- **Cause:** `SIOCOUTQ` gives no offset, so the fix of api5-3 confirms receipts only when the socket is empty.
-- **Fix:** None in the code, because a repeated receipt is the safe error. The manual states the condition.
-- **Test:** `tests/known_issues/test_files_read_receipts_repeat.py`, expected to fail.
+- **Cause:** `SIOCOUTQ` includes the kernel's overhead, so receipts were confirmed only when the socket was empty.
+- **Fix:** `up` asks `unix_diag` for the size of the reader's queue. Where that cannot answer, as for a socket of another
+  network namespace, `SIOCOUTQ` is the upper bound, and a line that was read can still repeat.
+- **Test:** `test_only_the_unread_receipt_on_a_socket_repeats`.

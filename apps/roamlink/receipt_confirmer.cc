@@ -9,6 +9,8 @@
 
 #include <algorithm>
 
+#include "unix_socket_queue.h"
+
 namespace roamlink {
 namespace {
 
@@ -19,14 +21,20 @@ constexpr std::chrono::milliseconds kCheckInterval{20};
 /// A named pipe may get another reader.
 constexpr std::chrono::milliseconds kLostReaderInterval{500};
 
-/// Returns whether the socket at stdout has an empty queue that no closing reader has discarded.
-bool is_socket_drained() {
-  int queued_size = 0;  // Includes the kernel's overhead, so it gives no offset.
+/// Returns an upper bound of the unread bytes in the socket at stdout, or nothing if a closing
+/// reader may have discarded some.
+std::optional<std::uint64_t> get_unread_socket_size(std::uint32_t inode) {
+  int queued_size = 0;  // Includes the kernel's overhead.
   ioctl(STDOUT_FILENO, SIOCOUTQ, &queued_size);
+  const std::uint32_t unread_size =
+      queued_size == 0 ? 0 : query_peer_queue_size(inode).value_or(queued_size);
   pollfd request{.fd = STDOUT_FILENO};
   // A failed write may have cleared the socket's error.
   const int loss_events = get_output_status().failed_line_count > 0 ? POLLERR | POLLHUP : POLLERR;
-  return queued_size == 0 && poll(&request, 1, 0) >= 0 && (request.revents & loss_events) == 0;
+  if (poll(&request, 1, 0) < 0 || (request.revents & loss_events) != 0) {
+    return std::nullopt;
+  }
+  return unread_size;
 }
 
 /// Returns the size of the output that a crash of this process or of its reader cannot lose, or
@@ -38,8 +46,9 @@ std::optional<std::uint64_t> commit_output() {
       (S_ISREG(status.st_mode) && fdatasync(STDOUT_FILENO) != 0)) {
     return std::nullopt;
   }
-  if (S_ISSOCK(status.st_mode) && !is_socket_drained()) {
-    return 0;
+  if (S_ISSOCK(status.st_mode)) {
+    const auto unread_size = get_unread_socket_size(static_cast<std::uint32_t>(status.st_ino));
+    return written_size - std::min(written_size, unread_size.value_or(written_size));
   }
   int unread_size = 0;
   if (S_ISFIFO(status.st_mode)) {

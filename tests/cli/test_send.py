@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import json
 import os
 import pty
 import random
@@ -527,3 +528,28 @@ def test_receipt_on_a_socket_repeats_until_it_is_read(alice, bob, tmp_path, is_r
         finally:
             up.terminate()
     assert len(bob.get_status()["transfers"]) == (0 if is_read else 1)
+
+
+def test_only_the_unread_receipt_on_a_socket_repeats(alice, bob, tmp_path):
+    sources = [write_random_file(tmp_path / f"{index}.jpg", 10) for index in range(5)]
+    options = [f"--state-dir={bob.state_directory}", f"--receive-dir={bob.receive_directory}"]
+    reader, writer = socket.socketpair()
+    reader.settimeout(30)
+    with (
+        reader,
+        writer,
+        reader.makefile("rb", buffering=0) as lines,
+        subprocess.Popen([find_program("roamlink"), "up", "--json", *options], stdout=writer) as up,
+    ):
+        try:
+            event_names = (json.loads(line)["event"] for line in lines)
+            assert "registered" in event_names
+            alice.run_command("send", "bob", *sources)
+            for _ in sources[1:]:
+                assert "file_received" in event_names
+            wait_until(
+                lambda: b"file_received" in reader.recv(65536, socket.MSG_PEEK), "the receipt"
+            )
+        finally:
+            up.terminate()
+    assert len(bob.get_status()["transfers"]) == 1
