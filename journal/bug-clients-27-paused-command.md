@@ -1,18 +1,12 @@
-# clients-27: Ctrl-Z on the first command held another's call
+# clients-27: pausing the first command held another's call
 
-Found by the clients tester (a model). It happened when the paused command had started the Endpoint.
-
-**Cause.** That Endpoint runs in the first command's process.
-
-**Fix.** `status --watch` runs it in a child process. `call` and `send` keep it, because pausing `send` must pause its
-upload, and ignore Ctrl-Z during another command's call. SIGSTOP of those two, or a pause that precedes the other call,
-still stops the Endpoint.
-
-**Test.** `test_paused_watch_stops_no_other_command`, `test_ctrl_z_is_ignored_only_during_the_call_of_another_command`.
-
-**Cost.** None.
-
-**Tried.** With `EndpointProcess` in `call` too, `test_second_call_connects` passes. It was not kept: three fault tests pause
-`call` to pause its Endpoint (`test_datagram_that_waited_past_its_deadline_is_not_delivered`,
-`test_member_returns_after_the_owner_was_out_of_reach`, `test_speech_from_before_a_stall_is_not_played_late`), the child
-outlives a killed `call` briefly, so that an `up` can be refused, and `send` would still have the bug.
+- **Found by:** the clients tester (a model).
+- **Symptom:** After Ctrl-Z or SIGSTOP of the command that had started the Endpoint, other commands' calls were held.
+- **Cause:** That Endpoint ran in the first command's process.
+- **Fix:** `call`, `send` and `status --watch` run it in a child process with its own session. The child of a killed command
+  keeps `control.sock` for a moment, so a new command first sends `ping`, and takes a closed connection for no Endpoint.
+- **Test:** `test_paused_first_command_stops_no_other_call`, `test_paused_watch_stops_no_other_command` and
+  `test_up_starts_while_the_endpoint_of_a_killed_command_exits`. The fault tests that paused `call` to pause its Endpoint now
+  pause both processes.
+- **Cost:** Ctrl-Z on `send` does not pause its upload, nor on `call` its audio, as beside `up`. A command that finds a
+  paused `up` waits 1 s longer.

@@ -166,6 +166,24 @@ class Process:
     def resume(self) -> None:
         self._wrapper.send_signal(signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def suspend_process_tree(self) -> Iterator[None]:
+        """Pause the program and its children, such as the Endpoint that `call` started."""
+        children = self.get_system_process().children()
+        for child in children:
+            child.suspend()
+        try:
+            self.pause()
+            wait_until(
+                lambda: all(child.status() == psutil.STATUS_STOPPED for child in children),
+                "the children to stop",
+            )
+            yield
+        finally:
+            for child in children:
+                child.resume()
+            self.resume()
+
     def close_stdin(self) -> None:
         assert self._wrapper.stdin is not None
         with contextlib.suppress(BrokenPipeError):

@@ -80,9 +80,6 @@ Result<void> ClientHandler::start_call(const Json& request) {
   if (const milliseconds duration = get_duration(request, "duration_ms"); duration.count() > 0) {
     options.duration = duration;
   }
-  if (guards_stop_signal_) {
-    stop_signal_guard_ = StopSignalGuard::acquire_guard();
-  }
   calls_.hang_up(conversation_);
   conversation_ = calls_.start_conversation(std::move(options),
                                             [weak_self = weak_from_this()](const Json& event) {

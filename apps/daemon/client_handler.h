@@ -5,7 +5,6 @@
 
 #include "daemon/call_manager.h"
 #include "daemon/send_tracker.h"
-#include "daemon/stop_signal_guard.h"
 #include "platform/driver/inspection_handler.h"
 
 namespace roamlink {
@@ -21,9 +20,6 @@ class ClientHandler final : public InspectionHandler {
   ClientHandler(const ClientHandler&) = delete;
   ClientHandler& operator=(const ClientHandler&) = delete;
 
-  /// For a client of an Endpoint that runs in another command's process. During its call, Ctrl-Z
-  /// does not pause that process.
-  void enable_stop_signal_guard() { guards_stop_signal_ = true; }
   /// Passes on the `description` of `event` if the client follows the transfer `id`.
   void handle_transfer_event(TransferId id, const TransferEvent& event, const Json& description);
   [[nodiscard]] bool follows_transfer(TransferId id) const {
@@ -48,8 +44,6 @@ class ClientHandler final : public InspectionHandler {
   SendTracker sends_;
   std::weak_ptr<Conversation> conversation_;
   std::set<TransferId> cancelled_ids_;
-  bool guards_stop_signal_ = false;
-  std::shared_ptr<StopSignalGuard> stop_signal_guard_;
 };
 
 }  // namespace roamlink

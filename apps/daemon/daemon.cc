@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
 #include <future>
 
 #include "base/overloaded.h"
@@ -79,7 +78,8 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
   return lock_file(directory / "control.lock", LockMode::kFailIfLocked);
 }
 
-Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock) {
+Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock,
+                                              FileDescriptor owner_socket) {
   raise_descriptor_limit();  // Each attached `call` needs two or three.
   Result<std::shared_ptr<Media>> media =
       prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
@@ -95,11 +95,13 @@ Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, File
     return tl::unexpected(endpoint.error());
   }
   return std::unique_ptr<Daemon>(new Daemon(options, std::move(lock), std::move(*endpoint),
-                                            open_listener(options), std::move(*media)));
+                                            open_listener(options), std::move(owner_socket),
+                                            std::move(*media)));
 }
 
 Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
-               FileDescriptor listener, std::shared_ptr<Media> permanent_media)
+               FileDescriptor listener, FileDescriptor owner_socket,
+               std::shared_ptr<Media> permanent_media)
     : options_(std::move(options)),
       lock_(std::move(lock)),
       endpoint_(std::move(endpoint)),
@@ -110,12 +112,9 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
              std::bind_front(&Daemon::emit_device_event, this)),
       listener_(std::move(listener)),
       event_watcher_(loop_, endpoint_.get_event_descriptor(), [this] { handle_events(); }) {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "socketpair");
+  if (owner_socket.is_valid()) {
+    owner_ = add_client(std::move(owner_socket));
   }
-  owner_socket_ = FileDescriptor(sockets[0]);
-  owner_ = add_client(FileDescriptor(sockets[1]));
   watch_listener();
   emit_device_event({{"event", "ready"},
                      {"name", endpoint_.get_name()},
@@ -186,10 +185,7 @@ void Daemon::accept_clients() {
       }
       return;
     }
-    const std::shared_ptr<ClientHandler> client = add_client(std::move(socket));
-    if (options_.role == DaemonRole::kShared) {
-      client->enable_stop_signal_guard();
-    }
+    add_client(std::move(socket));
   }
 }
 

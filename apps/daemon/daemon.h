@@ -19,17 +19,16 @@ namespace roamlink {
 /// connection and no output of a command can delay one.
 class Daemon {
  public:
-  /// `lock` comes from `lock_state_directory`.
+  /// `lock` comes from `lock_state_directory`. `owner_socket` is the serving end of the first
+  /// connection, which with `kResident` receives the events of the device as a whole.
   [[nodiscard]] static Result<std::unique_ptr<Daemon>> start(const DaemonOptions& options,
-                                                             FileDescriptor lock);
+                                                             FileDescriptor lock,
+                                                             FileDescriptor owner_socket = {});
   /// Closes all calls and connections, and completes the recordings.
   ~Daemon();
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
 
-  /// Returns the client end of the first connection. With `kResident`, it receives the events of
-  /// the device as a whole.
-  [[nodiscard]] FileDescriptor take_owner_socket() { return std::move(owner_socket_); }
   /// If no client needs the Endpoint, stops accepting clients and returns true.
   [[nodiscard]] bool stop_if_unused();
   /// Stops serving, closes the Endpoint and waits until its transfers are stored. The destructor
@@ -38,7 +37,7 @@ class Daemon {
 
  private:
   Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint, FileDescriptor listener,
-         std::shared_ptr<Media> permanent_media);
+         FileDescriptor owner_socket, std::shared_ptr<Media> permanent_media);
 
   std::shared_ptr<ClientHandler> add_client(FileDescriptor socket);
   void remove_client(int key);
@@ -72,7 +71,6 @@ class Daemon {
   std::weak_ptr<ClientHandler> owner_;
   CallManager calls_;
   std::map<int, std::shared_ptr<ClientHandler>> clients_;  ///< By descriptor.
-  FileDescriptor owner_socket_;
   FileDescriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};

@@ -26,10 +26,21 @@ constexpr std::chrono::seconds kExitTimeout{5};
 /// Covers finishing the recordings once the Endpoint is closed.
 constexpr std::chrono::seconds kExitMargin{3};
 
-/// Returns true if `descriptor` is readable or becomes so within `timeout`.
-bool wait_for_descriptor(int descriptor, milliseconds timeout) {
-  pollfd request{.fd = descriptor, .events = POLLIN};
-  return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
+/// Covers the exit of a killed process. An Endpoint that is silent for longer is paused or busy.
+constexpr std::chrono::seconds kProbeTimeout{1};
+
+/// Like `connect_to_control_socket`, but also fails with `kUnavailable` if the Endpoint's process
+/// is exiting. That of a killed command keeps its socket for a moment after the command's exit.
+Result<FileDescriptor> connect_to_running_endpoint(const std::filesystem::path& directory) {
+  return connect_to_control_socket(directory).and_then([&](const FileDescriptor& probe)
+                                                           -> Result<FileDescriptor> {
+    send_control_message(probe.get(), {{"command", "ping"}, {"version", kControlProtocolVersion}});
+    if (wait_for_descriptor(probe.get(), kProbeTimeout) &&
+        !MessageReader().read_descriptor(probe.get())) {
+      return make_error(ErrorCode::kUnavailable, "the Endpoint's process is exiting");
+    }
+    return connect_to_control_socket(directory);
+  });
 }
 
 tl::unexpected<Error> make_interruption_error() {
@@ -51,19 +62,23 @@ void print_event(bool is_json, const Json& event) {
   }
 }
 
-Result<std::unique_ptr<DeviceSession>> DeviceSession::open(const DeviceOptions& options) {
+Result<std::unique_ptr<DeviceSession>> DeviceSession::open(const DeviceOptions& options,
+                                                           OnParentDeath on_parent_death) {
   std::unique_ptr<DeviceSession> session(new DeviceSession());
-  return session->connect(options).map([&] { return std::move(session); });
+  return session->connect(options, on_parent_death).map([&] {
+    // `connect` may fork, so no thread starts before it.
+    session->exit_thread_ = std::jthread(&DeviceSession::handle_first_signal, session.get());
+    return std::move(session);
+  });
 }
-
-DeviceSession::DeviceSession() : exit_thread_([this] { handle_first_signal(); }) {}
 
 DeviceSession::~DeviceSession() {
   close_session();
   {
     std::unique_lock lock(close_mutex_);
     const std::unique_ptr<Daemon> daemon = std::move(daemon_);
-    lock.unlock();  // The destructor of `daemon` may wait for an audio device.
+    const std::unique_ptr<EndpointProcess> process = std::move(process_);
+    lock.unlock();  // Their destructors may wait for an audio device.
   }
   is_closed_.set();
 }
@@ -71,7 +86,11 @@ DeviceSession::~DeviceSession() {
 void DeviceSession::close_session() {
   const std::scoped_lock lock(close_mutex_);
   shutdown(socket_.get(), SHUT_RDWR);
-  if (!daemon_ || std::exchange(is_daemon_closed_, true)) {
+  if (!owns_endpoint() || std::exchange(is_daemon_closed_, true)) {
+    return;
+  }
+  if (daemon_) {
+    daemon_->close();
     return;
   }
   // The signal that ended the command leaves the other commands running; a further one does not.
@@ -79,16 +98,12 @@ void DeviceSession::close_session() {
     return wait_for_descriptor(has_signal_.get_descriptor(), {}) &&
            (!is_interrupted_ || termination_signal_.wait_for({}));
   };
-  for (int attempt = 0; is_shared_ && !is_stop_requested() && !daemon_->stop_if_unused();
-       ++attempt) {
-    if (attempt == std::chrono::seconds(1) / kRetryInterval) {
-      spdlog::info(
-          "finished; waiting for other commands that use this process's Endpoint, or for "
-          "a signal to end them");
+  process_->request_close();
+  while (!process_->wait_for_close(kRetryInterval)) {
+    if (is_stop_requested()) {
+      process_->request_close();
     }
-    std::this_thread::sleep_for(kRetryInterval);
   }
-  daemon_->close();
 }
 
 // Ends the process after a signal even if the main thread is blocked on stdout or on an audio
@@ -114,7 +129,20 @@ void DeviceSession::handle_first_signal() {
   }
 }
 
-Result<void> DeviceSession::connect(const DeviceOptions& options) {
+Result<void> DeviceSession::start_endpoint(const DaemonOptions& options, FileDescriptor lock,
+                                           OnParentDeath on_parent_death) {
+  FileDescriptor owner_socket;
+  std::tie(socket_, owner_socket) = create_socket_pair();
+  if (options.role != DaemonRole::kShared) {
+    return Daemon::start(options, std::move(lock), std::move(owner_socket))
+        .map([this](auto daemon) { daemon_ = std::move(daemon); });
+  }
+  socket_.set_close_on_fork();
+  return EndpointProcess::start(options, std::move(lock), std::move(owner_socket), on_parent_death)
+      .map([this](auto process) { process_ = std::move(process); });
+}
+
+Result<void> DeviceSession::connect(const DeviceOptions& options, OnParentDeath on_parent_death) {
   const Result<DaemonOptions> daemon_options = resolve_daemon_options(options);
   if (!daemon_options) {
     return tl::unexpected(daemon_options.error());
@@ -125,11 +153,9 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
   if (const Result<DeviceIdentity> identity = load_device_identity(directory); !identity) {
     return make_error(ErrorCode::kIo, identity.error().message);
   }
-  const std::scoped_lock close_lock(close_mutex_);
-  is_shared_ = daemon_options->role == DaemonRole::kShared;
   const TimePoint deadline = steady_clock::now() + kLockTimeout;
   while (true) {
-    Result<FileDescriptor> socket = connect_to_control_socket(directory);
+    Result<FileDescriptor> socket = connect_to_running_endpoint(directory);
     if (socket && daemon_options->role == DaemonRole::kResident) {
       return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("an Endpoint is already running on state directory '{}'; stop "
@@ -145,10 +171,7 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
     }
     Result<FileDescriptor> lock = lock_state_directory(directory);
     if (lock) {
-      return Daemon::start(*daemon_options, std::move(*lock)).map([this](auto daemon) {
-        daemon_ = std::move(daemon);
-        socket_ = daemon_->take_owner_socket();
-      });
+      return start_endpoint(*daemon_options, std::move(*lock), on_parent_death);
     }
     // With the lock free, a socket that refuses this user would have been a stale one.
     if (socket.error().code != ErrorCode::kUnavailable) {
@@ -157,7 +180,7 @@ Result<void> DeviceSession::connect(const DeviceOptions& options) {
     if (lock.error().code != ErrorCode::kUnavailable || steady_clock::now() > deadline) {
       return tl::unexpected(lock.error());
     }
-    if (wait_for_descriptor(has_signal_.get_descriptor(), kRetryInterval)) {
+    if (termination_signal_.wait_for(kRetryInterval)) {
       return make_interruption_error();
     }
   }

@@ -10,6 +10,7 @@
 #include "common/termination_signal.h"
 #include "daemon/daemon.h"
 #include "device_options.h"
+#include "endpoint_process.h"
 #include "platform/control/message_codec.h"
 
 namespace roamlink {
@@ -30,9 +31,11 @@ enum class OnSignal : std::uint8_t { kFail, kQueueEvent };
 /// At most one may exist, and it must be opened before any thread starts.
 class DeviceSession {
  public:
-  /// Uses the Endpoint that is up, unless the role is `kResident`, or else starts one.
-  [[nodiscard]] static Result<std::unique_ptr<DeviceSession>> open(const DeviceOptions& options);
-  /// If other commands still use an Endpoint of this process, waits for them or for a signal.
+  /// Uses the Endpoint that is up, unless the role is `kResident`, or else starts one: with
+  /// `kShared` in a child process, to which `on_parent_death` applies.
+  [[nodiscard]] static Result<std::unique_ptr<DeviceSession>> open(
+      const DeviceOptions& options, OnParentDeath on_parent_death = OnParentDeath::kKill);
+  /// If other commands still use an Endpoint that this one started, waits for them or for a signal.
   ~DeviceSession();
 
   /// A failure shows in the next `receive_event`.
@@ -50,14 +53,16 @@ class DeviceSession {
   [[nodiscard]] static Result<Json> execute_single_request(const DeviceOptions& options,
                                                            Json request);
 
-  [[nodiscard]] bool owns_endpoint() const { return daemon_ != nullptr; }
+  [[nodiscard]] bool owns_endpoint() const { return daemon_ || process_; }
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return state_directory_;
   }
 
  private:
-  DeviceSession();
-  Result<void> connect(const DeviceOptions& options);
+  DeviceSession() = default;
+  Result<void> connect(const DeviceOptions& options, OnParentDeath on_parent_death);
+  Result<void> start_endpoint(const DaemonOptions& options, FileDescriptor lock,
+                              OnParentDeath on_parent_death);
   Result<Json> read_event(std::optional<Duration> timeout);
   /// Ends this command's calls, waits for the other commands and closes the Endpoint. Thread-safe.
   void close_session();
@@ -68,9 +73,9 @@ class DeviceSession {
   std::atomic<bool> is_interrupted_ = false;   ///< The first signal was taken to end this command.
   std::atomic<bool> is_exit_overdue_ = false;  ///< `exit_thread_` closes the session.
   std::mutex close_mutex_;
-  bool is_shared_ = false;
   bool is_daemon_closed_ = false;
   std::unique_ptr<Daemon> daemon_;
+  std::unique_ptr<EndpointProcess> process_;
   std::filesystem::path state_directory_;
   FileDescriptor socket_;
   MessageReader reader_;

@@ -3,7 +3,6 @@
 
 #include "command.h"
 #include "device_session.h"
-#include "endpoint_process.h"
 #include "text_format.h"
 
 namespace roamlink {
@@ -67,8 +66,7 @@ std::string format_status(const Json& status, bool owns_endpoint) {
   return text;
 }
 
-Result<void> print_statuses(DeviceSession& session, const StatusOptions& options,
-                            bool owns_endpoint) {
+Result<void> print_statuses(DeviceSession& session, const StatusOptions& options) {
   const bool clears_screen = options.is_watching && isatty(STDOUT_FILENO) != 0;
   std::optional<Duration> interval;
   if (options.is_watching) {
@@ -80,9 +78,10 @@ Result<void> print_statuses(DeviceSession& session, const StatusOptions& options
     if (!status) {
       return tl::unexpected(status.error());
     }
-    print_line(options.device.is_json ? format_json(*status)
-                                      : fmt::format("{}{}", clears_screen ? kClearScreen : "",
-                                                    format_status(*status, owns_endpoint)));
+    print_line(options.device.is_json
+                   ? format_json(*status)
+                   : fmt::format("{}{}", clears_screen ? kClearScreen : "",
+                                 format_status(*status, session.owns_endpoint())));
     if (!interval || get_output_status().failed_line_count > 0) {
       return {};
     }
@@ -96,12 +95,8 @@ Result<void> print_statuses(DeviceSession& session, const StatusOptions& options
 Result<void> run_status(StatusOptions options) {
   options.device.daemon.role = options.is_watching ? DaemonRole::kShared : DaemonRole::kPrivate;
   options.device.daemon.endpoint.keeps_existing_record = true;
-  std::optional<EndpointProcess> process;
-  const bool has_process = options.is_watching && process.emplace(options.device).is_running();
-  options.device.has_endpoint_options &= !has_process;
-  return DeviceSession::open(options.device).and_then([&](const auto& session) {
-    return print_statuses(*session, options, has_process || session->owns_endpoint());
-  });
+  return DeviceSession::open(options.device, OnParentDeath::kCloseWhenUnused)
+      .and_then([&](const auto& session) { return print_statuses(*session, options); });
 }
 
 }  // namespace

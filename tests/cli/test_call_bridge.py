@@ -94,10 +94,9 @@ def test_paused_client_delays_no_frame(alice, bob, near, far):
 def test_datagram_that_waited_past_its_deadline_is_not_delivered(alice, bob, near, far):
     bob.start_up(far.option)
     call = alice.start_call("bob", near.option)
-    call.pause()
-    near.send_frame(b"stale")
-    time.sleep(0.3)
-    call.resume()
+    with call.suspend_process_tree():
+        near.send_frame(b"stale")
+        time.sleep(0.3)
     assert far.receive_frames(0.3) == []
     near.wait_for_delivery(far, b"fresh")
 

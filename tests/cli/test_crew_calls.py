@@ -174,9 +174,8 @@ def test_member_returns_after_the_owner_was_out_of_reach(alice, bob, carol):
     carol.start_up()
     call = alice.start_call("bob", "carol", "--silent")
     wait_until(lambda: any(e["can_hear"] for e in up.get_events("group_member")), "both members")
-    call.pause()
-    up.wait_for_event("call_closed", timeout_s=90)
-    call.resume()
+    with call.suspend_process_tree():
+        up.wait_for_event("call_closed", timeout_s=90)
     wait_until(lambda: len(up.get_events("incoming_call")) == 2, "a new invitation", timeout_s=60)
 
 

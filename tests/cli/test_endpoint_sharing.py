@@ -1,5 +1,7 @@
 """`up`, the control socket, `lookup`, `status` and `doctor`."""
 
+import os
+import select
 import signal
 import socket
 import stat
@@ -169,18 +171,45 @@ def test_paused_watch_stops_no_other_command(alice, bob):
     alice.start_up()
 
 
-def test_ctrl_z_is_ignored_only_during_the_call_of_another_command(alice, bob):
+@pytest.mark.parametrize("stop_signal", [signal.SIGTSTP, signal.SIGSTOP])
+@pytest.mark.parametrize("command", [("call", "bob", "--silent"), ("send", "carol", __file__)])
+def test_paused_first_command_stops_no_other_call(alice, bob, carol, command, stop_signal):
     bob.start_up()
-    first = alice.start_call("bob", "--silent")
+    carol.start_up().terminate()
+    first = alice.start_command(*command)
+    wait_until((alice.state_directory / "control.sock").exists, "the Endpoint")
     second = alice.start_call("bob", "--silent")
-    first.send_signal(signal.SIGTSTP)
+    process = first.get_system_process()
+    os.killpg(process.pid, stop_signal)
+    wait_until(lambda: process.status() == "stopped", "the pause")
     assert second.terminate() == 0
+    alice.start_call("bob", "--silent", "--duration=0.1").wait_for_success()
 
-    def is_paused():
-        first.send_signal(signal.SIGTSTP)
-        return first.get_system_process().status() == "stopped"
 
-    wait_until(is_paused, "the pause")
+def test_up_starts_while_the_endpoint_of_a_killed_command_exits(alice, monkeypatch):
+    monkeypatch.chdir(alice.state_directory)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind("control.sock")
+        listener.listen()
+        up = alice.start_command("up")
+        assert select.select([listener], [], [], 20)[0]
+    up.wait_for_event("ready")
+
+
+def test_call_reports_why_its_endpoint_cannot_start(alice, tmp_path):
+    trace_path = tmp_path / "missing" / "trace.html"
+    call = alice.start_command("call", "bob", "--silent", "--trace", trace_path)
+    assert call.wait_for_exit() == 1
+    assert str(trace_path.parent) in call.read_stderr()
+
+
+def test_call_reports_a_killed_endpoint_process(alice, bob):
+    bob.start_up()
+    call = alice.start_call("bob", "--silent")
+    (endpoint,) = call.get_system_process().children()
+    endpoint.kill()
+    assert call.wait_for_exit() == 1
+    assert call.get_events("call_closed")[0]["reason"] == "endpoint_stopped"
 
 
 def test_stale_socket_that_refuses_connections_blocks_nothing(alice):

@@ -56,9 +56,8 @@ def start_live_call(lab, fleet):
 
 
 def pause_process(process, duration_s):
-    process.pause()
-    time.sleep(duration_s)
-    process.resume()
+    with process.suspend_process_tree():
+        time.sleep(duration_s)
 
 
 def test_speech_from_before_a_stall_is_not_played_late(lab, fleet, sound_server):

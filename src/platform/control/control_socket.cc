@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
+
+#include <array>
 
 namespace roamlink {
 namespace {
@@ -68,6 +71,18 @@ Result<FileDescriptor> connect_to_control_socket(const std::filesystem::path& st
 
 void remove_control_socket(const std::filesystem::path& state_directory) {
   unlink((state_directory / kSocketName).c_str());
+}
+
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair() {
+  std::array<int, 2> sockets{};
+  const int result = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data());
+  return {require_descriptor(result == 0 ? sockets[0] : -1, "socketpair"),
+          FileDescriptor(sockets[1])};
+}
+
+bool wait_for_descriptor(int descriptor, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
 }
 
 }  // namespace roamlink

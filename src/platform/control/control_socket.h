@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 
 #include "platform/io/file_descriptor.h"
@@ -19,5 +20,11 @@ namespace roamlink {
 
 /// Precondition: the caller holds the lock of `state_directory`.
 void remove_control_socket(const std::filesystem::path& state_directory);
+
+/// Returns two connected stream sockets. Throws std::system_error if no descriptor is available.
+[[nodiscard]] std::pair<FileDescriptor, FileDescriptor> create_socket_pair();
+
+/// Returns true if `descriptor` is readable or becomes so within `timeout`.
+[[nodiscard]] bool wait_for_descriptor(int descriptor, std::chrono::milliseconds timeout);
 
 }  // namespace roamlink

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
@@ -60,6 +61,18 @@ void append_control_message(const Json& message, Bytes& output) {
       htonl(static_cast<std::uint32_t>(body.size())));
   output.insert(output.end(), header.begin(), header.end());
   output.insert(output.end(), body.begin(), body.end());
+}
+
+void send_control_message(int socket, const Json& message) {
+  Bytes bytes;
+  append_control_message(message, bytes);
+  for (ByteView unsent = bytes; !unsent.empty();) {
+    const ssize_t size = send(socket, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+    if (size < 0) {
+      return;
+    }
+    unsent = unsent.subspan(static_cast<std::size_t>(size));
+  }
 }
 
 bool MessageReader::read_descriptor(int descriptor) {

@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxControlMessageSize = 128 << 20;
 inline constexpr std::size_t kMaxControlRequestSize = 1 << 20;
 
 void append_control_message(const Json& message, Bytes& output);
+/// Writes `message` to the blocking `socket`. A failure shows in the next read.
+void send_control_message(int socket, const Json& message);
 
 /// Splits a byte stream into messages.
 class MessageReader {
