@@ -147,7 +147,7 @@ std::shared_ptr<Conversation> CallManager::create_conversation(ConversationOptio
                                                                EventSink emit) {
   auto conversation = conversations_.emplace_back(
       std::make_shared<Conversation>(context_, std::move(options), std::move(emit)));
-  conversation->set_release_target(permanent_conversation_,
+  conversation->set_release_target(conversations_, permanent_conversation_,
                                    [this] { remove_finished_conversations(); });
   conversation->load_media([this, &loaded = *conversation] {
     // Only now, so that a command with an unusable file hangs up no answered call.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <memory>
 
@@ -46,7 +45,7 @@ class CallManager {
   DaemonContext context_;
   const DaemonOptions& options_;
   EventSink emit_;
-  std::list<std::shared_ptr<Conversation>> conversations_;
+  ConversationList conversations_;
   /// Caches `find_conversation`, which runs for each frame of a dispatcher's thousands of calls.
   std::map<CallId, std::weak_ptr<Conversation>> routes_;
   /// Serves all answered calls if their Media is a bridge or silent. It lasts between calls.

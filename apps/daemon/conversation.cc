@@ -56,7 +56,7 @@ std::string_view describe_close_reason(CloseReason reason) {
       return "peer '{}' has no wire version in common with this device: upgrade the older one";
     case CloseReason::kDeclined:
       return "peer '{}' declined the call: check that it runs 'roamlink up' and that its "
-             "--allow-caller includes this device";
+             "--allow-caller includes this device, and read its warnings";
   }
   return "the call with '{}' failed";
 }
@@ -241,7 +241,9 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   event["priority"] = to_string(call.options.priority);
   report_event(event);
   invite_group_owner(members_[call.call]);
-  handle_connection();
+  if (!is_other_group(call.call)) {
+    handle_connection();
+  }
 }
 
 void Conversation::invite_group_owner(const Member& merged) {
@@ -256,8 +258,7 @@ void Conversation::invite_group_owner(const Member& merged) {
 void Conversation::merge_calls(Conversation& other) {
   for (const auto& [id, member] : other.members_) {
     if (can_merge(member.peer, member.label)) {
-      members_[id] = member;
-      handle_connection();
+      adopt_call(id, member);
     }
   }
   std::erase_if(other.members_, [this](const auto& entry) { return has_call(entry.first); });
@@ -268,19 +269,49 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
          std::ranges::count(options_.peers, peer) > 0;
 }
 
-void Conversation::release_other_groups() {
-  const auto target = release_target_.lock();
-  if (!target) {
-    return;
+void Conversation::adopt_call(CallId call, const Member& member) {
+  members_[call] = member;
+  if (!is_other_group(call)) {
+    handle_connection();
   }
-  for (const auto& [id, member] : members_) {
-    if (member.is_group && !member.is_outgoing && has_unlisted_member(id).value_or(false)) {
-      target->members_[id] = member;
-      target->handle_connection();
+}
+
+bool Conversation::is_other_group(CallId call) const {
+  const Member& member = members_.at(call);
+  return is_outgoing() && member.is_group && !member.is_outgoing &&
+         has_unlisted_member(call).value_or(false);
+}
+
+std::vector<Conversation*> Conversation::list_other_listeners(const Member& member) const {
+  std::vector<Conversation*> listeners;
+  if (is_outgoing() && member.is_group && !member.is_outgoing) {
+    for (const auto& other : *conversations_) {
+      if (other.get() != this && other->has_media() &&
+          other->can_merge(member.peer, member.label)) {
+        listeners.push_back(other.get());
+      }
     }
   }
-  if (std::erase_if(members_, [&](const auto& entry) { return target->has_call(entry.first); }) >
-      0) {
+  return listeners;
+}
+
+void Conversation::release_other_groups() {
+  const auto release_group = [this](const auto& entry) {
+    const auto& [id, member] = entry;
+    if (!is_other_group(id)) {
+      return false;
+    }
+    if (const std::vector<Conversation*> listeners = list_other_listeners(member);
+        !listeners.empty()) {
+      listeners.front()->adopt_call(id, member);
+    } else if (const auto target = release_target_.lock()) {
+      target->adopt_call(id, member);
+    } else {
+      (void)context_.endpoint.get_group_call(id).disconnect();  // A later `up` joins.
+    }
+    return true;
+  };
+  if (std::erase_if(members_, release_group) > 0) {
     context_.loop.post(on_released_);
   }
 }
@@ -298,6 +329,8 @@ void Conversation::hang_up() {
                                       (is_outgoing() ? Duration() : kMediaRetryInterval));
     } else if (member.is_group && !member.is_outgoing) {
       context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
+    } else if (error_ && !is_outgoing() && !media_) {
+      (void)call.decline();  // The Media never opened, so the caller was not heard.
     } else {
       call.close();
     }
@@ -357,13 +390,25 @@ void Conversation::reset_connection() {
 
 void Conversation::handle_event(const FrameReadyEvent& event) {
   const Call call = context_.endpoint.get_call(event.call);
+  const bool is_own_call = !is_other_group(event.call);
+  const std::vector<Conversation*> listeners = list_other_listeners(members_.at(event.call));
   for (TimePoint take_time = read_clock(); std::optional<Frame> frame = call.receive_frame();
        take_time = read_clock()) {
     // Releasing the Endpoint's lock can deschedule this thread after the deadline was checked.
     if (frame->age + (read_clock() - take_time) > frame->deadline) {
       continue;
     }
-    is_answered_ = true;
+    // The group's owner sends to this device only on the group, however many commands call it.
+    for (const Conversation* listener : listeners) {
+      if (listener->connection_time_) {
+        listener->media_->deliver_frame(event.call, *frame);
+      }
+    }
+    // Another call's audio must not replace the output of a call that fails.
+    if (!is_own_call && !connection_time_) {
+      continue;
+    }
+    is_answered_ |= is_own_call;
     const Member& member = members_.at(event.call);
     if (!member.is_group) {
       frame->speaker = member.peer;
@@ -522,6 +567,11 @@ void Conversation::handle_event(const CallClosedEvent& event) {
   }
   members_.erase(event.call);
   copy_filter_.remove_call(event.call);
+  if (has_opened_calls_ && !members_.empty() &&
+      std::ranges::all_of(members_,
+                          [this](const auto& entry) { return is_other_group(entry.first); })) {
+    hang_up();
+  }
 }
 
 void Conversation::report_closure(CallId call, const std::string& peer, CloseReason reason,

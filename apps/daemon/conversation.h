@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -26,6 +27,9 @@ struct ConversationOptions {
   std::string recording_prefix;
 };
 
+class Conversation;
+using ConversationList = std::list<std::shared_ptr<Conversation>>;
+
 /// The calls that share one Media: each frame of its source goes to every peer, and every
 /// delivered frame goes to its destination. Used on the main loop.
 class Conversation final : public std::enable_shared_from_this<Conversation>,
@@ -44,9 +48,12 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   void add_incoming_call(const IncomingCallEvent& call);
   /// Takes the calls of `other` for which `can_merge` is true.
   void merge_calls(Conversation& other);
-  /// Makes `hang_up` move a merged group with unlisted members to `target`, because that is another
-  /// call than the one that the user ends. `on_released` follows on the main loop.
-  void set_release_target(std::weak_ptr<Conversation> target, Callback on_released) {
+  /// Makes `hang_up` move a merged group with unlisted members to another command or to `target`,
+  /// because that is another call than the one that the user ends. `on_released` follows on the
+  /// main loop. `conversations` has all of the Endpoint, and must outlive this one.
+  void set_release_target(const ConversationList& conversations, std::weak_ptr<Conversation> target,
+                          Callback on_released) {
+    conversations_ = &conversations;
     release_target_ = std::move(target);
     on_released_ = std::move(on_released);
   }
@@ -103,6 +110,12 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool sends_to(CallId call, const Member& member) const;
   /// Returns whether the group `call` has a member that is not in ConversationOptions::peers.
   [[nodiscard]] Result<bool> has_unlisted_member(CallId call) const;
+  /// Returns whether `call` is a merged group with unlisted members, to which this one only
+  /// listens.
+  [[nodiscard]] bool is_other_group(CallId call) const;
+  /// Returns the other commands that would have merged the group `member`.
+  [[nodiscard]] std::vector<Conversation*> list_other_listeners(const Member& member) const;
+  void adopt_call(CallId call, const Member& member);
   void release_other_groups();
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
@@ -130,6 +143,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
   FrameCopyFilter copy_filter_;
+  const ConversationList* conversations_ = nullptr;
   std::weak_ptr<Conversation> release_target_;
   Callback on_released_;
   Callback on_loaded_;

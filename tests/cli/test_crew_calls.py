@@ -200,3 +200,52 @@ def test_private_call_to_the_owner_does_not_leave_its_group(alice, bob, carol):
     assert group_id not in {event["call"] for event in group_call.get_events("call_closed")}
     assert group_call.terminate() == 0
     assert up.wait_for_event("call_closed")["reason"] == "peer_close"
+
+
+def start_talking_group(alice, bob, carol, tmp_path, *owner_options):
+    """Return the `up` of bob, which has joined the group of alice."""
+    alice.start_up(*owner_options)
+    carol.start_up()
+    up = bob.start_up()
+    alice.start_call("bob", "carol", "--input", write_tone(tmp_path / "tone.wav", 400, 2), "--loop")
+    up.wait_for_event("group_member")
+    return up
+
+
+def test_private_call_without_up_does_not_leave_the_group(alice, bob, carol, tmp_path):
+    start_talking_group(alice, bob, carol, tmp_path).terminate()
+    call = bob.start_call("alice", "--silent")
+    call.wait_for_event("group_member", timeout_s=60)
+    assert call.terminate() == 0
+    bob.start_up().wait_for_event("incoming_call", timeout_s=45)
+
+
+@pytest.mark.parametrize("ends_private_call", [True, False])
+def test_second_command_hears_the_owner(alice, bob, carol, tmp_path, ends_private_call):
+    start_talking_group(alice, bob, carol, tmp_path)
+    private_call = bob.start_call("alice", "--silent")
+    output = tmp_path / "heard.wav"
+    call = bob.start_call("alice", "carol", "--output", output, "--duration=3")
+    if ends_private_call:
+        assert private_call.terminate() == 0
+    call.wait_for_success()
+    assert measure_tone_duration_s(output, 400) > 1
+
+
+def test_declined_call_to_the_owner_exits_and_keeps_the_output(alice, bob, carol, tmp_path):
+    up = start_talking_group(alice, bob, carol, tmp_path, "--allow-caller=carol")
+    output = tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    call = bob.start_command("call", "alice", "--output", output)
+    assert call.wait_for_exit() == 1
+    assert [event["reason"] for event in call.get_events("call_closed")] == ["declined"]
+    assert output.read_bytes() == b"an earlier recording"
+    assert up.get_events("call_closed") == []
+
+
+def test_call_is_declined_if_the_callee_cannot_open_its_media(alice, bob, tmp_path):
+    bob.start_up("--record-dir", tmp_path / "recordings")
+    (tmp_path / "recordings").rmdir()
+    call = alice.start_command("call", "bob", "--silent")
+    assert call.wait_for_exit() == 1
+    assert call.get_events("call_closed")[0]["reason"] == "declined"
