@@ -1,7 +1,9 @@
-# fix14-3: a call stays behind two slow gateways (open)
+# fix14-3: a call stayed behind two slow gateways
 
 - **Found by:** The tester of the rate and relay fixes (a model).
 - **Symptom:** No frame arrived in 25 s, although a crewmate with 55 ms one way was in range.
-- **Cause:** `needs_trial` needs a free slot, and `is_improvement` an offer of at most 100 ms of RTT.
-- **Fix:** A trial that replaced a gateway caused fix11-1, and was undone. Replacing only a gateway that misses the calls' deadline is untried.
-- **Test:** `tests/known_issues/test_gateway_remaining_cases.py`, expected to fail.
+- **Cause:** `needs_trial` needed a free slot, and `is_improvement` an offer of at most 100 ms of RTT.
+- **Fix:** While a call is late, a trial replaces a gateway above 190 ms. The phone remembers each neighbor's RTT, and returns
+  to a replaced one that was faster, so that no slower standby remains as in fix11-1.
+- **Test:** `GatewayTest.LateCallLeavesTwoSlowGatewaysForATimelyCrewmate` and `test_call_leaves_two_slow_gateways_for_a_timely_one`.
+- **Cost:** Each trial takes up to 8 s, in which another call with a long deadline may have a slower standby.

@@ -41,7 +41,8 @@ struct LinkReachability {
   bool is_responsive = true;
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
-  DelayExcess delay_excess;  ///< Over the relays that answer. Raises no event.
+  TimePoint sample_send_time = kDistantPast;  ///< Of the request that measured `queueing_delay`.
+  DelayExcess delay_excess;                   ///< Over the relays that answer. Raises no event.
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };

@@ -370,6 +370,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   if (!request) return false;
   const Duration rtt = now - request->send_time;
   reachability_.queueing_delay = rtt - state.get_min_rtt();
+  reachability_.sample_send_time = request->send_time;
   if (was_proven && !state.is_proven() && old_address == response.observed_address) {
     reachability_.rebind_time = now;
     context_.raise_event(directory_event::ReachabilityChanged{link_});
@@ -506,6 +507,7 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .min_server_rtt = reachability_.min_server_rtt,
                            .sustained_server_rtt = reachability_.sustained_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
+                           .sample_send_time = reachability_.sample_send_time,
                            .delay_excess = reachability_.delay_excess,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {

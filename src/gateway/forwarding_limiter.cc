@@ -28,6 +28,10 @@ constexpr double kBudgetDecreaseFactor = 0.8;
 // Longer than the refusal of a client's talkspurt, after which the overload returns.
 constexpr Duration kRefusalMemory = 10s;
 constexpr double kIncreaseFactor = 1.05;
+constexpr double kFastIncreaseFactor = 1.25;
+// A forwarded rate this far above the confirmed one is the probable cause of a new queue.
+constexpr double kSurgeFactor = 2;
+constexpr Duration kMinPauseDuration = 2s;
 // Keeps the neighbors' checks and bindings alive.
 constexpr double kMinRate = 2000;
 
@@ -93,26 +97,69 @@ double ForwardingLimiter::take_recent_rate(TimePoint now) {
          to_seconds(now - std::exchange(measurement_time_, now) + 1ms);
 }
 
+bool ForwardingLimiter::is_loaded(TimePoint now) const {
+  return provisional_cut_ || refusal_time_ > measurement_time_ ||
+         admitted_byte_count_ > kMinBurstSize + kMinRate * to_seconds(now - measurement_time_);
+}
+
 void ForwardingLimiter::follow_budget(TimePoint decrease_time, TimePoint now) {
   if (decrease_time <= budget_decrease_time_) return;
   budget_decrease_time_ = decrease_time;
   // Queues that recur at the lowest limit are jitter, or other traffic.
-  follows_budget_ &= rate_ > kMinRate && rate_ < max_rate_;
+  follows_budget_ &= (rate_ > kMinRate || decreases_) && rate_ < max_rate_;
   if (follows_budget_ && now - refusal_time_ < kRefusalMemory)
     set_rate(rate_ * kBudgetDecreaseFactor, now);
+  const double current_rate =
+      admitted_byte_count_ / std::max(to_seconds(now - measurement_time_), kBurstSeconds);
+  const double surge_rate = std::min(rate_, std::max(last_rate_, current_rate));
+  if (!provisional_cut_ && !decreases_ && now - decrease_time < kAdaptationInterval &&
+      now - false_cut_time_ > kRefusalMemory &&
+      surge_rate > kSurgeFactor * std::max(confirmed_rate_, kMinRate)) {
+    provisional_cut_ = {now, rate_, surge_rate};
+    set_rate(confirmed_rate_, now);
+  }
+}
+
+void ForwardingLimiter::increase_rate(bool ends_pause, bool has_timely_frames, TimePoint now) {
+  const Duration time_since_queue = now - budget_decrease_time_;
+  if (has_timely_frames && std::min(time_since_queue, now - refusal_time_) >= kMinPauseDuration)
+    max_confirmed_rate_ = std::max(max_confirmed_rate_, confirmed_rate_);
+  // The capacity may have fallen for good, so each maximum is tried once.
+  if (ends_pause && time_since_queue >= kMinPauseDuration)
+    set_rate(std::max(rate_, kFastIncreaseFactor * std::exchange(max_confirmed_rate_, 0)), now);
+  const bool is_near_capacity = rate_ * kFastIncreaseFactor > queue_rate_ * kDecreaseFactor &&
+                                rate_ < queue_rate_ * kFastIncreaseFactor;
+  const bool is_fast = !is_near_capacity && has_timely_frames &&
+                       now - refusal_time_ <= kAdaptationInterval &&
+                       time_since_queue >= 2 * kAdaptationInterval;
+  set_rate(rate_ * (is_fast ? kFastIncreaseFactor : kIncreaseFactor), now);
 }
 
 void ForwardingLimiter::adapt_rate(Duration queueing_delay, bool has_timely_frames, TimePoint now) {
+  const std::optional<ProvisionalCut> cut = std::exchange(provisional_cut_, std::nullopt);
+  const bool ends_pause = now - measurement_time_ >= kMinPauseDuration;
   const double recent_rate = take_recent_rate(now);
+  // The request that measured `queueing_delay` was sent before the interval of `recent_rate`.
+  const double measured_rate = std::exchange(last_rate_, recent_rate);
+  // A queue that ended although the cut refused nothing had another cause.
+  if (cut &&
+      (queueing_delay <= kMaxRouteDelay || (has_timely_frames && refusal_time_ < cut->time))) {
+    if (queueing_delay <= kMaxQueueingDelay || has_timely_frames) false_cut_time_ = now;
+    set_rate(cut->previous_rate, now);
+    return;
+  }
   route_delay_ = std::min(route_delay_, queueing_delay);
   const bool is_level =
       decreases_ && std::chrono::abs(queueing_delay - decreases_->delay) <= kLevelDelayTolerance;
   if (queueing_delay - route_delay_ <= kMaxQueueingDelay || (has_timely_frames && !is_level)) {
     decreases_.reset();
-    set_rate(rate_ * kIncreaseFactor, now);
+    confirmed_rate_ = std::min(measured_rate, recent_rate);
+    increase_rate(ends_pause, has_timely_frames, now);
     return;
   }
-  if (!is_level) decreases_ = {rate_, queueing_delay};
+  if (!decreases_)
+    queue_rate_ = cut ? cut->surge_rate : std::max({measured_rate, recent_rate, kMinRate});
+  if (!is_level) decreases_ = {cut ? cut->previous_rate : rate_, queueing_delay};
   const bool has_reached_minimum = rate_ <= kMinRate && decreases_->initial_rate > kMinRate;
   if ((!has_reached_minimum && !has_timely_frames) || queueing_delay > kMaxRouteDelay) {
     follows_budget_ = true;
@@ -126,7 +173,9 @@ void ForwardingLimiter::adapt_rate(Duration queueing_delay, bool has_timely_fram
 
 void ForwardingLimiter::restore_rate(TimePoint now) {
   decreases_.reset();
-  take_recent_rate(now);
+  provisional_cut_.reset();
+  last_rate_ = take_recent_rate(now);
+  confirmed_rate_ = 0;
   set_rate(max_rate_, now);
 }
 

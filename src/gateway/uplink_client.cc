@@ -137,9 +137,14 @@ std::size_t UplinkClient::select_slot() const {
 }
 
 bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) const {
-  return lacks_voice_route_ && !tried_neighbors_.contains(neighbor) &&
-         !shares_network(fast_routes_, offer) && !std::ranges::all_of(links_, is_open) &&
-         std::ranges::any_of(links_, is_unusable);
+  if (!lacks_voice_route_ || shares_network(fast_routes_, offer)) return false;
+  const auto tried = tried_neighbors_.find(neighbor);
+  const std::optional<GatewayLink>& link = links_.at(select_slot());
+  if (!link) return tried == tried_neighbors_.end() && std::ranges::any_of(links_, is_unusable);
+  if (!is_unusable(link) || is_file_route(link)) return false;
+  if (tried == tried_neighbors_.end()) return demand_.has_late_calls;
+  // A call with a longer deadline may need the gateway that an earlier trial replaced.
+  return tried->second > Duration{} && tried->second + kMinUplinkRttGain < link->get_rtt();
 }
 
 bool UplinkClient::is_improvement(const UplinkOffer& offer) const {
@@ -226,7 +231,7 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
       std::ranges::count_if(links_, is_useful) < count_required_links(uplinks);
   if (!demand_.has_calls || need_ == Need::kNone) tried_neighbors_.clear();
   for (const std::optional<GatewayLink>& link : links_) {
-    if (link && lacks_voice_route_) tried_neighbors_.insert(link->get_neighbor());
+    if (link && lacks_voice_route_) tried_neighbors_[link->get_neighbor()] = link->get_rtt();
   }
 
   // A link that never worked leaves the need and its backoff as they are, so that a broken neighbor
@@ -323,7 +328,7 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
   std::optional<GatewayLink>& link = links_.at(slot);
   const DeviceId neighbor = compute_device_id(candidate.certificate.name);
   const bool is_trial = needs_trial(neighbor, candidate.offer);
-  if (link &&
+  if (link && !is_trial &&
       (!is_improvement(candidate.offer) || now - replacement_time_ < kMinReplacementInterval)) {
     return;
   }
@@ -337,7 +342,7 @@ void UplinkClient::open_link(const Candidate& candidate, TimePoint now) {
     link->close(now);
     replacement_time_ = now;
   }
-  if (is_trial) tried_neighbors_.insert(neighbor);
+  if (is_trial) tried_neighbors_[neighbor] = {};
   link.emplace(context_, tunnels_, get_link_id(slot), *tunnels_.find_tunnel(*tunnel),
                candidate.offer);
   assign_purposes(now);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <optional>
@@ -73,8 +73,9 @@ class UplinkClient {
   /// Returns the index in `links_` of the link to release first.
   [[nodiscard]] std::size_t select_worst_link() const;
   [[nodiscard]] bool has_surplus_link(const Uplinks& uplinks) const;
-  /// Returns whether a free slot should measure `offer` of the untried `neighbor`, beside a link
-  /// that misses the default deadline. An offer does not show how slow its uplink is.
+  /// Returns whether to measure `offer` of `neighbor`, because a link misses the default deadline
+  /// and an offer does not show how slow its uplink is. A trial replaces such a link only while a
+  /// call is late, or if `neighbor` was faster.
   [[nodiscard]] bool needs_trial(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;
@@ -113,8 +114,9 @@ class UplinkClient {
   TimePoint selection_time_ = kNever;
   /// The gateways that failed last, oldest first.
   std::vector<DeviceId> failed_neighbors_;
-  /// The neighbors that have been gateways since calls began to rely on a slow link.
-  absl::flat_hash_set<DeviceId> tried_neighbors_;
+  /// The neighbors that have been gateways since calls began to rely on a slow link, each with its
+  /// last RTT or 0.
+  absl::flat_hash_map<DeviceId, Duration> tried_neighbors_;
 };
 
 }  // namespace roamlink

@@ -16,7 +16,7 @@ constexpr Duration kRegistryReplyTimeout = 3s;
 // A client repeats a bind request no sooner than this, except for its hedges.
 constexpr Duration kBindRetryDelay = 110ms;
 // While the gateway talks, it measures its uplink's queue this often.
-constexpr Duration kAdaptationInterval = 400ms;
+constexpr Duration kAdaptationInterval = ForwardingLimiter::kAdaptationInterval;
 // Bridges the pauses of a conversation, so that each talkspurt starts with the adapted limit.
 // A refused talkspurt sends nothing for up to 8 s.
 constexpr Duration kOwnVoiceMemory = 10s;
@@ -207,18 +207,29 @@ void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traff
 void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
   const LocalLink* link = context_.links.find_link(uplink);
   if (link == nullptr) return;
-  outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
-  if (now - adaptation_time_ < kAdaptationInterval) return;
+  const bool has_own_voice = now - own_voice_time_ <= kOwnVoiceMemory;
+  if (has_own_voice) outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
+  const LinkReachability& reachability = context_.directory.get_reachability(uplink);
+  const TimePoint cut_time = outbound_limiter_.get_provisional_cut_time();
+  const bool awaits_sample = cut_time != kNever && reachability.sample_send_time < cut_time;
+  // A request that is unanswered after one interval counts as a long delay.
+  if (awaits_sample && now - cut_time < kAdaptationInterval) {
+    adaptation_time_ = cut_time;
+    context_.directory.refresh_bindings(uplink, now);
+    return;
+  }
+  if (cut_time == kNever && now - adaptation_time_ < kAdaptationInterval) return;
   const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
   const bool has_timely_frames = link->budget.get_timely_time() > adaptation_time_;
   adaptation_time_ = now;
-  if (now - own_voice_time_ > kOwnVoiceMemory) {
+  if (!has_own_voice) {
     outbound_limiter_.restore_rate(now);
     return;
   }
-  const LinkReachability& reachability = context_.directory.get_reachability(uplink);
   // A lower outbound rate cannot shorten the downlink's part of the delay.
-  const Duration delay = reachability.queueing_delay - reachability.delay_excess.downlink.min;
+  const Duration delay = awaits_sample
+                             ? now - cut_time
+                             : reachability.queueing_delay - reachability.delay_excess.downlink.min;
   outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{},
                                has_timely_frames, now);
   context_.directory.refresh_bindings(uplink, now);
@@ -273,7 +284,8 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
   }
   const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
   const bool is_file = forward != nullptr && is_file_packet(forward->packet);
-  if (forward != nullptr && is_media_packet(forward->packet)) protect_own_voice(uplink.id, now);
+  if ((forward != nullptr && is_media_packet(forward->packet)) || outbound_limiter_.is_loaded(now))
+    protect_own_voice(uplink.id, now);
   const TrafficClass traffic_class = carried.traffic_class;
   if (is_file) {
     const auto send = [this, relay = *route, channel = client->channel](ByteView datagram,

@@ -394,6 +394,21 @@ TEST(GatewayTest, LateCallMovesToAFastCrewmateThatAppears) {
   }
 }
 
+TEST(GatewayTest, LateCallLeavesTwoSlowGatewaysForATimelyCrewmate) {
+  for (const int rtt_ms : {110, 150}) {
+    for (const std::size_t slow_count : {2, 4}) {
+      std::vector<UplinkCase> uplinks = {{"wifi", 40}, {"lte", rtt_ms}};
+      uplinks.insert(uplinks.end(), slow_count, {"wifi", 600});
+      Overrides overrides = make_uplink_overrides(uplinks, 5);
+      overrides.insert(overrides.end(),
+                       {"duration_s=50", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+                        "faults.delay0.enabled=false", kLateCrewmate});
+      EXPECT_EQ(measure_gap(uplinks.size(), overrides, {slow_count == 2 ? 22s : 40s, 49s}) / 1ms, 0)
+          << rtt_ms << " ms, " << slow_count << " slow crewmates";
+    }
+  }
+}
+
 TEST(GatewayTest, SlowStandbyIsReplacedByAFastCrewmateOnItsNetwork) {
   const std::vector<UplinkCase> uplinks = {{"wifi", 120}, {"lte", 80}, {"lte", 300}};
   Overrides overrides = make_uplink_overrides(uplinks, 5);
@@ -522,6 +537,45 @@ TEST(GatewayTest, SteadyOverloadByClientsDoesNotInterruptItsOwnCall) {
              "links.slow={like='lte', uplink_rate_mbit_s=0.4}",
              make_fault("a", "link_change", "links=['lte'], profile='slow', start_s=10")}));
     EXPECT_LE(count_lost_frames(run, 0, 20s), 15U) << delay_ms << " ms";
+  }
+}
+
+std::string make_slow_gateway_fault(const std::string& times) {
+  return make_fault("a", "link_change", "indexes=[0], links=['lte'], profile='slow', " + times);
+}
+
+TEST(GatewayTest, PastQueueOfAStandbyDoesNotLimitALaterFailover) {
+  for (const int delay_ms : {450, 700}) {
+    for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+      const TestRun run(
+          make_single_gateway_overrides(
+              2,
+              {"duration_s=35",
+               fmt::format("links.slow={{like='lte', uplink_extra_delay_ms={}}}", delay_ms),
+               make_slow_gateway_fault("start_s=10, duration_s=16"), "faults.clients.start_s=30"}),
+          seed);
+      EXPECT_EQ(count_lost_frames(run, 2, 30'300ms), 0U) << delay_ms << " ms, seed " << seed;
+    }
+  }
+}
+
+TEST(GatewayTest, LimitRecoversSoonAfterAQueue) {
+  const TestRun run(make_single_gateway_overrides(
+      2, {"duration_s=30", "links.slow={like='lte', uplink_extra_delay_ms=125}",
+          make_slow_gateway_fault("start_s=10, duration_s=5")}));
+  EXPECT_EQ(count_lost_frames(run, 2, 23s), 0U);
+}
+
+TEST(GatewayTest, SuddenOverloadByClientsInterruptsItsOwnCallForLessThanASecond) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const TestRun run(make_single_gateway_overrides(
+                          10, {"duration_s=30", "links.slow={like='lte', uplink_rate_mbit_s=0.4}",
+                               make_slow_gateway_fault("start_s=6"), "voice.start_s=20"}),
+                      seed);
+    Duration longest{};
+    for (const Gap& gap : StreamHistory(run.world, run.record, 0).list_gaps({20s}))
+      longest = std::max(longest, gap.get_length());
+    EXPECT_LT(longest / 1ms, 1000) << "seed " << seed;
   }
 }
 

@@ -3,10 +3,8 @@
 import time
 from dataclasses import replace
 
-import pytest
-from calls_support import add_agent, connect_call, summarize_stream
-
 from lab import LTE, Direction, LinkProfile, Nat
+from tests.known_issues.calls_support import add_agent, connect_call, summarize_stream
 
 
 def measure_delivered_ratio(*stream):
@@ -16,7 +14,6 @@ def measure_delivered_ratio(*stream):
     return summary["delivered_count"] / summary["sent_count"]
 
 
-@pytest.mark.xfail(reason="fix14-2")
 def test_past_queue_does_not_limit_the_next_talkspurt(lab, fleet):
     mesh = lab.add_mesh()
     gateway = add_agent(fleet, "gateway", lte=lab.add_lte(Nat.SYMMETRIC), mesh=mesh)
@@ -34,7 +31,6 @@ def test_past_queue_does_not_limit_the_next_talkspurt(lab, fleet):
     assert measure_delivered_ratio(alice, alice_call, bob, bob_call) >= 0.975
 
 
-@pytest.mark.xfail(reason="fix14-3")
 def test_call_leaves_two_slow_gateways_for_a_timely_one(lab, fleet):
     mesh = lab.add_mesh()
 
