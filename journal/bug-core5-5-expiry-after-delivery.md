@@ -5,6 +5,7 @@
 - **Cause:** An expiry removed the record without regard to `may_be_delivered`. So did `revoked` and `unknown_peer` without acknowledged bytes.
 - **Fix:** Such a file becomes suspended, and its record lasts as long as that of a delivery. The message says that it may have been delivered.
 - **Test:** `RecordLifecycleTest.*UnreportedDelivery*` and `*UnknownResult*`.
-- **Remains:** An expired stream is still forgotten, because opening its name again must start a new stream.
-  Its message says that it may have been delivered (`TransferErrorTest`). `tests/known_issues/test_files_expired_stream_repeats.py`
-  shows the second copy.
+- **Streams:** After `expired`, a name must open a new stream, so no record could prevent the second copy. A finished stream
+  that may be delivered therefore does not expire. Tests: `RecordLifecycleTest.StreamWithAnUnreportedDelivery*` and
+  `tests/known_issues/test_files_expired_stream_repeats.py`.
+- **Cost:** If the receiver never returns, such a stream keeps its spool, and the sender retries, until it is cancelled.

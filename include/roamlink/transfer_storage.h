@@ -82,6 +82,9 @@ class FileSystem {
   virtual Result<void> remove_file(const std::string& path) = 0;
   /// Returns the bytes that incoming transfers may still occupy.
   virtual Result<std::uint64_t> get_free_bytes(const std::string& directory) = 0;
+  /// Returns a value that changes whenever `directory` may have lost unsynced changes, as at each
+  /// boot and each mount, or 0 if that cannot be determined.
+  virtual std::uint64_t get_mount_id(const std::string& /*directory*/) { return 0; }
 };
 
 /// Runs on the protocol thread after its task.

@@ -892,13 +892,17 @@ bool OutgoingTransfer::is_expired(TimePoint now) const {
 void OutgoingTransfer::expire(TimePoint now) {
   if (record_.phase == RecordPhase::kFailed || is_retired(now)) return remove(now);
   const TransferError error = make_unanswered_error(TransferFailure::kExpired);
-  if (error.is_result_unknown) activity_time_ = now;
+  if (error.is_result_unknown) {
+    activity_time_ = now;
+    // After `expired`, its name would open a new stream, which could be a second copy.
+    if (record_.kind == TransferKind::kStream) return;
+  }
   fail(error, attempt_ != nullptr && !error.is_result_unknown, now);
 }
 
 TransferError OutgoingTransfer::make_unanswered_error(TransferFailure reason) const {
   return {.reason = reason,
-          .is_result_unknown = record_.may_be_delivered && record_.kind != TransferKind::kStream &&
+          .is_result_unknown = record_.may_be_delivered && record_.is_size_final &&
                                record_.phase <= RecordPhase::kSuspended};
 }
 

@@ -105,7 +105,7 @@ Result<bool> PartialFile::move_to_directory(FileSystem& file_system, const std::
 Result<void> PartialFile::save_directory(FileSystem& file_system, const std::string& directory) {
   TransferRecord record = record_;
   record.path = directory;
-  record.source_stamp = 0;
+  record.source_stamp = record.rename_mount_id = 0;
   if (record.phase == RecordPhase::kTransferring) record.stored_name.clear();
   return save_record(file_system, std::move(record));
 }
@@ -194,7 +194,15 @@ Result<bool> PartialFile::check_rename(FileSystem& file_system) const {
   // Without a journal, a power loss can leave both names.
   if (partial) return target && partial->inode == target->inode;
   if (target) return true;
-  return check_directory(file_system).map([] { return false; });
+  return check_directory(file_system).map([&] { return is_moved_after_rename(file_system); });
+}
+
+bool PartialFile::is_moved_after_rename(FileSystem& file_system) const {
+  // Under another mount id, a power loss may have removed both names.
+  return record_.rename_mount_id != 0 &&
+         !check_existence(file_system, fmt::format("{}/{}", record_.path, record_.stored_name))
+              .value_or(true) &&
+         record_.rename_mount_id == file_system.get_mount_id(record_.path);
 }
 
 Result<void> PartialFile::check_directory(FileSystem& file_system) const {
@@ -218,6 +226,12 @@ Result<bool> PartialFile::continue_delivery(FileSystem& file_system) {
   TransferRecord record = delivery_->record;
   if (record.kind == TransferKind::kDirectory) {
     return publish_directory(file_system, std::move(record)).map([] { return true; });
+  }
+  if (delivery_->is_renamed && is_moved_after_rename(file_system)) {
+    // The directory that now holds the file is unknown.
+    return file_system.sync_file_system(record.path)
+        .and_then([&] { return finish_rename(file_system, record.path); })
+        .map([] { return true; });
   }
   const auto verdict = delivery_->verifier.verify_next_part(file_system);
   if (!verdict) return tl::unexpected(verdict.error());
@@ -277,6 +291,8 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
   TransferRecord record = delivery.record;
   record.phase = RecordPhase::kPublishing;
   record.source_stamp = read_inode(file_system, record.path).value_or(0);
+  record.rename_mount_id = 0;
+  const std::uint64_t mount_id = file_system.get_mount_id(record.path);
   const std::string_view base_name = get_base_name(record.name);
   const Result<std::string> parent = create_stored_directories(
       file_system, record.path, record.name.substr(0, record.name.size() - base_name.size()));
@@ -290,8 +306,18 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
     });
   };
   return create_stored_file(file_system, *parent, base_name, rename_partial_file)
-      .and_then([&] { return is_unchanged ? finish_rename(file_system, *parent) : Result<void>(); })
+      .and_then([&]() -> Result<void> {
+        if (!is_unchanged) return {};
+        save_rename_mount_id(file_system, mount_id);
+        return finish_rename(file_system, *parent);
+      })
       .map([&] { return is_unchanged; });
+}
+
+void PartialFile::save_rename_mount_id(FileSystem& file_system, std::uint64_t mount_id) {
+  if (std::exchange(record_.rename_mount_id, mount_id) == mount_id) return;
+  // No sync is needed: the value has no meaning after a power loss.
+  std::ignore = record_file_.save(file_system, record_, SyncMode::kDeferred);
 }
 
 Result<void> PartialFile::finish_rename(FileSystem& file_system,
@@ -301,6 +327,8 @@ Result<void> PartialFile::finish_rename(FileSystem& file_system,
         return final_directory == record_.path ? Result<void>()
                                                : file_system.sync_directory(record_.path);
       })
+      // A failed sync may have discarded the rename.
+      .or_else([&](const Error& /*error*/) { save_rename_mount_id(file_system, 0); })
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });
 }
 

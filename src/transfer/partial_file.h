@@ -71,6 +71,9 @@ class PartialFile {
   void release_space(std::uint64_t size);
   /// Returns whether the rename of a record in RecordPhase::kPublishing has happened.
   Result<bool> check_rename(FileSystem& file_system) const;
+  /// Returns whether the rename is known to have succeeded, and its target no longer exists.
+  [[nodiscard]] bool is_moved_after_rename(FileSystem& file_system) const;
+  void save_rename_mount_id(FileSystem& file_system, std::uint64_t mount_id);
   /// Fails unless the directory that held the partial file is in its place.
   Result<void> check_directory(FileSystem& file_system) const;
   void start_delivery(TransferRecord record, bool is_renamed);

@@ -118,6 +118,9 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
     writer.write(record.is_self_confirming);
     writer.write(record.commit_id.value_or(record.id));
     writer.write_bytes(compute_content_hash(writer.get_written()));
+  } else if (record.phase == RecordPhase::kPublishing) {
+    writer.write(record.rename_mount_id);
+    writer.write_bytes(compute_content_hash(writer.get_written()));
   }
   slot.resize(writer.get_size());
   return slot;
@@ -150,6 +153,9 @@ Result<Slot> decode_slot(ByteView bytes) {
   if (!verify_checksum(bytes, reader)) return make_error(ErrorCode::kCorruptData, {});
   if (slot.record.direction == TransferDirection::kOutgoing) {
     decode_trailer(bytes, reader, slot.record);
+  } else if (slot.record.phase == RecordPhase::kPublishing) {
+    const auto mount_id = reader.read<std::uint64_t>();
+    if (verify_checksum(bytes, reader)) slot.record.rename_mount_id = mount_id;
   }
   return slot;
 }

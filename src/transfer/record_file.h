@@ -46,6 +46,9 @@ struct TransferRecord {
   /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
   /// to which the partial file is being moved, if any.
   std::string stored_name;
+  /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id under which the rename
+  /// succeeded, or zero.
+  std::uint64_t rename_mount_id = 0;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.

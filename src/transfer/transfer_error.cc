@@ -37,9 +37,6 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
 constexpr FailureText kUnknownResultExpiryText{
     "it expired without an answer, and the receiver may have delivered it",
     "send again, which makes no second copy"};
-constexpr FailureText kUnansweredStreamExpiryText{
-    kUnknownResultExpiryText.cause,
-    "check at the receiver, because sending the stream again can make a second copy"};
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
     "make that writable or free space there"};
@@ -48,10 +45,6 @@ const FailureText& get_failure_text(const TransferRecord& record, const Transfer
   if (error.is_record_unwritable) return kUnwritableRecordText;
   if (error.is_result_unknown && error.reason == TransferFailure::kExpired) {
     return kUnknownResultExpiryText;
-  }
-  if (error.reason == TransferFailure::kExpired && record.kind == TransferKind::kStream &&
-      record.direction == TransferDirection::kOutgoing && record.may_be_delivered) {
-    return kUnansweredStreamExpiryText;
   }
   return kFailureTexts.at(to_underlying(error.reason));
 }

@@ -13,7 +13,7 @@ struct TransferError {
   bool is_source_missing = false;
   /// The sender's record is the cause, not the source. The next start resumes the transfer.
   bool is_record_unwritable = false;
-  /// The receiver may have delivered the file, so only its record prevents a second copy.
+  /// The receiver may have delivered the transfer, so only its record prevents a second copy.
   bool is_result_unknown = false;
   bool is_open_failure = false;  ///< An attempt could not open the source.
 };

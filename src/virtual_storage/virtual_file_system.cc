@@ -243,6 +243,7 @@ std::uint64_t VirtualFileSystem::get_durable_matching_size(const std::string& pa
 }
 
 void VirtualFileSystem::lose_power(std::uint64_t seed) {
+  ++mount_id_;
   SeededRandom random(seed);
   for (EntryChange& change : std::exchange(unsynced_changes_, {})) {
     if (seed == 0 || random() % 2 == 0) continue;

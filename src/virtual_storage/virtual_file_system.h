@@ -37,6 +37,7 @@ class VirtualFileSystem final : public FileSystem {
   Result<void> rename_file(const std::string& source, const std::string& target) override;
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
+  std::uint64_t get_mount_id(const std::string& /*directory*/) override { return mount_id_; }
 
   /// Returns the paths of all files and directories, sorted.
   [[nodiscard]] std::vector<std::string> list_paths() const;
@@ -128,6 +129,7 @@ class VirtualFileSystem final : public FileSystem {
   std::uint64_t writable_limit_ = 0;
   std::uint64_t sync_count_ = 0;
   std::uint64_t next_stamp_ = 1;
+  std::uint64_t mount_id_ = 1;
 };
 
 }  // namespace roamlink

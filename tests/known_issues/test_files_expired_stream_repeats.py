@@ -1,4 +1,4 @@
-"""A stream that expires between its delivery and the receiver's answer can arrive twice."""
+"""A stream whose expiry passes between its delivery and the receiver's answer arrives once."""
 
 import base64
 import json
@@ -6,11 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-import pytest
-
 from lab import wait_until
-
-pytestmark = pytest.mark.xfail(reason="core5-5")
 
 CONTENTS = b"The north bridge is closed."
 STREAM_APPLICATION = Path(__file__).parents[1] / "transfer" / "stream_application.py"
@@ -48,7 +44,7 @@ def test_stream_arrives_once_after_an_unreported_delivery(alice, bob, tmp_path):
     reader.kill()
 
     up = alice.start_up("--partial-expiry=0.001")
-    assert up.wait_for_event("transfer_failed")["reason"] == "expired"
+    time.sleep(5)  # The expiry is 3.6 s.
     up.terminate()
 
     start_reader(bob, second_output)
@@ -56,3 +52,4 @@ def test_stream_arrives_once_after_an_unreported_delivery(alice, bob, tmp_path):
     writer.wait_for_event("TransferCompleted")
     time.sleep(2)
     assert second_output.read_bytes() == b""
+    assert up.get_events("transfer_failed") == []

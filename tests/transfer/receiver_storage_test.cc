@@ -307,6 +307,8 @@ TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain
     // The removal models a power loss on a file system without a journal.
     if (disk.take_snapshot().contains("/inbox/map") || !disk.remove_file("/inbox/map")) continue;
     ++loss_count;
+    ASSERT_THAT(disk.sync_file_system("/"), IsOk());  // The unsynced record survives.
+    disk.lose_power(0);
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_TRUE(world.has_received("map", 1000));
@@ -314,6 +316,39 @@ TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain
     EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
   }
   EXPECT_GT(loss_count, 0);
+}
+
+TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
+  std::size_t rename_count = 0;
+  for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+    ReceiverWorld world;
+    world.create_and_send("photos/map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    VirtualFileSystem& disk = world.bob.get_disk();
+    // The first operation after the rename records it.
+    if (!disk.rename_file("/inbox/photos/map", "/archived") || ++rename_count == 1) continue;
+    world.bob.start();
+    ASSERT_TRUE(world.wait_for_completion());
+    EXPECT_EQ(disk.find_node("/inbox/photos/map"), nullptr);
+    EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
+    EXPECT_EQ(world.bob.count_events<FileReceivedEvent>(), 1);
+  }
+  EXPECT_GT(rename_count, 3);
+}
+
+TEST_F(ReceiverStorageTest, PartialFileDeletedAfterAKillAtEveryOperationArrivesAgain) {
+  std::size_t deletion_count = 0;
+  for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+    ReceiverWorld world;
+    const TransferId id = world.create_and_send("map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    if (!world.bob.get_disk().remove_file(get_partial_path(kReceiveDirectory, id))) continue;
+    ++deletion_count;
+    world.bob.start();
+    ASSERT_TRUE(world.wait_for_completion());
+    EXPECT_TRUE(world.has_received("map", 1000));
+  }
+  EXPECT_GT(deletion_count, 3);
 }
 
 TEST_F(ReceiverStorageTest, RestartedSenderLearnsThatItsCancellationIsTooLate) {

@@ -35,6 +35,27 @@ class RecordLifecycleTest : public TransferFixture {
     ASSERT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
   }
 
+  TransferId write_stream() {
+    const TransferId id = alice.get_manager().open_stream("bob", "log", get_time()).value();
+    EXPECT_THAT(alice.get_manager().write_stream(id, 0, Bytes(3, 1), get_time()), IsOk());
+    EXPECT_THAT(alice.get_manager().finish_stream(id, get_time()), IsOk());
+    return id;
+  }
+
+  /// Lets Bob complete the stream `id`, and kills him before Alice learns of that.
+  void lose_stream_delivery_report(TransferId id) {
+    const TransferManager& manager = bob.get_manager();
+    const auto is_complete = [&] {
+      const auto status = manager.get_transfer_status(id, get_time());
+      return status && status->state == TransferState::kCompleted;
+    };
+    ASSERT_TRUE(network.run_until(is_complete, 10s));
+    alice.kill();
+    bob.kill();
+    alice.start();
+    ASSERT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+  }
+
   /// Queues "map" for the offline Bob, in a record without a valid trailer, as release 0.2.0 did.
   void queue_file_without_trailer(bool uses_queue_file) {
     bob.kill();
@@ -99,6 +120,36 @@ TEST_F(RecordLifecycleTest, RevocationAfterAnUnreportedDeliveryMakesNoSecondCopy
   send_file("map");
   ASSERT_TRUE(wait_for_completion());
   EXPECT_THAT(list_inbox(), ElementsAre("map"));
+}
+
+TEST_F(RecordLifecycleTest, StreamWithAnUnreportedDeliveryOutlastsTheExpiry) {
+  const TransferId id = write_stream();
+  lose_stream_delivery_report(id);
+  network.run_for(8 * 24h);
+  restart_device(alice);
+  network.run_for(15 * 24h);
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.get_events<TransferCompletedEvent>()[0].transfer, id);
+  EXPECT_EQ(bob.get_manager().list_transfers(get_time()).size(), 1);
+}
+
+TEST_F(RecordLifecycleTest, StreamWithAnUnreportedDeliveryReachesAReplacementAfterTheExpiry) {
+  lose_stream_delivery_report(write_stream());
+  network.run_for(8 * 24h);
+  bob.get_disk().restore_snapshot({});
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.get_manager().list_transfers(get_time()).at(0).acknowledged_bytes, 3);
+}
+
+TEST_F(RecordLifecycleTest, FinishedStreamThatWasNeverSentExpires) {
+  bob.kill();
+  write_stream();
+  network.run_for(8 * 24h);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
+  EXPECT_EQ(count_transfers(), 0);
 }
 
 TEST_F(RecordLifecycleTest, EditedFileStartsAfterAnExpiryWithUnknownResult) {

@@ -122,6 +122,20 @@ TEST(StreamTest, KeepsWrittenBytesWhileThePeerIsOffline) {
   world.expect_delivery();
 }
 
+TEST(StreamTest, IdleSenderLearnsOfACancellationDuringAnOutage) {
+  for (const Duration idle_time : {2s, 700s}) {
+    TransferWorld world;
+    const auto id = world.alice.get_manager().open_stream("bob", "log", world.get_time()).value();
+    world.network.run_for(idle_time);
+    world.set_links_down(true);
+    ASSERT_THAT(world.bob.get_manager().cancel_transfer(id, world.get_time()), IsOk());
+    world.network.run_for(200ms);
+    world.set_links_down(false);
+    world.network.run_for(10s);
+    EXPECT_THAT(list_failures(world.alice), ElementsAre(TransferFailure::kCancelledByPeer));
+  }
+}
+
 class ChangedSpoolTest : public TransferFixture {
  protected:
   /// Starts with 1,000 bytes written to an open stream.
@@ -150,6 +164,18 @@ TEST_F(ChangedSpoolTest, ReceiverReportsTheLossAndGetsTheBytesAgain) {
   ASSERT_TRUE(bob.get_manager().read_stream(id_, 0, 2000, get_time()));
   ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob));
   EXPECT_EQ(bob.get_events<StreamDataEvent>()[0].data, Bytes(1000, 1));
+}
+
+TEST_F(ChangedSpoolTest, IdleSenderLearnsOfALossDuringAnOutage) {
+  network.run_for(2s);
+  overwrite_spool(bob);
+  set_links_down(true);
+  ASSERT_TRUE(bob.get_manager().read_stream(id_, 0, 2000, get_time()));
+  network.run_for(200ms);
+  set_links_down(false);
+  ASSERT_TRUE(wait_for_events<StreamDataEvent>(bob, 1, 10s));
+  EXPECT_EQ(bob.get_events<StreamDataEvent>()[0].data, Bytes(1000, 1));
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 1);
 }
 
 TEST_F(ChangedSpoolTest, SenderFailsInsteadOfCompleting) {

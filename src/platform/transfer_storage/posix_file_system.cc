@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <fstream>
 #include <utility>
 
 #include "platform/fleet/file_io.h"
@@ -24,6 +25,8 @@ constexpr std::uint64_t kKeptFreeDivisor = 50;
 constexpr std::uint64_t kMaxKeptFreeSize = 256 << 20;
 /// A quarter of Linux's usual limit. Further files are opened again for each operation.
 constexpr std::size_t kMaxKeptDescriptorCount = 256;
+/// STATX_MNT_ID_UNIQUE of Linux 6.8. Other mount ids are reused.
+constexpr unsigned kUniqueMountIdMask = 0x4000;
 
 /// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
@@ -259,6 +262,17 @@ Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& directo
     const std::uint64_t total_size = std::uint64_t{status.f_blocks} * status.f_frsize;
     return free_size - std::min({free_size, total_size / kKeptFreeDivisor, kMaxKeptFreeSize});
   });
+}
+
+std::uint64_t PosixFileSystem::get_mount_id(const std::string& directory) {
+  struct statx status {};
+  std::string boot_id;
+  if (statx(AT_FDCWD, directory.c_str(), 0, kUniqueMountIdMask, &status) != 0 ||
+      (status.stx_mask & kUniqueMountIdMask) == 0 ||
+      !(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id)) {
+    return 0;
+  }
+  return std::hash<std::string>()(boot_id) ^ status.stx_mnt_id;
 }
 
 }  // namespace roamlink
