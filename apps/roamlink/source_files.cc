@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "common/output.h"
+#include "platform/transfer_storage/posix_file_system.h"
 #include "roamlink/transfer_types.h"
 
 namespace roamlink {
@@ -34,11 +35,9 @@ Result<void> append_sources(const fs::path& path, const fs::path& name,
         path, fmt::format("more than {} files; send an archive instead", kMaxStoredTransferCount));
   }
   if (fs::is_regular_file(path)) {
-    const auto time = std::chrono::file_clock::to_sys(fs::last_write_time(path));
-    sources.push_back(
-        {path, name, fs::file_size(path),
-         static_cast<std::uint64_t>(time.time_since_epoch() / std::chrono::nanoseconds(1))});
-    return {};
+    return PosixFileSystem().get_info(path).map([&](const FileInfo& info) {
+      sources.push_back({path, name, info.size, info.modification_stamp});
+    });
   }
   if (!fs::is_directory(path)) {
     return make_source_error(path, "not a regular file or a directory");

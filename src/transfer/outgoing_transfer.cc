@@ -18,6 +18,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 /// The receiver reports progress by itself, even at the lowest rate, so a longer silence suggests
 /// a loss.
 constexpr Duration kProgressTimeout = 600ms;
+/// Delays the queries of an idle stream, which only reveal a rejection that was lost.
+constexpr Duration kIdleQueryDelay = 4s;
 /// The interval of offers to a peer that is connected but not receiving.
 constexpr Duration kDeferredOfferInterval = 4s;
 
@@ -625,7 +627,8 @@ std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, Time
 
 TimePoint OutgoingTransfer::get_next_timeout() const {
   if (retry_time_ != kDistantPast) return retry_time_;
-  return is_awaiting_answer() ? attempt_->message_time : kNever;
+  if (is_awaiting_answer()) return attempt_->message_time;
+  return attempt_ && attempt_->buffer ? attempt_->message_time + kIdleQueryDelay : kNever;
 }
 
 void OutgoingTransfer::mark_lost(IntegerRange range) { attempt_->buffer->mark_lost(range); }

@@ -299,3 +299,12 @@ def test_clock_jump_past_the_expiry_keeps_the_partial_file(alice, bob, outbox):
     bob.start_receiver()
     start = alice.run_command("send", "bob", source).get_events("transfer_started")[0]
     assert start["offset_bytes"] >= get_offsets(send)["map.bin"]
+
+
+def test_send_accepts_a_modification_time_beyond_signed_nanoseconds(alice, bob, tmp_path):
+    bob.start_receiver()
+    source = tmp_path / "photo.jpg"
+    source.write_text("photo")
+    os.utime(source, (0, 10_500_000_000))
+    alice.run_command("send", "bob", source)
+    assert (bob.receive_directory / source.name).read_text() == "photo"

@@ -56,8 +56,9 @@ Result<void> check_status(int status, std::string_view operation, const std::str
   return {};
 }
 
-std::chrono::nanoseconds to_duration(const timespec& time) {
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+/// Returns nanoseconds modulo 2^64.
+std::uint64_t to_stamp(const timespec& time) {
+  return static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec;
 }
 
 FileInfo to_file_info(const struct stat& status) {
@@ -68,8 +69,8 @@ FileInfo to_file_info(const struct stat& status) {
           .size = static_cast<std::uint64_t>(status.st_size),
           .device = status.st_dev,
           .inode = status.st_ino,
-          .modification_stamp = static_cast<std::uint64_t>(to_duration(status.st_mtim).count()),
-          .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count())};
+          .modification_stamp = to_stamp(status.st_mtim),
+          .change_stamp = to_stamp(status.st_ctim)};
 }
 
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
