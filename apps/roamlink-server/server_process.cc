@@ -34,7 +34,8 @@ tl::unexpected<Error> make_start_error(const Error& cause, const ServerInfo& ser
                                                          server.name, cause.message, remedy));
 }
 
-/// Returns the map in `path`, unless that of `identity` succeeds it or it cannot be read.
+/// Returns the map in `path`, unless that of `identity` succeeds it or it cannot be read. The
+/// result has the revocations of both.
 std::shared_ptr<const PoolMap> load_newest_pool_map(const std::filesystem::path& path,
                                                     const ServerIdentity& identity) {
   const auto stored = read_file(path, kMaxPoolMapSize).and_then([&](const Bytes& encoded) {
@@ -43,7 +44,8 @@ std::shared_ptr<const PoolMap> load_newest_pool_map(const std::filesystem::path&
   if (!stored && stored.error().code != ErrorCode::kNotFound) {
     spdlog::warn("event=pool_map_unreadable error={}", format_json(stored.error().message));
   }
-  return !stored || identity.pool_map->is_successor_of(**stored) ? identity.pool_map : *stored;
+  if (!stored || identity.pool_map->is_successor_of(**stored)) return identity.pool_map;
+  return PoolMap::merge_revocations(*stored, *identity.pool_map);
 }
 
 void log_reachability_change(const ServerSnapshot& previous, const ServerSnapshot& current) {

@@ -351,7 +351,7 @@ Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions
     serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
     if (!newest || contents.epoch > newest->epoch) newest = contents;
   }
-  // The servers that adopted a conflicting map may be gone, and their peers have it only in memory.
+  // The servers that adopted a conflicting map may be gone, but their peers keep it.
   const auto other_maps = download_pool_maps(get_operator_identity(authority),
                                              newest ? newest->servers : own_map.get_servers(),
                                              kDownloadTimeout, /*selects_other_maps=*/true);

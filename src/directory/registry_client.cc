@@ -102,14 +102,16 @@ class RegistryClient::Implementation {
       map_error_ = "this device cannot learn new revocations: " + map.error().message;
     }
     if (!map) return false;
-    // A server that has taken the revocations of a peer's map offers that map after its own, under
-    // a fingerprint that combines the two.
+    // A server that has taken the revocations of conflicting maps offers those after its own, under
+    // the XOR of all fingerprints.
     const std::uint64_t fingerprint = (*map)->get_fingerprint();
     const bool is_from_server =
         reply != nullptr &&
         (reply->epoch > channel_.pool_map->get_epoch() || reply->map_fingerprint == fingerprint);
+    std::unique_ptr<MapRequest> next_request;
     if (reply != nullptr && !is_from_server && !map_request_->is_probe) {
-      record_known_map(reply->map_fingerprint);
+      next_request = make_next_map_request(reply->map_fingerprint, fingerprint);
+      if (!next_request) record_known_map(reply->map_fingerprint);
     }
     record_known_map(channel_.pool_map->get_fingerprint());
     // A map that a neighbor cannot make the device adopt may still be that of the servers.
@@ -121,9 +123,10 @@ class RegistryClient::Implementation {
         merged->get_epoch() >= announced_epoch_) {
       merged = restore_device_pool_map(*merged, *identity_, cache_);
     }
-    if (merged == channel_.pool_map) return false;
-    set_pool_map(std::move(merged), now);
-    return true;
+    const bool has_changed = merged != channel_.pool_map;
+    if (has_changed) set_pool_map(std::move(merged), now);
+    if (next_request) map_request_ = std::move(next_request);
+    return has_changed;
   }
 
   void publish_record(ByteView content, bool has_path, TimePoint now) {
@@ -196,6 +199,9 @@ class RegistryClient::Implementation {
     std::map<DownloadKey, PoolMapDownload> suspended_downloads;
     std::optional<Duration> rtt_before_pause;  ///< Of the last chunk, if a pause followed it.
     Duration pause_per_byte{};                 ///< The limit of the random pause before a chunk.
+    /// If not 0, selects the next of the maps that `offered_fingerprint` combines.
+    std::uint64_t selector = 0;
+    std::uint64_t offered_fingerprint = 0;
 
     /// Makes `download` that of `next_key`. Returns whether it was another one.
     bool select_download(DownloadKey next_key) {
@@ -246,10 +252,36 @@ class RegistryClient::Implementation {
     next_timeout_ = std::min(next_timeout_, now);
   }
 
+  /// Returns a request that begins at the server which got the last datagram of the current one.
+  [[nodiscard]] std::unique_ptr<MapRequest> make_request_to_same_server() const {
+    auto request = std::make_unique<MapRequest>();
+    request->is_probe = false;
+    const RetryState& retry = map_request_->retry;
+    request->retry.server_offset = retry.server_offset + retry.datagram_count - 1;
+    request->pause_per_byte = map_request_->pause_per_byte;
+    return request;
+  }
+
+  /// Returns null if the device now has every map that `offered_fingerprint` combines.
+  [[nodiscard]] std::unique_ptr<MapRequest> make_next_map_request(
+      std::uint64_t offered_fingerprint, std::uint64_t received_fingerprint) const {
+    const std::uint64_t remainder = offered_fingerprint ^ received_fingerprint;
+    if (offered_fingerprint == 0 || remainder == 0 ||
+        remainder == channel_.pool_map->get_fingerprint() ||
+        received_fingerprint < map_request_->selector) {
+      return nullptr;
+    }
+    std::unique_ptr<MapRequest> request = make_request_to_same_server();
+    request->selector = map_request_->selector == 0 ? kFirstMapSelector : received_fingerprint + 1;
+    request->offered_fingerprint = offered_fingerprint;
+    return request;
+  }
+
   PoolMapRange start_chunk_request(TimePoint now) {
     PoolMapDownload& download = map_request_->download;
     if (map_request_->is_probe) return download.start_request(now);
     PoolMapRange range = download.start_request(now, channel_.pool_map.get());
+    if (map_request_->selector != 0) range.base_fingerprint = map_request_->selector;
     if (range.offset == 0) range.max_size = kFirstChunkSize;
     return range;
   }
@@ -428,6 +460,15 @@ class RegistryClient::Implementation {
   void handle_map_chunk(const RegistryReply& reply, Duration rtt, Duration& min_rtt,
                         TimePoint now) {
     const std::uint64_t epoch = channel_.pool_map->get_epoch();
+    if (map_request_->selector != 0) {
+      const bool has_same_maps =
+          reply.epoch <= epoch && reply.map_fingerprint == map_request_->offered_fingerprint;
+      if (!has_same_maps || reply.chunk.total_size == 0) {
+        if (has_same_maps) record_known_map(reply.map_fingerprint);
+        map_request_ = make_request_to_same_server();
+        return;
+      }
+    }
     if (reply.epoch <= epoch && !has_unknown_map(reply)) {
       if (announced_epoch_ > epoch) return;
       map_request_.reset();

@@ -13,11 +13,11 @@ constexpr std::size_t kMaxDownloadCount = 4;
 constexpr double kNoticesPerSecond = 200;
 constexpr double kNoticeBurstCount = 64;
 
-PoolMapChunk select_chunk(const PoolView& pool, PoolMapRange range) {
-  if (range.base_fingerprint != kOtherMapSelector) return pool.get_map_chunk(range);
-  range.base_fingerprint = pool.get_map()->get_fingerprint();
-  const bool has_other_map = pool.get_offered_fingerprint() != range.base_fingerprint;
-  return has_other_map ? pool.get_device_map_chunk(range) : PoolMapChunk{};
+replication::MapReply build_map_reply(const PoolView& pool, const PoolMapRange& range) {
+  if (!is_map_selector(range.base_fingerprint)) return {pool.get_map_chunk(range)};
+  const PoolMap* map = pool.find_other_map(range.base_fingerprint);
+  if (map == nullptr) return {.other_map_fingerprint = 0};
+  return {get_pool_map_chunk(*map, range), map->get_fingerprint()};
 }
 
 }  // namespace
@@ -31,14 +31,21 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   if (messages.empty()) return nullptr;
   // Map requests and replies travel alone.
   if (const auto* request = std::get_if<replication::MapRequest>(&messages.front())) {
-    transport_.send_reply(route, header.sender,
-                          replication::MapReply{select_chunk(pool_, request->range)});
+    transport_.send_reply(route, header.sender, build_map_reply(pool_, request->range));
     return nullptr;
   }
   if (header.epoch < pool_.get_epoch() && notice_budget_.try_consume(1, now)) {
     transport_.send_reply(route, header.sender, make_epoch_notice());
   }
   const auto* reply = std::get_if<replication::MapReply>(&messages.front());
+  if (reply != nullptr && reply->other_map_fingerprint) {
+    return download_other_map(route, header, *reply->other_map_fingerprint, reply, now);
+  }
+  // The sender's own map comes first, or a server that lags might adopt the conflicting one.
+  if (const auto* notice = std::get_if<replication::EpochNotice>(&messages.front());
+      notice != nullptr && notice->other_map_fingerprint && is_known_map(notice->map_fingerprint)) {
+    return download_other_map(route, header, *notice->other_map_fingerprint, nullptr, now);
+  }
   if ((header.epoch < pool_.get_epoch() && !pool_.is_peer(header.sender)) ||
       (header.epoch <= pool_.get_epoch() &&
        !(reply != nullptr ? downloads_.contains(header.epoch) : has_unknown_map(messages)))) {
@@ -63,6 +70,25 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   return nullptr;
 }
 
+std::shared_ptr<const PoolMap> MapExchange::download_other_map(
+    const Route& route, const ReplicationHeader& header, std::uint64_t fingerprint,
+    const replication::MapReply* reply, TimePoint now) {
+  if (fingerprint == 0 || is_known_map(fingerprint) || !pool_.is_peer(header.sender)) return nullptr;
+  auto& [download, next_request_time] = other_map_downloads_[fingerprint];
+  const bool has_advanced = reply != nullptr && download.add_chunk(/*epoch=*/0, reply->chunk);
+  if (const std::optional<Bytes> encoded = download.take_encoded_map()) {
+    other_map_downloads_.erase(fingerprint);
+    return PoolMap::decode(*encoded, pool_.get_identity().authority_key).value_or(nullptr);
+  }
+  if (has_advanced || now >= next_request_time) {
+    next_request_time = now + kChunkTimeout;
+    PoolMapRange range = download.start_request(now);
+    range.base_fingerprint = fingerprint - 1;
+    transport_.send_reply(route, header.sender, replication::MapRequest{range});
+  }
+  return nullptr;
+}
+
 void MapExchange::announce_map(TimePoint now) {
   downloads_.erase(downloads_.begin(), downloads_.upper_bound(pool_.get_epoch()));
   poll_time_ = now;
@@ -74,7 +100,12 @@ void MapExchange::advance(TimePoint now) {
   poll_time_ = now + kPollInterval;
   for (const ServerInfo& server : pool_.get_map()->get_servers()) {
     if (server.state != ServerState::kLost && server.id != pool_.get_own_id()) {
-      transport_.send_message(server.id, make_epoch_notice());
+      replication::EpochNotice notice = make_epoch_notice();
+      transport_.send_message(server.id, notice);
+      for (const auto& [fingerprint, map] : pool_.get_other_maps()) {
+        notice.other_map_fingerprint = fingerprint;
+        transport_.send_message(server.id, notice);
+      }
     }
   }
 }
@@ -83,11 +114,15 @@ replication::EpochNotice MapExchange::make_epoch_notice() const {
   return {pool_.get_map()->get_fingerprint()};
 }
 
+bool MapExchange::is_known_map(std::uint64_t fingerprint) const {
+  return fingerprint == pool_.get_map()->get_fingerprint() ||
+         merged_fingerprints_.contains(fingerprint);
+}
+
 bool MapExchange::has_unknown_map(const std::vector<ReplicationMessage>& messages) const {
   return std::ranges::any_of(messages, [&](const ReplicationMessage& message) {
     const auto* notice = std::get_if<replication::EpochNotice>(&message);
-    return notice != nullptr && notice->map_fingerprint != pool_.get_map()->get_fingerprint() &&
-           !merged_fingerprints_.contains(notice->map_fingerprint);
+    return notice != nullptr && !is_known_map(notice->map_fingerprint);
   });
 }
 

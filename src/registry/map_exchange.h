@@ -11,13 +11,9 @@
 
 namespace roamlink {
 
-/// The base fingerprint with which an operator requests the peer's map whose revocations a server
-/// has taken. No map has an even fingerprint.
-inline constexpr std::uint64_t kOtherMapSelector = 2;
-
 /// Brings two senders whose epochs differ to the newer pool map: the one with the older map
 /// downloads it from the other. A server also downloads a peer's unknown map of the same or a lower
-/// epoch, for its revocations.
+/// epoch, and the conflicting maps that the peer holds, for their revocations.
 class MapExchange {
  public:
   MapExchange(const PoolView& pool, PeerTransport& transport);
@@ -49,6 +45,11 @@ class MapExchange {
     TimePoint next_request_time = kDistantPast;
   };
 
+  /// Continues the download of the sender's other map with `fingerprint`. `reply` may be null.
+  [[nodiscard]] std::shared_ptr<const PoolMap> download_other_map(
+      const Route& route, const ReplicationHeader& header, std::uint64_t fingerprint,
+      const replication::MapReply* reply, TimePoint now);
+  [[nodiscard]] bool is_known_map(std::uint64_t fingerprint) const;
   [[nodiscard]] replication::EpochNotice make_epoch_notice() const;
   [[nodiscard]] bool has_unknown_map(const std::vector<ReplicationMessage>& messages) const;
   Download& find_or_add_download(std::uint64_t epoch);
@@ -57,6 +58,7 @@ class MapExchange {
   PeerTransport& transport_;
   /// By epoch, so that a sender that stops, or whose map is refused, blocks no other.
   std::map<std::uint64_t, Download> downloads_;
+  std::map<std::uint64_t, Download> other_map_downloads_;  ///< By fingerprint.
   std::set<std::uint64_t> merged_fingerprints_;
   RefusedMap refused_map_;
   TimePoint poll_time_ = kDistantPast;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -33,12 +34,25 @@ class PoolView {
  public:
   explicit PoolView(std::shared_ptr<const ServerIdentity> identity);
 
+  /// Keeps all known revocations, and drops the other maps that `map` makes redundant.
   void set_map(std::shared_ptr<const PoolMap> map);
-  /// Offers a peer's map, which has revocations that the own map lacks, to the devices.
-  void set_other_map(std::shared_ptr<const PoolMap> map) { other_map_ = std::move(map); }
-  /// Returns the fingerprint that devices see, which covers both maps.
-  [[nodiscard]] std::uint64_t get_offered_fingerprint() const;
-  /// A device that has the own map gets the other one.
+  /// Takes the revocations of a conflicting map. Keeps it, and returns true, if it has a signed
+  /// revocation that the own map and the other maps lack.
+  bool add_other_map(const PoolMap& map);
+  /// Returns the conflicting maps by their fingerprints.
+  [[nodiscard]] const std::map<std::uint64_t, PoolMap>& get_other_maps() const {
+    return other_maps_;
+  }
+  /// Returns the other map with the lowest fingerprint above `selector`, or null.
+  [[nodiscard]] const PoolMap* find_other_map(std::uint64_t selector) const;
+  /// Returns the XOR of the fingerprints of the other maps.
+  [[nodiscard]] std::uint64_t get_other_maps_fingerprint() const;
+  /// Returns the fingerprint that devices see, which covers all maps.
+  [[nodiscard]] std::uint64_t get_offered_fingerprint() const {
+    return map_->get_fingerprint() ^ get_other_maps_fingerprint();
+  }
+  /// A device that has the own map gets the first other one. A selector also covers the own map, so
+  /// that all servers with one offered fingerprint give the same answer.
   [[nodiscard]] PoolMapChunk get_device_map_chunk(const PoolMapRange& range) const;
 
   [[nodiscard]] const ServerIdentity& get_identity() const { return *identity_; }
@@ -78,9 +92,12 @@ class PoolView {
   [[nodiscard]] bool may_coordinate(const Placement& placement) const;
 
  private:
+  /// Removes the other maps whose revocations are all in the signed contents of `map`.
+  void remove_redundant_maps(const PoolMap& map);
+
   std::shared_ptr<const ServerIdentity> identity_;
   std::shared_ptr<const PoolMap> map_;
-  std::shared_ptr<const PoolMap> other_map_;
+  std::map<std::uint64_t, PoolMap> other_maps_;
   PoolMapSource source_;
   std::vector<ServerId> peers_;
   std::vector<std::uint64_t> equivalent_epochs_;  ///< In ascending order.

@@ -70,7 +70,6 @@ class RegistryServer::Implementation {
       adopt_pool_map(map, now);
       // A command may have confirmed a revocation in the map that a peer has adopted.
       if (pool_.is_peer(header->sender) && merge_revocations(*map)) {
-        pool_.set_other_map(map);
         if (map->get_epoch() < pool_.get_epoch()) refuse_outdated_map(*map, now);
         start_epoch_notices(/*has_new_placement=*/false, now);
       }
@@ -138,7 +137,7 @@ class RegistryServer::Implementation {
     // Such a server has recovered from nobody, and its map may have come from an old disk.
     const bool was_only_replica = pool_.is_only_replica() && !has_heard_peer_;
     pool_.set_map(std::move(map));
-    merge_revocations(*previous_map);
+    map_exchange_.record_merged_map(previous_map->get_fingerprint());
     const PoolMapContents& previous = previous_map->get_contents();
     const PoolMapContents& current = pool_.get_map()->get_contents();
     // In skipped epochs, a handoff may have been cancelled and started again.
@@ -193,14 +192,10 @@ class RegistryServer::Implementation {
                              now);
   }
 
-  /// Revocations that the own map lacks are not stored; a restart takes them from the peer again.
-  /// Returns whether `other` had any.
+  /// Returns whether `other` had revocations that were unknown.
   bool merge_revocations(const PoolMap& other) {
     map_exchange_.record_merged_map(other.get_fingerprint());
-    const std::vector<std::uint32_t>& serials = other.get_revoked_serials();
-    if (std::ranges::includes(pool_.get_map()->get_revoked_serials(), serials)) return false;
-    pool_.set_map(pool_.get_map()->add_revocations(serials));
-    return true;
+    return pool_.add_other_map(other);
   }
 
   /// Returns whether a peer forwards a record that it does not know to be revoked yet.

@@ -10,6 +10,8 @@ namespace roamlink {
 namespace {
 
 constexpr std::uint8_t kBatchFormatVersion = 1;
+/// Such a batch has only conflicting maps, so that a release that skips it loses no record.
+constexpr std::uint8_t kOtherMapsFormatVersion = 2;
 /// Bounds the time that one commit takes after a backlog.
 constexpr std::size_t kMaxChangeSizePerCommit = 4 << 20;
 /// Adds under a millisecond to a commit, and still outpaces the changes of any storm.
@@ -20,14 +22,12 @@ constexpr Duration kFailedCommitRetryInterval = 200ms;
 /// Above the 2 s for which a coordinator waits for votes.
 constexpr std::chrono::seconds kCommitTimeout{5};
 
-Bytes encode_batch_header(ByteView encoded_map) {
-  constexpr std::size_t kMaxFieldSize = 11;
-  Bytes header(kMaxFieldSize + encoded_map.size());
-  ByteWriter writer(header);
-  writer.write(kBatchFormatVersion);
+void append_map(Bytes& batch, ByteView encoded_map) {
+  constexpr std::size_t kMaxLengthSize = 10;
+  Bytes field(kMaxLengthSize + encoded_map.size());
+  ByteWriter writer(field);
   writer.write_sized_bytes(encoded_map);
-  header.resize(writer.get_size());
-  return header;
+  batch.insert(batch.end(), writer.get_written().begin(), writer.get_written().end());
 }
 
 }  // namespace
@@ -52,18 +52,31 @@ WriteLog::WriteLog(RegistryStorage& storage, PoolView& pool, RecordTable& table,
 
 void WriteLog::load_batch(ByteView batch, TimePoint now) {
   ByteReader reader(batch);
-  if (reader.read<std::uint8_t>() != kBatchFormatVersion) return;
+  const auto version = reader.read<std::uint8_t>();
+  if (version == kOtherMapsFormatVersion) load_other_maps(reader);
+  if (version != kBatchFormatVersion) return;
   if (const ByteView encoded = reader.read_sized_bytes(kMaxPoolMapSize); !encoded.empty()) {
     auto map = PoolMap::decode(encoded, pool_.get_identity().authority_key);
     if (map && (*map)->get_fingerprint() != pool_.get_map()->get_fingerprint() &&
         !pool_.get_map()->is_successor_of(**map)) {
+      const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
       pool_.set_map(*std::move(map));
+      pool_.add_other_map(*previous_map);
       table_.update_placements();
     }
   }
   while (reader.get_remaining_size() > 0) {
     const RecordView record = decode_record(reader);
     if (reader.is_valid()) table_.apply_record(record, now);
+  }
+}
+
+void WriteLog::load_other_maps(ByteReader& reader) {
+  while (reader.get_remaining_size() > 0) {
+    const ByteView encoded = reader.read_sized_bytes(kMaxPoolMapSize);
+    if (const auto map = PoolMap::decode(encoded, pool_.get_identity().authority_key)) {
+      pool_.add_other_map(**map);
+    }
   }
 }
 
@@ -104,22 +117,38 @@ TimePoint WriteLog::get_next_timeout() const {
   return has_work() ? next_commit_time_ : kNever;
 }
 
+bool WriteLog::has_unwritten_other_maps(const Progress& progress) const {
+  return !pool_.get_other_maps().empty() &&
+         progress.other_maps_fingerprint != pool_.get_other_maps_fingerprint();
+}
+
 bool WriteLog::has_work() const {
-  return !is_durable(table_.get_last_sequence()) || !is_map_durable() || progress_.rewrite;
+  return !is_durable(table_.get_last_sequence()) || !is_map_durable() || progress_.rewrite || has_unwritten_other_maps(progress_);
 }
 
 StorageCommit WriteLog::build_commit(Progress& progress) const {
   StorageCommit commit{.index = progress.next_index++};
+  if (has_unwritten_other_maps(progress)) {
+    commit.batch.push_back(kOtherMapsFormatVersion);
+    for (const auto& [fingerprint, map] : pool_.get_other_maps()) {
+      append_map(commit.batch, map.get_encoded());
+    }
+    progress.other_maps_fingerprint = pool_.get_other_maps_fingerprint();
+    progress.stored_size += commit.batch.size();
+    return commit;
+  }
   const bool starts_rewrite =
       !progress.rewrite && progress.stored_size > 2 * table_.get_live_size() + kMinObsoleteSize;
   if (starts_rewrite) {
     progress.rewrite = {.end_sequence = progress.cursor,
                         .first_index = commit.index,
                         .obsolete_size = progress.stored_size};
+    progress.other_maps_fingerprint = 0;
   }
   const bool writes_map = starts_rewrite || !is_map_durable();
   const ByteView encoded_map = writes_map ? pool_.get_map()->get_encoded() : ByteView();
-  commit.batch = encode_batch_header(encoded_map);
+  commit.batch.push_back(kBatchFormatVersion);
+  append_map(commit.batch, encoded_map);
   // Every identity has the first map or a later one.
   if (pool_.get_epoch() > 1) commit.pool_map.assign(encoded_map.begin(), encoded_map.end());
   progress.epoch = pool_.get_epoch();
@@ -132,7 +161,7 @@ StorageCommit WriteLog::build_commit(Progress& progress) const {
   if (auto& rewrite = progress.rewrite) {
     rewrite->cursor = append_records(commit.batch, rewrite->cursor, rewrite->end_sequence,
                                      kMaxRewriteSizePerCommit);
-    if (rewrite->cursor == rewrite->end_sequence && progress.cursor == last_sequence) {
+    if (rewrite->cursor == rewrite->end_sequence && progress.cursor == last_sequence && !has_unwritten_other_maps(progress)) {
       commit.first_retained_index = rewrite->first_index;
       progress.stored_size -= rewrite->obsolete_size;
       rewrite.reset();

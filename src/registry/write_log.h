@@ -10,7 +10,7 @@
 
 namespace roamlink {
 
-/// Makes the table and the pool map durable by group commit, and keeps the storage within about
+/// Makes the table and the pool maps durable by group commit, and keeps the storage within about
 /// twice the size of the live records by rewriting them.
 class WriteLog {
  public:
@@ -46,6 +46,7 @@ class WriteLog {
   struct Progress {
     std::uint64_t next_index = 1;
     std::uint64_t epoch = 0;
+    std::uint64_t other_maps_fingerprint = 0;
     std::uint64_t cursor = 0;
     /// Equals `cursor` only when that has reached the end of the table: before then, a change that
     /// was skipped as replaced may have a successor that is not written.
@@ -55,6 +56,8 @@ class WriteLog {
   };
 
   void load_batch(ByteView batch, TimePoint now);
+  void load_other_maps(ByteReader& reader);
+  [[nodiscard]] bool has_unwritten_other_maps(const Progress& progress) const;
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] StorageCommit build_commit(Progress& progress) const;
   /// Appends about `max_size` bytes of the records in (`cursor`, `end_sequence`], and returns the

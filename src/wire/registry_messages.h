@@ -58,6 +58,14 @@ inline constexpr std::size_t kRegistryRequestHeaderSize = 15;
 
 enum class RegistryRequestKind : std::uint8_t { kUpdate, kLookup, kReadVersion, kReadPoolMap };
 
+/// No map has an even fingerprint. As a base fingerprint, an even value above 0 is a selector: it
+/// requests the one of a server's conflicting maps that has the next higher fingerprint.
+inline constexpr std::uint64_t kFirstMapSelector = 2;
+
+[[nodiscard]] constexpr bool is_map_selector(std::uint64_t base_fingerprint) {
+  return base_fingerprint != 0 && base_fingerprint % 2 == 0;
+}
+
 /// The chunk of a pool map that a request asks for.
 struct PoolMapRange {
   std::uint64_t offset = 0;

@@ -77,6 +77,7 @@ void visit_fields(ConstOrMutable<FetchEnd> auto& message, auto& codec) {
 }
 void visit_fields(ConstOrMutable<EpochNotice> auto& message, auto& codec) {
   codec.code_fixed(message.map_fingerprint);
+  codec.code_extension(1, message.other_map_fingerprint);
 }
 void visit_fields(ConstOrMutable<MapRequest> auto& message, auto& codec) {
   codec.code_value(message.range.offset);
@@ -85,6 +86,7 @@ void visit_fields(ConstOrMutable<MapRequest> auto& message, auto& codec) {
 }
 void visit_fields(ConstOrMutable<MapReply> auto& message, auto& codec) {
   codec.code_value(message.chunk);
+  codec.code_extension(1, message.other_map_fingerprint);
 }
 void visit_fields(ConstOrMutable<StatusRequest> auto& message, auto& codec) {
   codec.code_fixed(message.request_id);
@@ -120,8 +122,9 @@ struct FieldWriter {
     writer.write_varint(values.size());
     for (const auto& value : values) code_value(value);
   }
-  void code_extension(std::uint64_t type, std::optional<std::uint8_t> value) {
-    if (value) write_extension_field(writer, type, std::array{*value});
+  template <typename Value>
+  void code_extension(std::uint64_t type, std::optional<Value> value) {
+    if (value) write_integer_field(writer, type, *value);
   }
   void code_value(const std::uint64_t& value) { writer.write_varint(value); }
   void code_value(const Duration& value) { encode_duration(value, writer); }
@@ -151,9 +154,12 @@ struct FieldReader {
     for (auto& value : values) code_value(value);
   }
   /// Reads all extension fields.
-  void code_extension(std::uint64_t type, std::optional<std::uint8_t>& value) {
+  template <typename Value>
+  void code_extension(std::uint64_t type, std::optional<Value>& value) {
     read_extension_fields(reader, [&](std::uint64_t field_type, ByteView bytes) {
-      if (field_type == type && !bytes.empty()) value = bytes.front();
+      if (field_type == type && bytes.size() >= sizeof(Value)) {
+ value = ByteReader(bytes).read<Value>();
+}
     });
   }
   void code_value(std::uint64_t& value) { value = reader.read_varint(); }

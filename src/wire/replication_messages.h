@@ -107,12 +107,16 @@ struct FetchEnd {
 /// The header carries the epoch.
 struct EpochNotice {
   std::uint64_t map_fingerprint = 0;
+  /// Of one map whose revocations the sender has taken.
+  std::optional<std::uint64_t> other_map_fingerprint;
 };
 struct MapRequest {
   PoolMapRange range;
 };
 struct MapReply {
   PoolMapChunk chunk;
+  /// Only in the reply to a selector: that of the selected map, or 0 if there is none.
+  std::optional<std::uint64_t> other_map_fingerprint;
 };
 struct StatusRequest {
   std::uint64_t request_id = 0;

@@ -1,7 +1,6 @@
-"""What remains of the bugs of rosters and of conflicting pool maps."""
+"""What remains of the bugs of rosters."""
 
 import pytest
-from operator_support import revoke_phone_on_one_server, run_phone_command
 
 
 @pytest.mark.xfail(reason="ops4-10")
@@ -17,16 +16,6 @@ def test_roster_row_with_the_form_of_a_device_is_not_enrolled(
         build_directory / "bin/roamlink", "fleet", "enroll", *options
     ).wait_for_exit()
     assert {each.name for each in directory.glob("devices/*")} <= {"alice", "bob"}
-
-
-@pytest.mark.xfail(reason="ops5-1")
-def test_revocation_of_a_conflicting_map_survives_restarts_without_its_server(lab):
-    _, (source, *others), lost = revoke_phone_on_one_server(lab)
-    for server in (source, *others):
-        server.process.terminate()
-    for server in others:
-        server.start()
-    assert "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr
 
 
 @pytest.mark.xfail(reason="ops4-10")

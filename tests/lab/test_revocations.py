@@ -79,6 +79,26 @@ def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(
     assert not can_call(lost, "carol")
 
 
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_revocation_after_restore_covers_predecessor_of_registered_phone(
+    lab, tmp_path, is_in_place
+):
+    operator, _ = create_pool(lab)
+    backup = shutil.copytree(operator.fleet_directory, tmp_path / "backup")
+    operator.check_command("fleet", "enroll", "lost")
+    lost = operator.deploy_phone("lost")
+    # A certificate names its last 6 predecessors. Only `replaced/` has the seventh.
+    for _ in range(7 if is_in_place else 1):
+        operator.check_command("fleet", "enroll", "--replace", "--no-publish", "lost")
+    operator.deploy_phone("lost", "replacement").start()
+    if not is_in_place:
+        shutil.rmtree(operator.fleet_directory)
+    shutil.copytree(backup, operator.fleet_directory, dirs_exist_ok=True)
+    operator.check_command("pool", "sync")
+    operator.check_command("fleet", "revoke", "lost")
+    assert "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr
+
+
 def test_sync_takes_a_conflicting_revocation_whose_server_is_gone(lab):
     operator, servers, _ = revoke_phone_on_one_server(lab)
     servers[0].process.terminate()
@@ -86,3 +106,50 @@ def test_sync_takes_a_conflicting_revocation_whose_server_is_gone(lab):
     operator.run_command("pool", "sync")
     devices = operator.check_command("fleet", "list").events
     assert {each["name"] for each in devices if each["revoked"]} == {"lost", "spare"}
+
+
+def test_sync_takes_the_revocations_of_several_conflicting_maps(lab):
+    operator, (first, second, third), _ = revoke_phone_on_one_server(lab)
+    first.process.terminate()
+    second.process.terminate()
+    operator.restore_backup()
+    operator.check_command("fleet", "enroll", "--no-publish", "other")
+    operator.check_command("fleet", "revoke", "--no-publish", "other")
+    serials = [each["serial"] for each in operator.check_command("fleet", "list").events]
+    shutil.rmtree(second.state_directory)
+    operator.deploy_server(second)
+    wait_until(
+        lambda: third.process.stderr_path.read_text().count("pool_map_refused") > 1,
+        "the second map",
+    )
+    second.process.terminate()
+    operator.restore_backup()
+    operator.run_command("pool", "sync")
+    pool_map = (operator.fleet_directory / "pool-map").read_bytes()
+    assert [serial.to_bytes(4, "big") in pool_map for serial in serials] == [True] * 3
+
+
+def test_revocation_of_a_conflicting_map_survives_restarts_without_its_server(lab):
+    operator, (source, *others), lost = revoke_phone_on_one_server(lab)
+    signature = (operator.fleet_directory / "pool-map").read_bytes()[-64:]
+    logs = [server.state_directory / "data/registry.db-wal" for server in others]
+    wait_until(lambda: all(signature in log.read_bytes() for log in logs), "the map's commit")
+    for server in (source, *others):
+        server.process.terminate()
+    for server in others:
+        server.start()
+    assert "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr
+
+
+def test_server_honors_conflicting_map_in_its_state_directory(lab):
+    operator, (server,) = create_pool(lab, server_count=1)
+    operator.check_command("fleet", "enroll", "lost", "spare")
+    lost = operator.deploy_phone("lost")
+    operator.create_backup()
+    operator.check_command("fleet", "revoke", "spare")
+    server.process.terminate()
+    operator.restore_backup()
+    operator.check_command("fleet", "revoke", "--no-publish", "lost")
+    shutil.copy(operator.fleet_directory / "pool-map", server.state_directory)
+    server.start()
+    assert "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr

@@ -297,6 +297,88 @@ TEST_F(DeviceMapTest, ServersAndDevicesHonorPeersMapOfLowerEpoch) {
   expect_revocations({100, 101, 201});
 }
 
+/// Each server has adopted another map, with as many revocations as the parameter says.
+class ConflictingMapsTest : public DeviceMapTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    for (const Node server : {first, second, third}) {
+      pool.fleet = backup;
+      std::vector<std::uint32_t> serials(GetParam());
+      std::iota(serials.begin(), serials.end(), 10'000 * (server + 1));
+      ASSERT_THAT(pool.fleet.revoke_serials(serials), IsOk());
+      pool.get_server(server).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+    }
+    pool.run_for(5s);
+    pool.stop_server(first);
+    pool.stop_server(second);
+  }
+
+  std::vector<std::uint32_t> get_revoked_serials(Node server) {
+    return pool.get_server(server).process->get_pool_map()->get_revoked_serials();
+  }
+};
+
+TEST_P(ConflictingMapsTest, RevocationsSurviveRestartsAndLaterMaps) {
+  pool.start_server(third);
+  EXPECT_EQ(get_revoked_serials(third).size(), 3 * GetParam());
+  pool.publish_map(pool.fleet.get_pool_map()->get_contents(), third);
+  pool.get_server(third).disk.corrupt_disk();
+  pool.run_for(1s);
+  pool.start_server(third);
+  EXPECT_EQ(pool.get_status(third).epoch, 3);
+  EXPECT_EQ(get_revoked_serials(third).size(), 3 * GetParam());
+}
+
+TEST_P(ConflictingMapsTest, RevocationsSurviveRewriteOfLog) {
+  PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
+  constexpr std::size_t kAddedCount = 90'000;
+  contents.revoked_serials.resize(GetParam() + kAddedCount);
+  std::iota(contents.revoked_serials.end() - kAddedCount, contents.revoked_serials.end(), 100'000);
+  const MemoryRegistryStorage& disk = pool.get_server(third).disk;
+  bool is_rewritten = false;
+  for (int count = 0; count < 20 && !is_rewritten; ++count) {
+    const std::size_t previous_size = disk.get_stored_size();
+    pool.publish_map(contents, third);
+    is_rewritten = pool.run_until([&] { return disk.get_stored_size() < previous_size; }, 100ms);
+  }
+  ASSERT_TRUE(is_rewritten);
+  pool.start_server(third);
+  EXPECT_EQ(get_revoked_serials(third).size(), 3 * GetParam() + kAddedCount);
+}
+
+TEST_P(ConflictingMapsTest, ServerWithEmptyDiskAdoptsMapOfPeerAndTakesTheOthers) {
+  pool.restart_with_empty_disk(first);
+  pool.run_for(3s);
+  EXPECT_EQ(pool.get_status(first).map_fingerprint, pool.get_status(third).map_fingerprint);
+  EXPECT_EQ(get_revoked_serials(first).size(), 3 * GetParam());
+  pool.should_hold = [&](const Packet& packet) {
+    return pool.has_message<replication::MapRequest>(packet);
+  };
+  pool.run_for(3s);
+  EXPECT_EQ(pool.held_packets.size(), 0);
+}
+
+TEST_P(ConflictingMapsTest, DeviceDownloadsAllMapsDespiteLoss) {
+  pool.start_server(second);
+  pool.should_hold = [&](const Packet& packet) {
+    return !packet.is_replication() && pool.random() % 10 == 0;
+  };
+  std::ignore = look_up_writer();
+  pool.run_for(30s);
+  EXPECT_EQ(reader.client->get_pool_map().get_revoked_serials().size(), 3 * GetParam());
+  EXPECT_EQ(reader.client->get_next_timeout(), kNever);
+}
+
+TEST_P(ConflictingMapsTest, DeviceWithUnpublishedMapDownloadsAllMaps) {
+  revoke_serials(pool.fleet, {100});
+  restart_with_map(pool.fleet);
+  std::ignore = look_up_writer();
+  pool.run_for(10s);
+  EXPECT_EQ(reader.client->get_pool_map().get_revoked_serials().size(), 3 * GetParam() + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, ConflictingMapsTest, testing::Values(1, 1000));
+
 TEST_F(DeviceMapTest, DeviceKeepsOtherMapUntilItsOwnHasTheRevocations) {
   revoke_serials(pool.fleet, {100});
   revoke_serials(backup, {201});

@@ -278,18 +278,24 @@ Result<void> FleetDirectory::import_legacy_certificates() {
 
 Result<void> FleetDirectory::import_device_directories(std::span<const std::string> names) {
   std::vector<Certificate> certificates;
-  std::set<std::string_view> imported_names;
   for (const std::string& name : names) {
     if (!validate_device_name(name)) continue;
     Result<Certificate> certificate = load_certificate(get_device_directory(directory_, name));
     if (certificate && certificate->name == name && !is_committed(*certificate)) {
       certificates.push_back(*std::move(certificate));
-      imported_names.insert(name);
     }
   }
-  if (certificates.empty()) return {};
+  const std::set<std::string_view> imported_names(names.begin(), names.end());
+  // This saves the verification of their signatures.
+  std::set<std::pair<std::uint32_t, PublicKey>> known_certificates;
+  for (const Certificate& certificate : certificates_.earlier) {
+    known_certificates.emplace(certificate.serial, certificate.public_key);
+  }
   for (Certificate& certificate : list_replaced_certificates(directory_)) {
-    if (imported_names.contains(certificate.name)) certificates.push_back(std::move(certificate));
+    if (imported_names.contains(certificate.name) &&
+        !known_certificates.contains({certificate.serial, certificate.public_key})) {
+      certificates.push_back(std::move(certificate));
+    }
   }
   return import_authentic_certificates(std::move(certificates));
 }
@@ -305,17 +311,21 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) 
 Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
   const PoolMap& pool_map = *authority_.get_pool_map();
   std::vector<std::uint32_t> serials;
+  // A restored directory may know a predecessor only from the certificate of its replacement.
+  const auto add_serials = [&](const Certificate& certificate) {
+    serials.push_back(certificate.serial);
+    std::ranges::copy(certificate.replaced_serials, std::back_inserter(serials));
+  };
   for (const std::string& name : names) {
     const auto entry = certificates_.newest.find(name);
     if (entry == certificates_.newest.end()) return make_not_enrolled_error(name);
-    if (!pool_map.is_revoked(entry->second)) serials.push_back(entry->second.serial);
+    add_serials(entry->second);
   }
   const std::set<std::string_view> revoked_names(names.begin(), names.end());
   for (const Certificate& certificate : certificates_.earlier) {
-    if (revoked_names.contains(certificate.name) && !pool_map.is_revoked(certificate)) {
-      serials.push_back(certificate.serial);
-    }
+    if (revoked_names.contains(certificate.name)) add_serials(certificate);
   }
+  std::erase_if(serials, [&](std::uint32_t serial) { return pool_map.is_revoked(serial); });
   const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
   return result.map([&] {
     for (const std::string& name : names) unverified_revocations_[name] = 0;

@@ -7,7 +7,6 @@
 #include "base/random.h"
 #include "platform/io/clock.h"
 #include "platform/registry_service/operator_exchange.h"
-#include "registry/map_exchange.h"
 #include "registry/tombstone.h"
 
 namespace roamlink {
@@ -96,24 +95,30 @@ Result<std::vector<Bytes>> download_pool_maps(const ServerIdentity& identity,
     std::vector<PoolMapDownload> downloads(servers.size());
     std::vector<Job> jobs;
     while (jobs.size() < servers.size()) jobs.push_back({jobs.size()});
+    std::vector<std::uint64_t> selectors(servers.size(), kFirstMapSelector);
     std::vector<Bytes> maps;
     exchange.run_jobs(
         jobs,
         [&](Job job, std::uint64_t) {
           PoolMapRange range = downloads[job.server].start_request(read_clock());
-          if (selects_other_maps) range.base_fingerprint = kOtherMapSelector;
+          if (selects_other_maps) range.base_fingerprint = selectors[job.server];
           return replication::MapRequest{range};
         },
         [&](Job job, const ReplicationHeader& header, const ReplicationMessage& message) {
           const auto* reply = std::get_if<replication::MapReply>(&message);
-          if (reply != nullptr && reply->chunk.total_size == 0) return JobStatus::kComplete;
-          if (reply == nullptr || !downloads[job.server].add_chunk(header.epoch, reply->chunk)) {
+          if (reply == nullptr) return JobStatus::kUnanswered;
+          if (reply->chunk.total_size == 0) return JobStatus::kComplete;
+          const std::optional<std::uint64_t> fingerprint = reply->other_map_fingerprint;
+          if ((fingerprint && *fingerprint < selectors[job.server]) ||
+              !downloads[job.server].add_chunk(fingerprint.value_or(header.epoch), reply->chunk)) {
             return JobStatus::kUnanswered;
           }
           std::optional<Bytes> encoded = downloads[job.server].take_encoded_map();
           if (!encoded) return JobStatus::kAdvanced;
           maps.push_back(*std::move(encoded));
-          return JobStatus::kComplete;
+          if (!fingerprint) return JobStatus::kComplete;
+          selectors[job.server] = *fingerprint + 1;
+          return JobStatus::kAdvanced;
         });
     return maps;
   });
