@@ -70,10 +70,13 @@ std::shared_ptr<const PoolMap> MapExchange::handle_datagram(
   return nullptr;
 }
 
-std::shared_ptr<const PoolMap> MapExchange::download_other_map(
-    const Route& route, const ReplicationHeader& header, std::uint64_t fingerprint,
-    const replication::MapReply* reply, TimePoint now) {
-  if (fingerprint == 0 || is_known_map(fingerprint) || !pool_.is_peer(header.sender)) return nullptr;
+std::shared_ptr<const PoolMap> MapExchange::download_other_map(const Route& route,
+                                                               const ReplicationHeader& header,
+                                                               std::uint64_t fingerprint,
+                                                               const replication::MapReply* reply,
+                                                               TimePoint now) {
+  if (fingerprint == 0 || is_known_map(fingerprint) || !pool_.is_peer(header.sender))
+    return nullptr;
   auto& [download, next_request_time] = other_map_downloads_[fingerprint];
   const bool has_advanced = reply != nullptr && download.add_chunk(/*epoch=*/0, reply->chunk);
   if (const std::optional<Bytes> encoded = download.take_encoded_map()) {

@@ -123,7 +123,8 @@ bool WriteLog::has_unwritten_other_maps(const Progress& progress) const {
 }
 
 bool WriteLog::has_work() const {
-  return !is_durable(table_.get_last_sequence()) || !is_map_durable() || progress_.rewrite || has_unwritten_other_maps(progress_);
+  return !is_durable(table_.get_last_sequence()) || !is_map_durable() || progress_.rewrite ||
+         has_unwritten_other_maps(progress_);
 }
 
 StorageCommit WriteLog::build_commit(Progress& progress) const {
@@ -161,7 +162,8 @@ StorageCommit WriteLog::build_commit(Progress& progress) const {
   if (auto& rewrite = progress.rewrite) {
     rewrite->cursor = append_records(commit.batch, rewrite->cursor, rewrite->end_sequence,
                                      kMaxRewriteSizePerCommit);
-    if (rewrite->cursor == rewrite->end_sequence && progress.cursor == last_sequence && !has_unwritten_other_maps(progress)) {
+    if (rewrite->cursor == rewrite->end_sequence && progress.cursor == last_sequence &&
+        !has_unwritten_other_maps(progress)) {
       commit.first_retained_index = rewrite->first_index;
       progress.stored_size -= rewrite->obsolete_size;
       rewrite.reset();

@@ -158,8 +158,8 @@ struct FieldReader {
   void code_extension(std::uint64_t type, std::optional<Value>& value) {
     read_extension_fields(reader, [&](std::uint64_t field_type, ByteView bytes) {
       if (field_type == type && bytes.size() >= sizeof(Value)) {
- value = ByteReader(bytes).read<Value>();
-}
+        value = ByteReader(bytes).read<Value>();
+      }
     });
   }
   void code_value(std::uint64_t& value) { value = reader.read_varint(); }
