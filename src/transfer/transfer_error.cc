@@ -41,7 +41,7 @@ constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
     "make that writable or free space there"};
 
-const FailureText& get_failure_text(const TransferRecord& record, const TransferError& error) {
+const FailureText& get_failure_text(const TransferError& error) {
   if (error.is_record_unwritable) return kUnwritableRecordText;
   if (error.is_result_unknown && error.reason == TransferFailure::kExpired) {
     return kUnknownResultExpiryText;
@@ -52,7 +52,7 @@ const FailureText& get_failure_text(const TransferRecord& record, const Transfer
 }  // namespace
 
 TransferFailedEvent make_failed_event(const TransferRecord& record, const TransferError& error) {
-  const FailureText& text = get_failure_text(record, error);
+  const FailureText& text = get_failure_text(error);
   std::string message = fmt::format(
       R"(transfer of "{}" {} {} failed: {})", escape_transfer_name(record.name),
       record.direction == TransferDirection::kOutgoing ? "to" : "from", record.peer, text.cause);
