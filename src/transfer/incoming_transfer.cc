@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <filesystem>
 
 #include "transfer/partial_path.h"
 
@@ -59,11 +60,17 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
   }
   if (record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (record_.phase <= RecordPhase::kCompleted) announce_stream();
-  // A former receive directory may block a storage worker, so its partial files await the expiry.
-  if (record_.kind == TransferKind::kStream ||
-      record_.path == context_.settings.receive_directory) {
-    delete_obsolete_bytes(now);
-  }
+  // A former receive directory may not answer, so its partial files await the expiry.
+  if (!is_in_former_directory()) delete_obsolete_bytes(now);
+}
+
+bool IncomingTransfer::is_in_former_directory() const {
+  const auto normalize_path = [](const std::string& path) {
+    return (std::filesystem::path(path) / "").lexically_normal();
+  };
+  const std::string& directory = context_.settings.receive_directory;
+  return record_.kind != TransferKind::kStream && record_.path != directory &&
+         normalize_path(record_.path) != normalize_path(directory);
 }
 
 void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
@@ -72,12 +79,19 @@ void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
           ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
           : record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream;
   if (!is_obsolete || has_ended_) return;
-  tasks_.run_task(
-      std::bind_front(&PartialFile::remove_bytes, file_),
-      [this](const Result<void>& result, TimePoint /*time*/) {
-        if (!result) context_.failed_deletions.insert(record_.id);
-      },
-      now);
+  const auto handle_result = [this](const Result<void>& result, TimePoint time) {
+    if (!result) {
+      context_.failed_deletions.insert(record_.id);
+      return;
+    }
+    is_partial_file_deleted_ = true;
+    if (std::exchange(is_removal_due_, false)) remove(time);
+  };
+  if (is_in_former_directory()) {
+    context_.partial_file_remover.enqueue_deletion(record_, tasks_.bind_callback(handle_result), now);
+  } else {
+    tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), handle_result, now);
+  }
 }
 
 void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
@@ -351,6 +365,8 @@ bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
 void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
   if (attempt_) attempt_->buffer.reset();
   requested_failure_ = failure;
+  // `delete_obsolete_bytes` follows, without occupying a storage worker.
+  keeps_bytes |= failure == TransferFailure::kExpired && is_in_former_directory();
   ++task_count_;
   tasks_.run_task(
       [file = file_, failure, keeps_bytes](FileSystem& file_system) {
@@ -501,12 +517,17 @@ void IncomingTransfer::expire(TimePoint now) {
 }
 
 void IncomingTransfer::remove(TimePoint now) {
+  const bool removes_only_record = is_in_former_directory();
+  // `expire` has started the deletion, which must precede that of the record.
+  is_removal_due_ =
+      removes_only_record && record_.phase == RecordPhase::kFailed && !is_partial_file_deleted_;
+  if (is_removal_due_) return;
   end_attempt(now);
   if (std::exchange(is_retired_, false)) {
     context_.retired_transfers[get_peer_id()].ids.erase(record_.id);
   }
   mark_ended();
-  tasks_.run_task(std::bind_front(&PartialFile::remove, file_), now);
+  tasks_.run_task(std::bind_front(removes_only_record ? &PartialFile::remove_record : &PartialFile::remove, file_), now);
 }
 
 void IncomingTransfer::mark_ended() {

@@ -106,6 +106,8 @@ class IncomingTransfer final : public StoredTransfer {
   void announce_stream();
   void raise_received_event();
   [[nodiscard]] bool has_all_bytes() const;
+  /// Returns whether the partial file belongs to another receive directory than the current one.
+  [[nodiscard]] bool is_in_former_directory() const;
 
   std::shared_ptr<PartialFile> file_;  ///< Used only by tasks.
   std::unique_ptr<Attempt> attempt_;
@@ -118,6 +120,8 @@ class IncomingTransfer final : public StoredTransfer {
   TransferFailure requested_failure_{};  ///< Of the latest `abandon`.
   bool is_stored_ = false;
   bool is_retired_ = false;
+  bool is_partial_file_deleted_ = false;
+  bool is_removal_due_ = false;  ///< `remove` awaits `is_partial_file_deleted_`.
   bool is_revoked_ = false;
   bool is_cancellation_unreported_ = false;
   bool is_reading_ = false;

@@ -28,6 +28,16 @@ Result<std::uint64_t> read_inode(FileSystem& file_system, const std::string& pat
 
 }  // namespace
 
+Result<void> remove_partial_file(FileSystem& file_system, const TransferRecord& record) {
+  const Result<bool> was_present =
+      remove_if_present(file_system, get_partial_path(record.path, record.id));
+  if (was_present.value_or(false)) std::ignore = file_system.sync_directory(record.path);
+  if (record.stored_name.starts_with('/')) {
+    FileMover::remove_target(file_system, get_partial_path(record.stored_name, record.id));
+  }
+  return was_present.map([](bool /*was_present*/) {});
+}
+
 void PartialFile::close() {
   file_.reset();
   hasher_.reset();
@@ -369,19 +379,17 @@ Result<void> PartialFile::confirm(FileSystem& file_system) {
 
 Result<void> PartialFile::remove_bytes(FileSystem& file_system) {
   close();
-  const Result<bool> was_present = remove_if_present(file_system, get_path());
-  if (was_present.value_or(false)) std::ignore = file_system.sync_directory(record_.path);
-  if (record_.stored_name.starts_with('/')) {
-    FileMover::remove_target(file_system, get_partial_path(record_.stored_name, record_.id));
-  }
-  return was_present.map([](bool /*was_present*/) {});
+  return remove_partial_file(file_system, record_);
 }
 
 void PartialFile::remove(FileSystem& file_system) {
   const bool is_delivered_file =
       record_.kind != TransferKind::kStream && record_.phase == RecordPhase::kConfirmed;
-  if (remove_bytes(file_system) || is_delivered_file)
-    std::ignore = record_file_.remove(file_system);
+  if (remove_bytes(file_system) || is_delivered_file) remove_record(file_system);
+}
+
+void PartialFile::remove_record(FileSystem& file_system) {
+  std::ignore = record_file_.remove(file_system);
 }
 
 TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,

@@ -10,6 +10,9 @@
 
 namespace roamlink {
 
+/// Deletes the partial file of the incoming `record`, and its copy from an interrupted move. Blocks.
+Result<void> remove_partial_file(FileSystem& file_system, const TransferRecord& record);
+
 /// The durable state of one incoming transfer: its record and its bytes. All methods block.
 ///
 /// Invariant, after a crash at any instant: the record's acknowledged prefix is in the partial
@@ -48,6 +51,7 @@ class PartialFile {
   Result<void> remove_bytes(FileSystem& file_system);
   /// Deletes the partial file and, if that succeeds, the record.
   void remove(FileSystem& file_system);
+  void remove_record(FileSystem& file_system);
   /// Returns verified bytes of a stream. If those of an open stream are lost, closes the file,
   /// resets the record and returns `std::nullopt`.
   [[nodiscard]] TransferResult<std::optional<Bytes>> read(FileSystem& file_system,

@@ -6,72 +6,60 @@ namespace roamlink {
 namespace {
 
 constexpr std::size_t kMaxCheckCount = 256;
-/// Each stalled directory occupies a thread.
-constexpr std::size_t kMaxStalledDirectoryCount = 64;
+/// Each busy directory occupies a thread.
+constexpr std::size_t kMaxBusyDirectoryCount = 64;
 
 }  // namespace
 
 void ResumptionMonitor::check_transfers(TimePoint now) {
-  if (batch_) abandon_stalled_batch();
-  if (batch_) return;
+  remaining_count_ = kMaxCheckCount;
+  start_checks(now);
+}
+
+void ResumptionMonitor::start_checks(TimePoint now) {
   auto& keys = context_.blocked_transfers;
-  std::vector<TransferRecord> records;
+  std::map<std::string, std::vector<TransferRecord>> batches;
   auto key = keys.lower_bound(next_key_);
-  for (std::size_t count = 0; key != keys.end() && count < kMaxCheckCount; ++count) {
+  while (key != keys.end() && remaining_count_ > 0 &&
+         busy_directories_.size() + batches.size() < kMaxBusyDirectoryCount) {
+    --remaining_count_;
     const auto transfer = table_.find_transfer<OutgoingTransfer>(key->second);
     if (transfer && transfer->is_blocked()) {
       const TransferRecord& record = transfer->get_record();
-      if (!stalled_directories_.contains(get_parent_path(record.path))) records.push_back(record);
+      const std::string directory = get_parent_path(record.path);
+      if (!busy_directories_.contains(directory)) batches[directory].push_back(record);
       ++key;
     } else {
       key = keys.erase(key);
     }
   }
   next_key_ = key == keys.end() ? QueueKey() : *key;
-  if (records.empty()) return;
-  batch_ = std::make_shared<Batch>();
-  batch_->records = std::move(records);
+  if (key == keys.end()) remaining_count_ = 0;
+  for (auto& [directory, records] : batches) check_directory(directory, std::move(records), now);
+}
+
+void ResumptionMonitor::check_directory(const std::string& directory,
+                                        std::vector<TransferRecord> records, TimePoint now) {
+  busy_directories_.insert(directory);
   tasks_.run_detached_task(
-      [batch = batch_](FileSystem& file_system) {
+      [records = std::move(records)](FileSystem& file_system) {
         std::vector<std::pair<QueueKey, bool>> results;
-        results.reserve(batch->records.size());
-        for (const TransferRecord& record : batch->records) {
-          if (batch->is_abandoned) break;
-          ++batch->started_count;
+        results.reserve(records.size());
+        for (const TransferRecord& record : records) {
           results.emplace_back(QueueKey(record.submission_index, record.id),
                                !inspect_record(file_system, record, /*is_submission=*/false).error);
         }
         return results;
       },
-      [this, batch = batch_](const auto& results, TimePoint time) {
-        if (batch->is_abandoned) {
-          stalled_directories_.erase(batch->stalled_directory);
-          // Directories that stall in turn may let no batch complete.
-          for (const auto& [checked_key, is_readable] : results) {
-            handle_check(checked_key, is_readable, time);
-          }
-          return;
-        }
-        batch_.reset();
+      [this, directory](const auto& results, TimePoint time) {
+        busy_directories_.erase(directory);
         bool has_resumed = false;
         for (const auto& [checked_key, is_readable] : results) {
           has_resumed |= handle_check(checked_key, is_readable, time);
         }
-        if (has_resumed) check_transfers(time);
+        return has_resumed ? check_transfers(time) : start_checks(time);
       },
       now);
-}
-
-void ResumptionMonitor::abandon_stalled_batch() {
-  const std::size_t started_count = batch_->started_count;
-  if (std::exchange(batch_->observed_count, started_count) != started_count || started_count == 0 ||
-      stalled_directories_.size() >= kMaxStalledDirectoryCount) {
-    return;
-  }
-  batch_->stalled_directory = get_parent_path(batch_->records[started_count - 1].path);
-  stalled_directories_.insert(batch_->stalled_directory);
-  batch_->is_abandoned = true;
-  batch_.reset();
 }
 
 bool ResumptionMonitor::handle_check(QueueKey key, bool is_source_readable, TimePoint now) {

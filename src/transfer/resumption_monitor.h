@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <set>
 
@@ -22,18 +21,10 @@ class ResumptionMonitor {
   void check_transfers(TimePoint now);
 
  private:
-  /// The records that one detached task checks in order.
-  struct Batch {
-    std::vector<TransferRecord> records;
-    std::atomic<std::size_t> started_count = 0;
-    std::atomic<bool> is_abandoned = false;
-    // The task does not access the following members.
-    std::size_t observed_count = 0;
-    std::string stalled_directory;
-  };
-
-  /// Abandons `batch_` if it runs the same check as at the previous call.
-  void abandon_stalled_batch();
+  /// Starts one detached task for each directory, so that none waits for another.
+  void start_checks(TimePoint now);
+  void check_directory(const std::string& directory, std::vector<TransferRecord> records,
+                       TimePoint now);
   /// Returns whether the transfer of `key` resumed.
   bool handle_check(QueueKey key, bool is_source_readable, TimePoint now);
 
@@ -42,9 +33,9 @@ class ResumptionMonitor {
   Callback enqueue_transfer_;
   TaskScope tasks_{context_.storage, TransferId{}};
   QueueKey next_key_;
-  std::shared_ptr<Batch> batch_;
-  /// Each has a blocked check, and its files are skipped until that check returns.
-  std::set<std::string> stalled_directories_;
+  std::size_t remaining_count_ = 0;  ///< Of the files to check before the next `check_transfers`.
+  /// Each has a running task, and its files are skipped until that returns.
+  std::set<std::string> busy_directories_;
 };
 
 }  // namespace roamlink

@@ -12,6 +12,7 @@
 #include "roamlink/transfer_storage.h"
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
+#include "transfer/partial_file_remover.h"
 #include "transfer/record_batcher.h"
 #include "wire/transfer_messages.h"
 
@@ -69,6 +70,7 @@ struct TransferContext {
   RandomSource& random;
   std::shared_ptr<TransferStore> store = std::make_shared<TransferStore>(settings.record_directory);
   RecordBatcher batcher{storage, store};
+  PartialFileRemover partial_file_remover{storage};
   SyncToken sync_token = std::make_shared<std::monostate>();
   UnreadRecords unread_records;
   bool is_load_failure_persistent = false;

@@ -1,4 +1,4 @@
-"""A mount that answers late or never delays transfers that do not use it."""
+"""A mount that answers late or not at all delays no transfer that does not use it."""
 
 import contextlib
 import errno
@@ -63,7 +63,7 @@ def mount_failing_file_system(mount_point, delay_s):
     ("directory_count", "delay_s"),
     [
         pytest.param(2, 8, id="slow"),
-        pytest.param(10, 3600, id="unresponsive", marks=pytest.mark.xfail(reason="fix15-1")),
+        pytest.param(10, 3600, id="unresponsive"),
     ],
 )
 def test_suspended_file_resumes_beside_failing_mount(
@@ -90,10 +90,7 @@ def test_suspended_file_resumes_beside_failing_mount(
         assert poll_until((bob.receive_directory / "photo").exists, 25)
 
 
-@pytest.mark.parametrize(
-    "expiry_hours", [pytest.param(0.001, marks=pytest.mark.xfail(reason="fix15-5")), 168]
-)
-def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path, expiry_hours):
+def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path):
     up = bob.start_receiver()
     note = tmp_path / "note"
     note.write_text("note")
@@ -106,7 +103,7 @@ def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path, expiry_h
     up.terminate()
     alice.start_receiver()
     with mount_failing_file_system(bob.receive_directory, 3600):
-        bob.start_up(f"--receive-dir={tmp_path / 'new-inbox'}", f"--partial-expiry={expiry_hours}")
+        bob.start_up(f"--receive-dir={tmp_path / 'new-inbox'}", "--partial-expiry=0.001")
         time.sleep(6)
         bob.start_command("send", "alice", note)
         assert poll_until((alice.receive_directory / "note").exists, 5)

@@ -267,6 +267,41 @@ TEST_F(RecordLifecycleTest, RepeatsTheDeletionOfAPartialFileAfterARestart) {
   EXPECT_THAT(list_inbox(), IsEmpty());
 }
 
+TEST_F(RecordLifecycleTest, RepeatsTheDeletionUnderAnotherSpellingOfTheReceiveDirectory) {
+  cancel_with_undeletable_partial_file();
+  restart_device(bob, [](TransferSettings& settings) { settings.receive_directory = "/./inbox"; });
+  network.run_for(1s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(RecordLifecycleTest, ExpiredRecordsOutlastTheirPartialFilesInAFormerDirectory) {
+  create_and_send("map", kLargeFileSize);
+  create_and_send("video", kLargeFileSize);
+  network.run_for(1s);
+  alice.kill();
+  bob.get_disk().set_undeletable_prefix("/inbox/");
+  restart_device(bob, [](TransferSettings& settings) {
+    settings.receive_directory = "/downloads";
+    settings.expiry = 1min;
+  });
+  network.run_for(3min);
+  // The next connection shows that Alice has forgotten both transfers.
+  alice.get_disk().restore_snapshot({});
+  alice.start();
+  checks_progress = false;
+  create_and_send("note", 10);
+  network.run_for(10s);
+  const auto count_state_files = [&] {
+    return bob.get_disk().list_directory("/state/transfers")->size();
+  };
+  const std::size_t state_file_count = count_state_files();
+  ASSERT_EQ(list_inbox().size(), 2);
+  bob.get_disk().set_undeletable_prefix("");
+  network.run_for(4s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  EXPECT_EQ(count_state_files(), state_file_count - 2);
+}
+
 TEST_F(RecordLifecycleTest, BothEndsRepeatTheDeletionOfASpool) {
   const TransferId id = alice.get_manager().open_stream("bob", "log", get_time()).value();
   ASSERT_TRUE(wait_for_events<StreamWritableEvent>(alice));
