@@ -3,7 +3,8 @@
 - **Found by:** a tester of the transfer and call fixes (a model).
 - **Symptom:** "a stored transfer is unreadable".
 - **Cause:** The records of the undo log did not fit, which counted as a failed load.
-- **Fix:** Such a record is loaded from the log, and an id marker replaces its file until there is space.
-- **Test:** `SenderStorageTest.SendsOnAFullDiskAfterAKillDuringAConfirmation`.
-- **Remainder:** If not even an empty file fits, new files are refused until it does
-  (`tests/known_issues/test_files_undo_log_on_full_disk.py`). The log would have to stay, which blocks every confirmation.
+- **Fix:** Such a record is loaded from the log, and stored once there is space. The log stays until one of its records is
+  removed, so it affects no other transfer.
+- **Test:** `SenderStorageTest.SendsOnAFullDiskAfterAKillDuringAConfirmation`, and
+  `tests/known_issues/test_files_undo_log_on_full_disk.py`.
+- **Cost:** While not even an empty file fits, the log's files can only be confirmed all together.

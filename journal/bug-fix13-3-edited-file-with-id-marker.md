@@ -4,5 +4,6 @@
 - **Symptom:** After a kill during a confirmation and a start on a full disk, edited files fail with `source_changed`. The next
   `send` delivers them.
 - **Cause:** An id marker does not store the source's version, so the new version is offered under the id of the delivered one.
-- **Fix:** None. It needs a new marker format.
-- **Test:** `tests/known_issues/test_files_undo_log_on_full_disk.py`, expected to fail.
+- **Fix:** The undo log, which has the versions, stays while its records do not fit (fix10-5).
+- **Remains:** Confirming some of its files on the full disk deletes the log, which leaves only markers for the others.
+- **Test:** `tests/known_issues/test_files_undo_log_on_full_disk.py`; the remaining case is expected to fail.

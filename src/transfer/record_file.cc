@@ -255,10 +255,11 @@ Result<bool> recover_removal(FileSystem& file_system, const TransferStore& store
 }
 
 /// Saves the records of `log` that have no file, and adds them to `records`. A torn log ends early,
-/// but no record was deleted before it was durable. With `accepts_markers`, an id marker suffices
-/// for a record that does not fit.
+/// but no record was deleted before it was durable. With `marker_paths`, which gets every record of
+/// the log, also adds those that do not fit.
 Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<TransferStore>& store,
-                            File& log, bool accepts_markers, std::vector<LoadedRecord>& records) {
+                            File& log, std::vector<LoadedRecord>& records,
+                            TransferStore::MarkerPaths* marker_paths = nullptr) {
   for (std::uint64_t offset = 0;;) {
     Bytes entry(sizeof(std::uint16_t));
     Result<Slot> slot = read_exactly(log, offset, entry)
@@ -271,16 +272,17 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
     if (!slot && slot.error().code == ErrorCode::kCorruptData) return {};
     if (!slot) return tl::unexpected(slot.error());
     offset += entry.size();
+    const std::string marker_path = make_marker_path(*store, slot->record);
+    if (marker_paths != nullptr) marker_paths->emplace(slot->record.id, marker_path);
     const auto info =
         file_system.get_info(make_store_path(*store, slot->record.id, kRecordExtension));
     if (info) continue;
     if (info.error().code != ErrorCode::kNotFound) return tl::unexpected(info.error());
     RecordFile file(store, slot->record.id);
-    const std::string marker_path = make_marker_path(*store, slot->record);
     if (file_system.get_info(marker_path)) file.adopt_marker(slot->record);
     if (auto saved = file.save(file_system, slot->record); !saved) {
       const bool is_full = saved.error().code == ErrorCode::kLimitExceeded;
-      if (!accepts_markers || !is_full || !file_system.get_info(marker_path)) return saved;
+      if (marker_paths == nullptr || !is_full) return saved;
     }
     records.push_back({std::move(slot->record), std::move(file), slot->save_uptime});
   }
@@ -292,18 +294,48 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
   std::vector<LoadedRecord> records;
   const auto log = file_system.open_file(path, OpenMode::kRead);
   if (!log && log.error().code != ErrorCode::kNotFound) return tl::unexpected(log.error());
-  return (log ? apply_undo_log(file_system, store, **log, /*accepts_markers=*/false, records)
+  return (log ? apply_undo_log(file_system, store, **log, records)
               : Result<void>())
       .and_then([&] { return remove_existing_file(file_system, path); })
       .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
 }
 
-/// Must precede each removal of a record, which a remaining undo log would revert at the next
-/// start.
+/// Durably deletes the undo log at `path`, whose records are loaded, if it has one of
+/// `removed_ids`. Returns whether it did. Fails if it is the only copy of another record.
+Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& store,
+                              const std::string& path, const TransferStore::MarkerPaths& marker_paths,
+                              std::span<const TransferId> removed_ids) {
+  if (std::ranges::none_of(removed_ids, [&](TransferId id) { return marker_paths.contains(id); })) {
+    return false;
+  }
+  const std::string& directory = store.get_record_directory();
+  const std::set<TransferId> exempt_ids(removed_ids.begin(), removed_ids.end());
+  for (const auto& [id, marker_path] : marker_paths) {
+    if (exempt_ids.contains(id) || file_system.get_info(marker_path) ||
+        file_system.get_info(make_store_path(store, id, kRecordExtension))) {
+      continue;
+    }
+    return make_error(ErrorCode::kIo,
+                      fmt::format("{} has no space for the record of transfer {}; free space and "
+                                  "inodes there", directory, to_string(id)));
+  }
+  return file_system.sync_directory(directory)
+      .and_then([&] { return remove_existing_file(file_system, path); })
+      .and_then([&] { return file_system.sync_directory(directory); })
+      .map([] { return true; });
+}
+
+/// Must precede the removal of the records of `removed_ids`, which a remaining undo log would revert
+/// at the next start.
 Result<void> roll_back_failed_removals(FileSystem& file_system,
-                                       const std::shared_ptr<TransferStore>& store) {
+                                       const std::shared_ptr<TransferStore>& store,
+                                       std::span<const TransferId> removed_ids) {
   return store->drain_undo_logs(
-      [&](const std::string& path) { return roll_back_removal(file_system, store, path); });
+      [&](const std::string& path, const TransferStore::MarkerPaths& marker_paths) {
+        return marker_paths.empty()
+                   ? roll_back_removal(file_system, store, path).map([] { return true; })
+                   : release_undo_log(file_system, *store, path, marker_paths, removed_ids);
+      });
 }
 
 Result<void> remove_record_files(FileSystem& file_system, const TransferStore& store,
@@ -378,6 +410,7 @@ SyncMode choose_sync_mode(std::size_t change_count) {
 RecordFile::RecordFile(std::shared_ptr<TransferStore> store, TransferId id, std::uint64_t sequence,
                        std::size_t slot_size)
     : store_(std::move(store)),
+      id_(id),
       path_(make_store_path(*store_, id, kRecordExtension)),
       durable_{sequence, slot_size} {}
 
@@ -525,7 +558,7 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
 Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   const std::scoped_lock lock(*mutex_);
   is_final_ = true;
-  if (auto undone = roll_back_failed_removals(file_system, store_); !undone) return undone;
+  if (auto undone = roll_back_failed_removals(file_system, store_, {&id_, 1}); !undone) return undone;
   // A read-only file system refuses the removal even of a file that it does not have.
   const Result<void> removed = file_system.remove_file(path_);
   if (!removed && is_stored() && removed.error().code != ErrorCode::kNotFound) return removed;
@@ -539,7 +572,7 @@ Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
 Result<void> remove_records_atomically(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
                                        std::span<const TransferId> ids, bool* is_committed) {
-  if (auto undone = roll_back_failed_removals(file_system, store); !undone) return undone;
+  if (auto undone = roll_back_failed_removals(file_system, store, ids); !undone) return undone;
   std::vector<LoadedRecord> records;
   std::vector<LoadedRecord> committed_records;  // By an earlier attempt.
   for (const TransferId id : ids) {
@@ -643,14 +676,19 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     if (!name.ends_with(kUndoLogExtension)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
     const std::size_t first_restored_index = records.size();
+    TransferStore::MarkerPaths marker_paths;
     const Result<void> applied =
         file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& log) {
-          return apply_undo_log(file_system, store, *log, /*accepts_markers=*/true, records);
+          return apply_undo_log(file_system, store, *log, records, &marker_paths);
         });
+    bool has_unstored_record = false;
     for (const LoadedRecord& restored : std::span(records).subspan(first_restored_index)) {
       unread.markers.erase(compute_submission_key(restored.record));
+      has_unstored_record |= !restored.file.is_stored();
     }
-    if (applied) {
+    if (applied && has_unstored_record) {
+      store->add_undo_log(path, std::move(marker_paths));
+    } else if (applied) {
       if (!file_system.sync_directory(directory) || !file_system.remove_file(path)) {
         store->add_undo_log(path);
       }

@@ -127,6 +127,7 @@ class RecordFile {
                      bool is_record_durable);
 
   std::shared_ptr<TransferStore> store_;
+  TransferId id_;
   std::string path_;
   std::string marker_path_;  ///< Empty without an id marker.
   std::unique_ptr<std::recursive_mutex> mutex_ = std::make_unique<std::recursive_mutex>();

@@ -104,16 +104,18 @@ void TransferStore::retain_delivery_flag() {
   is_flag_retained_ = true;
 }
 
-void TransferStore::add_undo_log(std::string path) {
+void TransferStore::add_undo_log(std::string path, MarkerPaths marker_paths) {
   const std::scoped_lock lock(undo_mutex_);
-  undo_log_paths_.insert(std::move(path));
+  undo_logs_.emplace(std::move(path), std::move(marker_paths));
 }
 
 Result<void> TransferStore::drain_undo_logs(
-    const std::function<Result<void>(const std::string&)>& roll_back) {
+    const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back) {
   const std::scoped_lock lock(undo_mutex_);
-  for (; !undo_log_paths_.empty(); undo_log_paths_.erase(undo_log_paths_.begin())) {
-    if (auto result = roll_back(*undo_log_paths_.begin()); !result) return result;
+  for (auto log = undo_logs_.begin(); log != undo_logs_.end();) {
+    const Result<bool> is_deleted = roll_back(log->first, log->second);
+    if (!is_deleted) return tl::unexpected(is_deleted.error());
+    log = *is_deleted ? undo_logs_.erase(log) : std::next(log);
   }
   return {};
 }

@@ -49,10 +49,14 @@ class TransferStore {
   /// Keeps this process from clearing the flag.
   void retain_delivery_flag();
 
-  /// Remembers an undo log that is still on the disk after an error.
-  void add_undo_log(std::string path);
-  /// Calls `roll_back` with each remembered path, and forgets those for which it succeeds.
-  Result<void> drain_undo_logs(const std::function<Result<void>(const std::string&)>& roll_back);
+  /// The paths of the id markers of an undo log's records, by id.
+  using MarkerPaths = std::map<TransferId, std::string>;
+  /// Remembers an undo log that is still on the disk after an error. `marker_paths` is empty unless
+  /// a start has loaded its records and could not store all of them.
+  void add_undo_log(std::string path, MarkerPaths marker_paths = {});
+  /// Calls `roll_back` with each remembered log, and forgets those for which it returns true.
+  Result<void> drain_undo_logs(
+      const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back);
 
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
@@ -81,7 +85,7 @@ class TransferStore {
   std::string record_directory_;
   std::atomic<Duration> uptime_{};
   std::mutex undo_mutex_;
-  std::set<std::string> undo_log_paths_;
+  std::map<std::string, MarkerPaths> undo_logs_;
   std::mutex flag_mutex_;
   bool is_flag_retained_ = false;
   std::mutex directory_mutex_;

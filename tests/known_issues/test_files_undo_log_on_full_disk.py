@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from files_support import start_up_with_library, write_random_file
+from files_support import list_delivered_files, start_up_with_library, write_random_file
 
 from tests.transfer.loop_disk import mount_file_system, requires_root
 
@@ -12,9 +12,7 @@ pytestmark = requires_root
 
 
 def write_photos(tmp_path, size):
-    for index in range(40):
-        write_random_file(tmp_path / "photos" / f"{index}.jpg", size)
-    return tmp_path / "photos"
+    return [write_random_file(tmp_path / "photos" / f"{index}.jpg", size) for index in range(40)]
 
 
 @pytest.fixture
@@ -22,7 +20,7 @@ def record_directory(alice, bob, tmp_path):
     """Alice's record directory: a tmpfs that holds an undo log."""
     bob.start_receiver()
     up = start_up_with_library(alice, tmp_path, "files_kill_before_undo_log_removal.c")
-    send = alice.start_command("send", "bob", write_photos(tmp_path, 10))
+    send = alice.start_command("send", "bob", *write_photos(tmp_path, 10))
     up.wait_for_exit()
     send.kill()
     directory = alice.state_directory / "transfers"
@@ -33,17 +31,27 @@ def record_directory(alice, bob, tmp_path):
         yield directory
 
 
-@pytest.mark.xfail(reason="fix10-5")
-def test_sender_with_an_undo_log_and_no_free_inode_sends(alice, record_directory, tmp_path):
+def test_sender_with_an_undo_log_and_no_free_inode_sends(alice, bob, record_directory, tmp_path):
     options = f"remount,nr_inodes={len(list(record_directory.iterdir())) + 1}"
     subprocess.run(["mount", "-o", options, record_directory], check=True)
     alice.run_command("send", "bob", write_random_file(tmp_path / "map.pdf", 10))
+    # The log has the only records of the other photos.
+    send = alice.run_command("send", "bob", tmp_path / "photos" / "0.jpg", expected_status=1)
+    assert "free space and inodes" in send.read_stderr()
+    alice.run_command("send", "bob", *(tmp_path / "photos").iterdir())
+    assert len(list_delivered_files(bob.receive_directory)) == 41
+    assert not list(record_directory.glob("*.undo"))
 
 
-@pytest.mark.xfail(reason="fix13-3")
-def test_edited_files_that_were_restored_as_id_markers_are_sent(alice, record_directory, tmp_path):
+@pytest.mark.parametrize(
+    "name", ["map.pdf", pytest.param("photos/0.jpg", marks=pytest.mark.xfail(reason="fix13-3"))]
+)
+def test_edited_files_that_were_restored_as_id_markers_are_sent(
+    alice, record_directory, tmp_path, name
+):
+    write_random_file(tmp_path / "map.pdf", 10)
     filler = record_directory / "filler"
     filler.write_bytes(bytes(shutil.disk_usage(record_directory).free))
-    alice.run_command("send", "bob", write_random_file(tmp_path / "map.pdf", 10))
+    alice.run_command("send", "bob", tmp_path / name)
     filler.unlink()
-    alice.run_command("send", "bob", write_photos(tmp_path, 20))
+    alice.run_command("send", "bob", *write_photos(tmp_path, 20))
