@@ -192,6 +192,8 @@ void LinkBindings::restart_bindings(TimePoint now) {
 }
 
 void LinkBindings::fill_slots(TimePoint now) {
+  // A link without bindings counts as failed, and a gateway's is closed before a relay can answer.
+  const bool have_all_failed = std::ranges::all_of(pool_.relays, &HomeRelay::has_failed);
   std::size_t live_relay_count = 0;
   for (const HomeRelay& relay : pool_.relays) {
     const bool uses_other_family =
@@ -205,7 +207,8 @@ void LinkBindings::fill_slots(TimePoint now) {
       slot->assigned_family = family;
       continue;
     }
-    slots_.push_back({relay.binding, family, family, !is_isolated() && !relay.has_failed});
+    const bool is_speculative = !is_isolated() && (!relay.has_failed || have_all_failed);
+    slots_.push_back({relay.binding, family, family, is_speculative});
     start_request(slots_.back(), now);
   }
 }

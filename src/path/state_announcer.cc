@@ -24,6 +24,14 @@ constexpr std::uint32_t kMaxIdleAttemptCount = 6;
 // With the largest headers, a payload of this size fits an MTU of 576 bytes.
 constexpr std::size_t kMinMtuPayloadSize = 476;
 
+/// Returns the links of `set` that have relay bindings.
+std::bitset<kMaxLinkCount> get_bound_links(const CandidateSet& set) {
+  std::bitset<kMaxLinkCount> links;
+  for (const LinkCandidates& link : set.links)
+    links[to_underlying(link.id)] = !link.bindings.empty();
+  return links;
+}
+
 }  // namespace
 
 bool StateAnnouncer::has_new_candidates() const {
@@ -38,6 +46,8 @@ ByteView StateAnnouncer::encode_candidate_update() {
     link.is_unchanged =
         local != nullptr && local->address_version <= acknowledged_.candidate_version;
   }
+  // The peer drops its routes to the other links, also if a newer set exists when it acknowledges.
+  routed_links_ &= get_bound_links(set);
   candidate_update_ = encode_candidate_set(set);
   return candidate_update_;
 }
@@ -79,9 +89,7 @@ void StateAnnouncer::set_call_list_withheld(bool is_withheld, TimePoint now) {
 void StateAnnouncer::handle_acknowledgement(const StateAcknowledgement& acknowledgement) {
   if (acknowledgement.candidate_version > acknowledged_.candidate_version) {
     const CandidateSet& set = context_.links.get_candidate_set();
-    std::bitset<kMaxLinkCount> links;
-    for (const LinkCandidates& link : set.links)
-      links[to_underlying(link.id)] = !link.bindings.empty();
+    const std::bitset<kMaxLinkCount> links = get_bound_links(set);
     routed_links_ =
         acknowledgement.candidate_version == set.version ? links : links & routed_links_;
   }

@@ -59,6 +59,28 @@ TEST(PathRecoveryTest, SilentPeerLearnsOfANewLinkWithinASecond) {
               testing::Contains(testing::Field(&PathStatus::remote_link, LinkId{1})));
 }
 
+TEST(PathRecoveryTest, SilentPeerLearnsOfALinkThatReturnsBeforeItsRemovalIsAcknowledged) {
+  // The names decide which end starts the renewals that carry the removal.
+  for (const auto& [name, peer_name] : {std::pair("alice", "bob"), std::pair("bob", "alice")}) {
+    LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
+    Phone& peer = network.add_phone(peer_name);
+    Phone& phone = network.add_phone(name);
+    network.start_pool();
+    network.run_for(3s);
+    network.connect(peer, phone);
+    const auto knows_link = [&, phone_name = name] {
+      return std::ranges::count(peer.core->get_peer_status(phone_name, network.now).value().paths,
+                                LinkId{1}, &PathStatus::remote_link) > 0;
+    };
+    phone.core->remove_link(LinkId{1}, network.now);
+    for (const TimePoint timeout = network.now + 10s; knows_link(); network.run_for(1ms))
+      ASSERT_LT(network.now, timeout);
+    network.add_link(phone, LinkId{1});
+    network.run_for(900ms);
+    EXPECT_TRUE(knows_link()) << name;
+  }
+}
+
 TEST(PathRecoveryTest, SilentPeersLearnOfANewLinkOneAtATime) {
   LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
   Phone& alice = network.add_phone("alice");

@@ -360,6 +360,16 @@ TEST_F(RelayClientTest, WithdrawsADeadRelay) {
   EXPECT_EQ(get_bound_servers(), (std::set{homes_[1], homes_[2]}));
 }
 
+TEST_F(RelayClientTest, NewLinkAdvertisesEveryRelayIfAllHaveFailed) {
+  const RouteMap routes;
+  PoolAccess pool{.keys = keys_};
+  for (const ServerId server : homes_)
+    pool.relays.push_back({{server}, RouteRegistration(routes), /*has_failed=*/true});
+  const LinkBindings link(kLink, {.kind = LinkKind::kWifi, .addresses = local_addresses_}, context_,
+                          pool, now_);
+  EXPECT_THAT(link.get_reachability().bindings, SizeIs(3));
+}
+
 TEST_F(RelayClientTest, BindsToTheOnlyLiveHomeServer) {
   relays_[homes_[0]].reset();
   relays_[homes_[1]].reset();
