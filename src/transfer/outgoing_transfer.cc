@@ -18,6 +18,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 /// The receiver reports progress by itself, even at the lowest rate, so a longer silence suggests
 /// a loss.
 constexpr Duration kProgressTimeout = 600ms;
+/// Delays the queries of an idle stream, which only reveal a rejection that was lost.
+constexpr Duration kIdleQueryDelay = 4s;
 /// The interval of offers to a peer that is connected but not receiving.
 constexpr Duration kDeferredOfferInterval = 4s;
 
@@ -625,7 +627,8 @@ std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, Time
 
 TimePoint OutgoingTransfer::get_next_timeout() const {
   if (retry_time_ != kDistantPast) return retry_time_;
-  return is_awaiting_answer() ? attempt_->message_time : kNever;
+  if (is_awaiting_answer()) return attempt_->message_time;
+  return attempt_ && attempt_->buffer ? attempt_->message_time + kIdleQueryDelay : kNever;
 }
 
 void OutgoingTransfer::mark_lost(IntegerRange range) { attempt_->buffer->mark_lost(range); }
@@ -892,13 +895,17 @@ bool OutgoingTransfer::is_expired(TimePoint now) const {
 void OutgoingTransfer::expire(TimePoint now) {
   if (record_.phase == RecordPhase::kFailed || is_retired(now)) return remove(now);
   const TransferError error = make_unanswered_error(TransferFailure::kExpired);
-  if (error.is_result_unknown) activity_time_ = now;
+  if (error.is_result_unknown) {
+    activity_time_ = now;
+    // After `expired`, its name would open a new stream, which could be a second copy.
+    if (record_.kind == TransferKind::kStream) return;
+  }
   fail(error, attempt_ != nullptr && !error.is_result_unknown, now);
 }
 
 TransferError OutgoingTransfer::make_unanswered_error(TransferFailure reason) const {
   return {.reason = reason,
-          .is_result_unknown = record_.may_be_delivered && record_.kind != TransferKind::kStream &&
+          .is_result_unknown = record_.may_be_delivered && record_.is_size_final &&
                                record_.phase <= RecordPhase::kSuspended};
 }
 
