@@ -88,7 +88,8 @@ void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
     if (std::exchange(is_removal_due_, false)) remove(time);
   };
   if (is_in_former_directory()) {
-    context_.partial_file_remover.enqueue_deletion(record_, tasks_.bind_callback(handle_result), now);
+    context_.partial_file_remover.enqueue_deletion(record_, tasks_.bind_callback(handle_result),
+                                                   now);
   } else {
     tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), handle_result, now);
   }
@@ -527,7 +528,10 @@ void IncomingTransfer::remove(TimePoint now) {
     context_.retired_transfers[get_peer_id()].ids.erase(record_.id);
   }
   mark_ended();
-  tasks_.run_task(std::bind_front(removes_only_record ? &PartialFile::remove_record : &PartialFile::remove, file_), now);
+  tasks_.run_task(
+      std::bind_front(removes_only_record ? &PartialFile::remove_record : &PartialFile::remove,
+                      file_),
+      now);
 }
 
 void IncomingTransfer::mark_ended() {

@@ -10,7 +10,8 @@
 
 namespace roamlink {
 
-/// Deletes the partial file of the incoming `record`, and its copy from an interrupted move. Blocks.
+/// Deletes the partial file of the incoming `record`, and its copy from an interrupted move.
+/// Blocks.
 Result<void> remove_partial_file(FileSystem& file_system, const TransferRecord& record);
 
 /// The durable state of one incoming transfer: its record and its bytes. All methods block.

@@ -294,8 +294,7 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
   std::vector<LoadedRecord> records;
   const auto log = file_system.open_file(path, OpenMode::kRead);
   if (!log && log.error().code != ErrorCode::kNotFound) return tl::unexpected(log.error());
-  return (log ? apply_undo_log(file_system, store, **log, records)
-              : Result<void>())
+  return (log ? apply_undo_log(file_system, store, **log, records) : Result<void>())
       .and_then([&] { return remove_existing_file(file_system, path); })
       .and_then([&] { return file_system.sync_directory(store->get_record_directory()); });
 }
@@ -303,7 +302,8 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
 /// Durably deletes the undo log at `path`, whose records are loaded, if it has one of
 /// `removed_ids`. Returns whether it did. Fails if it is the only copy of another record.
 Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& store,
-                              const std::string& path, const TransferStore::MarkerPaths& marker_paths,
+                              const std::string& path,
+                              const TransferStore::MarkerPaths& marker_paths,
                               std::span<const TransferId> removed_ids) {
   if (std::ranges::none_of(removed_ids, [&](TransferId id) { return marker_paths.contains(id); })) {
     return false;
@@ -317,7 +317,8 @@ Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& stor
     }
     return make_error(ErrorCode::kIo,
                       fmt::format("{} has no space for the record of transfer {}; free space and "
-                                  "inodes there", directory, to_string(id)));
+                                  "inodes there",
+                                  directory, to_string(id)));
   }
   return file_system.sync_directory(directory)
       .and_then([&] { return remove_existing_file(file_system, path); })
@@ -325,8 +326,8 @@ Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& stor
       .map([] { return true; });
 }
 
-/// Must precede the removal of the records of `removed_ids`, which a remaining undo log would revert
-/// at the next start.
+/// Must precede the removal of the records of `removed_ids`, which a remaining undo log would
+/// revert at the next start.
 Result<void> roll_back_failed_removals(FileSystem& file_system,
                                        const std::shared_ptr<TransferStore>& store,
                                        std::span<const TransferId> removed_ids) {
@@ -558,7 +559,8 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
 Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   const std::scoped_lock lock(*mutex_);
   is_final_ = true;
-  if (auto undone = roll_back_failed_removals(file_system, store_, {&id_, 1}); !undone) return undone;
+  if (auto undone = roll_back_failed_removals(file_system, store_, {&id_, 1}); !undone)
+    return undone;
   // A read-only file system refuses the removal even of a file that it does not have.
   const Result<void> removed = file_system.remove_file(path_);
   if (!removed && is_stored() && removed.error().code != ErrorCode::kNotFound) return removed;

@@ -42,15 +42,17 @@ class TaskScope {
   /// Returns a `callback(result, now)` that has no effect once this object is destroyed.
   template <typename Callback>
   [[nodiscard]] auto bind_callback(Callback callback) const {
-    return [callback = std::move(callback), token = std::weak_ptr(token_)](auto result, TimePoint now) {
-      if (!token.expired()) callback(std::move(result), now);
+    return [callback = std::move(callback), token = std::weak_ptr(token_)](auto&& result,
+                                                                           TimePoint now) {
+      if (!token.expired()) callback(std::forward<decltype(result)>(result), now);
     };
   }
 
  private:
   template <typename Work, typename Callback>
   StorageTask make_task(Work work, Callback callback) {
-    return [work = std::move(work), callback = bind_callback(std::move(callback))](FileSystem& file_system) -> StorageCallback {
+    return [work = std::move(work), callback = bind_callback(std::move(callback))](
+               FileSystem& file_system) -> StorageCallback {
       return [result = work(file_system), callback](TimePoint finish_time) mutable {
         callback(std::move(result), finish_time);
       };
