@@ -10,6 +10,8 @@
   name of an empty file holds the id, so that sending again resumes.
 - **Remainder:** With no spare space and no free inode, the sender can store nothing. Finding the partial
   file by its name instead would confuse two transfers of one name.
+- **Failed attempt:** Withholding the final digest until the id is stored prevents the delivery that could repeat, but such a
+  sender then delivers nothing, which the guarantees forbid. It was undone.
 - **Test:** `SenderStorageTest.StoresTheQueueOnceTheDiskHasSpace`, `ResumesAfterARestartWithAFullDisk`,
   `ReservedSpaceStoresTheQueueOnAFullDisk`, `test_up_resumes_a_file_that_was_sent_from_a_full_disk`,
   `ReceiverStorageTest.PartialFileFollowsTheDirectoryThroughAPowerLossAtEveryOperation`.

@@ -82,6 +82,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       has_submission_(record_.is_resubmitted),
       was_stored_(true),
       may_have_unsaved_offer_(!record_.is_offered),
+      is_legacy_delivery_(record_.lacks_trailer && record_.phase == RecordPhase::kCompleted),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
   if (record_.phase == RecordPhase::kSuspended) register_if_blocked();
@@ -129,6 +130,7 @@ void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) 
   if (!is_running_) return;
   record_.is_self_confirming = is_self_confirming;
   has_submission_ = true;
+  is_legacy_delivery_ = false;
   defers_failure_ = false;
   // The application would take that event for the result of this submission.
   if (record_.kind != TransferKind::kStream) {
@@ -887,7 +889,7 @@ void OutgoingTransfer::confirm(TimePoint now) {
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
   const bool is_final = record_.phase == RecordPhase::kCompleted || has_expired_without_result();
-  if (record_.is_self_confirming && is_retired(now)) return true;
+  if (record_.is_self_confirming && !is_legacy_delivery_ && is_retired(now)) return true;
   const bool is_exempt = !is_running_ && (is_final || context_.settings.is_temporary);
   return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }

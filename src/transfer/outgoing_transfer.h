@@ -190,6 +190,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool was_stored_ = false;  ///< A save has succeeded.
   /// Loaded as never offered, but an earlier run may have been unable to write the record.
   bool may_have_unsaved_offer_ = false;
+  /// Completed by a release that did not store whether another file of the same `send` failed.
+  bool is_legacy_delivery_ = false;
   /// It was unblocked, and neither progress nor a failed check has followed. A source with a
   /// damaged block passes every check.
   bool has_retried_ = false;

@@ -59,6 +59,11 @@ class RecordLifecycleTest : public TransferFixture {
   /// Queues "map" for the offline Bob, in a record without a valid trailer, as release 0.2.0 did.
   void queue_file_without_trailer(bool uses_queue_file) {
     bob.kill();
+    send_file_without_trailer(uses_queue_file);
+  }
+
+  /// Sends "map", and restarts Alice with the trailer of its record invalidated.
+  void send_file_without_trailer(bool uses_queue_file) {
     const std::string path =
         "/state/transfers/" + to_string(create_and_send("map", 10)) + ".transfer";
     network.run_for(1s);
@@ -202,6 +207,18 @@ TEST_F(RecordLifecycleTest, CommandRetiresADeliveredRecordWithoutTrailer) {
   queue_file_without_trailer(/*uses_queue_file=*/true);
   bob.start();
   ASSERT_TRUE(wait_for_completion());
+  network.run_for(15 * 24h);
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(RecordLifecycleTest, CommandKeepsARecordThatWasCompletedWithoutTrailer) {
+  send_file_without_trailer(/*uses_queue_file=*/true);
+  network.run_for(15 * 24h);
+  restart_device(alice);
+  network.run_for(1h);
+  queue_file("map");
+  network.run_for(10s);
+  EXPECT_THAT(list_inbox(), ElementsAre("map"));
   network.run_for(15 * 24h);
   EXPECT_EQ(count_transfers(), 0);
 }

@@ -1,0 +1,24 @@
+"""A file starts from 0 if its receiver starts before the receive directory is mounted."""
+
+import subprocess
+
+import pytest
+from files_support import wait_for_progress
+
+from tests.transfer.loop_disk import mount_file_system, requires_root
+
+pytestmark = [requires_root, pytest.mark.xfail(reason="files8-1")]
+
+
+def test_file_does_not_restart_below_the_mount_point(alice, bob, tmp_path):
+    source, card = tmp_path / "video", tmp_path / "card"
+    subprocess.run(["truncate", "-s", "300M", source], check=True)
+    card.mkdir()
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        up = bob.start_receiver()
+        send = alice.start_command("send", "bob", source, "--timeout=30")
+        wait_for_progress(send)
+        up.kill()
+    bob.start_receiver()
+    send.wait_for_exit(60)
+    assert send.get_events("receiver_data_lost") == []
