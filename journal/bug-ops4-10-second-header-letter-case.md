@@ -6,7 +6,8 @@
   cells of that spelling values.
 - **Fix:** That evidence now needs a repeated cell below a label, or at the column's end the letter case of an earlier
   cell. A row is always refused if two unique cells follow its label, or if its name is the first without a digit.
-- **Test:** `RosterTest.RefusesSecondHeaderInAnotherLetterCase`.
+  So is a last header with the word "name", and a word without a digit that is the first row without a delimiter and follows an empty row.
+- **Test:** `RosterTest.RefusesSecondHeaderInAnotherLetterCase` and `RefusesRowsThatMayNotBeDevices`.
 - **Cost:** More short rosters that have the header's text in another column are refused as ambiguous.
-- **Remainder:** A last list of at most one device is still misread if its header has other columns and looks like the
-  rows above it in both cells. That file has the same form as a valid roster.
+- **Remainder:** A last row `team,radio` below `Radio,Crew` has the form of a device of the type `radio`, and a footer
+  `Secret,` that of a device with an empty cell. Refusing them would refuse those valid rosters.

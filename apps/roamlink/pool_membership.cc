@@ -25,6 +25,8 @@ constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kSlowQueryTimeout = 3s;
 constexpr Duration kDownloadTimeout = 3s;
 constexpr auto kPollInterval = 100ms;
+/// For devices to download the joint map, bind at their new homes and tell their peers, over TCP.
+constexpr auto kRelayMigrationDelay = 3s;
 
 struct MembershipOptions {
   std::vector<std::string> servers;
@@ -78,6 +80,11 @@ std::vector<std::string> list_blocking_servers(const PoolSnapshot& pool) {
   return silent_names.empty() ? merging_names : silent_names;
 }
 
+bool has_registered_devices(const PoolSnapshot& pool) {
+  return std::ranges::any_of(pool.statuses,
+                             [](const auto& status) { return status && status->record_count > 0; });
+}
+
 /// Signs the map of the next step, unless another command has changed the map since
 /// `checked_epoch`.
 Result<void> publish_next_map(const PoolOptions& options, std::uint64_t checked_epoch) {
@@ -124,6 +131,7 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
   std::vector<std::string> reported_names;
   Duration query_timeout = kQueryTimeout;
   std::uint64_t delivered_epoch = 0;
+  std::vector<ServerInfo> migrated_servers;
   while (true) {
     const Result<PoolSnapshot> pool = query_pool(options, query_timeout);
     if (pool && pool->has_accepting_server() && delivered_epoch != pool->map->get_epoch()) {
@@ -150,6 +158,12 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
     }
     if (membership.skips_wait) return {};
     if (blocking_names.empty()) {
+      if (!has_pending_servers(contents) && has_registered_devices(*pool) &&
+          std::exchange(migrated_servers, contents.servers) != contents.servers) {
+        if (!termination.wait_for(kRelayMigrationDelay)) continue;
+        return make_error(ErrorCode::kUnavailable,
+                          "the handoff was interrupted; run 'roamlink pool finish'");
+      }
       if (Result<void> result = publish_next_map(options, contents.epoch); !result) return result;
       continue;
     }

@@ -168,7 +168,7 @@ class LabelClassifier {
         const std::string& cell = row.cells[index];
         if (const auto column = columns_.find(index); column != columns_.end() && !cell.empty()) {
           column->second.cells.push_back(
-              {cell, row.number, row_index, list_index, normalize_label(cell) == label});
+              {cell, row.number, row_index, list_index, normalize_label(cell) == label, has_digit(get_cell(row, header.name_indexes[0]))});
         }
       }
       ++row_index;
@@ -176,12 +176,26 @@ class LabelClassifier {
     for (auto& [index, column] : columns_) column.collect_evidence(row_index);
   }
 
+  // Such a label needs more evidence. A second header usually has the spelling of the first, and
+  // the word "name" is rarely a value.
+  [[nodiscard]] bool has_header_spelling(std::string_view label) const {
+    return label == header_cell_ || normalize_label(label).ends_with("name");
+  }
+
+  // Returns whether the next row has a digit only below the label, and none in the name column.
+  [[nodiscard]] bool precedes_numbered_cell(const CsvRow& row, std::size_t index) const {
+    const auto entry = columns_.find(index);
+    if (entry == columns_.end()) return false;
+    const std::vector<Cell>& cells = entry->second.cells;
+    const auto next = std::ranges::upper_bound(cells, row.number, {}, &Cell::row_number);
+    return next != cells.end() && has_digit(next->text) && !next->has_numbered_name;
+  }
+
   [[nodiscard]] bool is_value(const CsvRow& row, std::size_t index) const {
     const auto entry = columns_.find(index);
     if (entry == columns_.end()) return false;
     const Column& column = entry->second;
-    // A second header usually has the spelling of the first, so that needs more evidence.
-    return row.cells[index] == header_cell_
+    return has_header_spelling(row.cells[index])
                ? column.has_repeated_cell && column.value_row_numbers.contains(row.number)
                : column.value_spellings.contains(row.cells[index]) &&
                      !column.header_row_numbers.contains(row.number);
@@ -194,6 +208,7 @@ class LabelClassifier {
     std::size_t row_index = 0;   // Without empty rows and repeated headers.
     std::size_t list_index = 0;  // Each repeated header increments it.
     bool is_label = false;
+    bool has_numbered_name = false;  // The name cell of its row has a digit.
   };
 
   struct Column {
@@ -288,7 +303,12 @@ class RosterBuilder {
           row.number > std::exchange(last_list_row_number_, row.number) + 1;
       const bool is_numbered = has_digit(get_cell(row, header_.name_indexes[0]));
       const bool is_lone_cell = count_filled_cells(row) == 1;
-      if (std::exchange(follows_numbered_device_, is_numbered && !is_lone_cell) &&
+      const bool follows_numbered_device =
+          std::exchange(follows_numbered_device_, is_numbered && !is_lone_cell);
+      const bool is_first_without_delimiter =
+          row.written_cell_count == 1 && !std::exchange(has_row_without_delimiter_, true) &&
+          !enrollments_.empty();
+      if ((follows_numbered_device || is_first_without_delimiter) &&
           follows_empty_row && is_lone_cell && !is_numbered) {
         return make_roster_error(
             "it may be a title, a footer or a device; delete it, or the empty rows above it if it "
@@ -378,7 +398,7 @@ class RosterBuilder {
     if (indexes.empty()) return false;
     const bool is_numbered = has_digit(name) && !has_name_without_digit_;
     const auto is_value = [&](std::size_t index) {
-      return (is_numbered && row.cells[index] != header_.row.cells[header_.name_indexes[0]]) ||
+      return (is_numbered && !label_classifier_.has_header_spelling(row.cells[index]) && !label_classifier_.precedes_numbered_cell(row, index)) ||
              label_classifier_.is_value(row, index);
     };
     const bool has_unusual_name =
@@ -450,6 +470,7 @@ class RosterBuilder {
   std::size_t last_row_number_ = 0;
   std::size_t last_list_row_number_ = 0;  // Of the last row that is no title of a later list.
   bool follows_numbered_device_ = false;  // The last name has a digit, and its row other cells.
+  bool has_row_without_delimiter_ = false;
   bool has_numeric_name_ = false;
   bool has_name_without_digit_ = false;
   std::size_t error_count_ = 0;

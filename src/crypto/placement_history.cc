@@ -36,6 +36,7 @@ std::uint64_t compute_placement_hash(const PoolMapContents& contents) {
 struct ExtensionFields {
   std::vector<HistoryEntry> history;
   ByteView other_fields;
+  bool is_history_outdated = false;
 };
 
 /// The history is the first field. It is ignored if a release that does not maintain it has changed
@@ -49,11 +50,10 @@ ExtensionFields decode_extension_fields(const PoolMapContents& contents) {
   while (entries.get_remaining_size() > 0) {
     history.push_back({entries.read_varint(), entries.read<std::uint64_t>()});
   }
-  if (!entries.is_valid() ||
-      (!history.empty() && history.back().placement_hash != compute_placement_hash(contents))) {
-    history.clear();
-  }
-  return {std::move(history), reader.read_remaining()};
+  const bool is_outdated =
+      !history.empty() && history.back().placement_hash != compute_placement_hash(contents);
+  if (!entries.is_valid() || is_outdated) history.clear();
+  return {std::move(history), reader.read_remaining(), is_outdated};
 }
 
 Bytes encode_extension_fields(const ExtensionFields& fields) {
@@ -98,7 +98,8 @@ Ancestry find_ancestry(const PoolMapContents& later, const PoolMapContents& earl
   if (history.empty()) return Ancestry::kNotRecorded;
   // A cancelled change repeats a placement, so an entry from before that of `earlier` is no match.
   // The first entry of a history does not say when its placement began.
-  const std::vector<HistoryEntry> earlier_history = decode_extension_fields(earlier).history;
+  const ExtensionFields earlier_fields = decode_extension_fields(earlier);
+  const std::vector<HistoryEntry>& earlier_history = earlier_fields.history;
   const std::uint64_t min_epoch = earlier_history.size() > 1 ? earlier_history.back().epoch : 0;
   const std::uint64_t hash = compute_placement_hash(earlier);
   if (std::ranges::any_of(history, [&](const HistoryEntry& entry) {
@@ -106,6 +107,8 @@ Ancestry find_ancestry(const PoolMapContents& later, const PoolMapContents& earl
       })) {
     return Ancestry::kDescendant;
   }
+  // A release without the history made that placement, and may have cancelled it again.
+  if (earlier_fields.is_history_outdated) return Ancestry::kNotRecorded;
   if (earlier.epoch >= history.front().epoch) return Ancestry::kDiverged;
   return history.size() >= kMaxEntryCount ? Ancestry::kExpired : Ancestry::kNotRecorded;
 }

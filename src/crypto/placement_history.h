@@ -15,7 +15,7 @@ enum class Ancestry : std::uint8_t {
   kDescendant,
   kDiverged,
   kExpired,      ///< The history is full, and begins after the earlier map.
-  kNotRecorded,  ///< The history was started after the earlier map, or there is none.
+  kNotRecorded,  ///< No history was maintained at the time of the earlier map.
 };
 
 [[nodiscard]] bool has_same_placement(const PoolMapContents& first, const PoolMapContents& second);

@@ -1,6 +1,7 @@
 #include "directory/link_bindings.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -121,7 +122,12 @@ void LinkBindings::handle_pool_change(TimePoint now) {
     slot.state.reset_failure_count();
     start_request(slot, now);
   }
+  const std::size_t previous_count = slots_.size();
   fill_slots(now);
+  // A relay that works is replaced only by one that has answered.
+  for (Slot& slot : std::span(slots_).subspan(previous_count)) {
+    slot.is_speculative &= !pool_.find_relay(slot.binding.server)->is_arriving;
+  }
   update_reachability();
 }
 
@@ -495,6 +501,21 @@ void LinkBindings::advance(TimePoint now) {
   if (has_failure) update_reachability();
 }
 
+void LinkBindings::withdraw_departing_relays(LinkReachability& reachability) const {
+  auto& bindings = reachability.bindings;
+  const auto home_count = std::ranges::count(pool_.relays, false, &HomeRelay::is_departing);
+  for (const bool is_answering : {false, true}) {
+    for (const Slot& slot : slots_) {
+      if (std::ssize(bindings) <= home_count) return;
+      const auto* binding = std::ranges::find(bindings, slot.binding);
+      if (binding != bindings.end() && slot.state.is_answering() == is_answering &&
+          pool_.find_relay(slot.binding.server)->is_departing) {
+        bindings.erase(binding);
+      }
+    }
+  }
+}
+
 bool LinkBindings::is_advertised(const Slot& slot) const {
   const bool is_failing = slot.state.get_failure_count() >= kWithdrawalFailureCount;
   if (!slot.state.was_answered()) return slot.is_speculative && !is_failing;
@@ -516,6 +537,7 @@ LinkReachability LinkBindings::compute_reachability() const {
     updated.bindings.push_back(slot.binding);
     add_observation(updated, slot.state.get_observed_address());
   }
+  withdraw_departing_relays(updated);
   add_observation(updated, probed_address_);
   std::ranges::sort(updated.reflexive_addresses, {}, &SocketAddress::get_family);
   if (config_.is_relay_only) {

@@ -20,6 +20,9 @@ struct HomeRelay {
   RouteRegistration routes;
   /// It stopped answering while another relay answered, so a new link does not advertise it.
   bool has_failed = false;
+  /// It is a home only before, or only after, the membership change in progress.
+  bool is_departing = false;
+  bool is_arriving = false;
 };
 
 /// What the links of a device share about its pool.
@@ -101,6 +104,9 @@ class LinkBindings {
   [[nodiscard]] bool is_advertised(const Slot& slot) const;
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;
+  /// Removes the departing relays that others have replaced. Their bindings stay proven, for
+  /// handshakes and for peers that still use them.
+  void withdraw_departing_relays(LinkReachability& reachability) const;
   [[nodiscard]] LinkReachability compute_reachability() const;
 
   void restart_bindings(TimePoint now);

@@ -29,13 +29,20 @@ void RelayClient::set_pool_keys(const PoolKeys& keys, TimePoint now) {
 }
 
 void RelayClient::handle_pool_map_change(TimePoint now) {
-  const HomeServers servers =
-      context_.get_pool_map().get_home_servers(context_.get_identity().device_id);
+  const DeviceId device = context_.get_identity().device_id;
+  const HomeServers homes = context_.get_pool_map().get_home_servers(device);
+  // Sessions move during a membership change, while the map still has the former homes.
+  const HomeServers next_homes = context_.get_pool_map().get_next_home_servers(device);
+  HomeServers servers = next_homes;
+  std::ranges::copy_if(homes, std::back_inserter(servers),
+                       [&](ServerId home) { return std::ranges::count(next_homes, home) == 0; });
   std::vector<HomeRelay> relays;
   for (const ServerId server : servers) {
     HomeRelay* known = pool_.find_relay(server);
     relays.push_back(known != nullptr ? std::move(*known)
                                       : HomeRelay{{server}, RouteRegistration(routes_)});
+    relays.back().is_departing = std::ranges::count(next_homes, server) == 0;
+    relays.back().is_arriving = std::ranges::count(homes, server) == 0;
   }
   pool_.relays = std::move(relays);
   for (const auto& link : links_) {

@@ -31,6 +31,12 @@ std::vector<ServerId> list_server_ids(const PoolMapContents& contents,
   return ids;
 }
 
+void admit_pending_servers(std::vector<ServerInfo>& servers) {
+  for (ServerInfo& server : servers) {
+    if (server.state == ServerState::kPending) server.state = ServerState::kJoining;
+  }
+}
+
 }  // namespace
 
 bool may_skip_handoff(const PoolMapContents& earlier, const PoolMapContents& later) {
@@ -82,9 +88,7 @@ bool has_pending_servers(const PoolMapContents& contents) {
 
 void mark_pending_servers_joining(PoolMapContents& contents) {
   std::vector<ServerInfo> servers = contents.servers;
-  for (ServerInfo& server : servers) {
-    if (server.state == ServerState::kPending) server.state = ServerState::kJoining;
-  }
+  admit_pending_servers(servers);
   replace_servers(contents, std::move(servers));
 }
 
@@ -113,6 +117,10 @@ Result<void> mark_servers_removed(std::span<const std::string> names, ServerStat
         server.state = ServerState::kActive;
       }
     }
+  }
+  if (state == ServerState::kLost && std::ranges::none_of(servers, is_remaining)) {
+    // No server is left from which a pending one could recover first.
+    admit_pending_servers(servers);
   }
   if (std::ranges::none_of(servers, is_remaining)) {
     return make_error(

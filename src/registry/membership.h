@@ -27,7 +27,8 @@ namespace roamlink {
 void mark_pending_servers_joining(PoolMapContents& contents);
 /// Gives the servers `state`, which is kLeaving or kLost. A pending or joining server holds no
 /// record alone, so it is dropped at once. A lost server stays lost. If the servers that were to
-/// remain are all lost or dropped, the other leaving servers become active again.
+/// remain are all lost or dropped, the other leaving servers become active again. If all are
+/// lost, the pending servers become joining.
 [[nodiscard]] Result<void> mark_servers_removed(std::span<const std::string> names,
                                                 ServerState state, PoolMapContents& contents);
 /// Returns the map after the change. Preconditions: no server is pending, and every server of

@@ -57,6 +57,7 @@ void WriteLog::load_batch(ByteView batch, TimePoint now) {
   if (version != kBatchFormatVersion) return;
   if (const ByteView encoded = reader.read_sized_bytes(kMaxPoolMapSize); !encoded.empty()) {
     auto map = PoolMap::decode(encoded, pool_.get_identity().authority_key);
+    is_loading_other_fleet_ = !map && map.error().code == ErrorCode::kCorruptData;
     if (map && (*map)->get_fingerprint() != pool_.get_map()->get_fingerprint() &&
         !pool_.get_map()->is_successor_of(**map)) {
       const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
@@ -65,6 +66,8 @@ void WriteLog::load_batch(ByteView batch, TimePoint now) {
       table_.update_placements();
     }
   }
+  // Every start writes its map before any record.
+  if (is_loading_other_fleet_) return;
   while (reader.get_remaining_size() > 0) {
     const RecordView record = decode_record(reader);
     if (reader.is_valid()) table_.apply_record(record, now);

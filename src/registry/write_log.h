@@ -70,6 +70,7 @@ class WriteLog {
   RecordTable& table_;
   Duration commit_interval_;
   bool is_loaded_;
+  bool is_loading_other_fleet_ = false;  ///< Another authority signed the last map that was loaded.
   Progress progress_;
   std::optional<Progress> pending_progress_;  ///< Takes effect if the commit in progress succeeds.
   TimePoint next_commit_time_;

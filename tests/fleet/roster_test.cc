@@ -85,10 +85,14 @@ TEST(RosterTest, RefusesSecondHeaderInAnotherLetterCase) {
            "Radio,Buddy\na,b\nc,d\nid,radio\nx1,b\nRadio,Buddy\ne,a\nf,a\n",
            "Radio,Type\nn1,radio\nn2,radio\nkind,radio\nphone,n3\n",
            "Radio,Crew\na,North\nb,North\nTEAM,RADIO\n",
+           "Name,Crew\nalice,north\nbob,\nteam,name\n",
+           "Name,Crew\nn1,north\nn2,north\nCrew2,name\nsouth,s1\neast,s2\n",
+           "Name,Crew\nn1,north\nn2,north\ncrew2,name\nteam1,s1\nteam2,s2\n",
+           "Radio,Crew\nn1,north\nn2,north\nCrew2,radio\nsouth,s1\neast,s2\n",
            "Radio,Crew\na,North\nb,North\nteam,radio\n",
            "Radio,Crew\na,North\nb,North\nRADIO,CREW\nc,South\n",
        }) {
-    EXPECT_THAT(parse_roster(text, "Radio"),
+    EXPECT_THAT(parse_roster(text, std::string_view(text).starts_with("Name") ? "name" : "Radio"),
                 IsError(ErrorCode::kCorruptData, "row 4: it looks like a header"))
         << text;
   }
@@ -144,6 +148,9 @@ TEST(RosterTest, ReadsQuotedCellsAndConcatenatedLists) {
            "Name;Surname, first name\na;Garcia, Jose\nb;Adams, Zoe\n",
            "Name;\"Surname, name\"\na;Garcia, Jose\nb;Adams, Zoe\n",
            "Owner,Name\nJose,a,\nZoe,b,\n",
+           "Name\na\n\nb\n",
+           "Name,Note\n\na\n\nb\n",
+           "Name,Crew\na,north\n\nb,\n",
            "Name,Damage\na,Total\nb,Sum\n",
        }) {
     const auto enrollments = parse_roster(text, "name");
@@ -159,6 +166,7 @@ TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
       {"Name,Owner\na,Jose\nSouth,\nName,Owner\nb,Zoe\n", "row 3: it may be a title"},
       {"Name,Owner\nNorth,\nn1,Jo\n,\nSouth,\ns1,Al\n", "row 5: it may be a title"},
       {"Name,Owner\nn1,Jo\n\nConfidential\n", "row 4: it may be a title, a footer"},
+      {"Name,Crew\nalice,north\nbob,\n\nConfidential\n", "row 5: it may be a title, a footer"},
       {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Owner,Name,Notes\nZoe,a,\nSmith, John,b,\n", "row 3: it has 4 cells"},

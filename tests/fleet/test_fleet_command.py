@@ -69,11 +69,21 @@ def test_concurrent_enrollments_get_distinct_serials(fleet_directory, run_fleet)
     assert len({identity.split(b"\n", 1)[1][2:6] for identity in identities}) == len(names)
 
 
-def test_failed_write_enrolls_nothing(fleet_directory, run_fleet):
-    def limit_file_size():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
 
+
+def test_failed_init_can_be_repeated(tmp_path, run_roamlink):
+    servers = [f"--server=s{index}=127.0.0.{index}:7400" for index in range(1, 21)]
+    command = ("fleet", "init", f"--fleet-dir={tmp_path}", *servers)
+    result = run_roamlink(*command, expected_status=1, preexec_fn=limit_file_size)
+    assert "cannot write" in result.stderr
+    run_roamlink(*command)
+    assert len(list(tmp_path.glob("servers/*/identity"))) == len(servers)
+
+
+def test_failed_write_enrolls_nothing(fleet_directory, run_fleet):
     names = [f"phone{index}" for index in range(20)]
     result = run_fleet("enroll", *names, expected_status=1, preexec_fn=limit_file_size)
     assert "cannot write" in result.stderr

@@ -167,6 +167,51 @@ TEST_F(MembershipTest, RefusesUnknownDuplicateAndLastServer) {
               IsError(ErrorCode::kLimitExceeded, "no server would remain"));
 }
 
+TEST_F(MembershipTest, PendingServersReplacePoolWhoseServersAreAllLost) {
+  for (const Node server : {0, 1, 2}) pool.stop_server(server);
+  PoolMapContents contents = get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(6);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(3), contents), IsOk());
+  ASSERT_THAT(pool.fleet.publish_pool_map(contents), IsOk());
+  for (const Node server : {3, 4, 5}) pool.start_server(server);
+  contents = get_contents();
+  const std::vector<std::string> names{"server0", "server1", "server2"};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLost, contents), IsOk());
+  pool.publish_map(contents, 3);
+  ASSERT_TRUE(wait_for_handoff({3, 4, 5}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  EXPECT_NE(pool.run_update(pool.add_device()), 0);
+}
+
+TEST_F(MembershipTest, AcceptsCancellationByReleaseWithoutPlacementHistory) {
+  PoolMapContents contents = get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(5);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::array{specs[3]}, contents), IsOk());
+  pool.publish_map(complete_membership_change(contents), first);
+  contents = get_contents();
+  pool.fleet.append_server(contents, specs[4], ServerState::kJoining);
+  pool.publish_map(contents, first);
+  ASSERT_EQ(pool.get_status(first).epoch, 3);
+  contents.servers.pop_back();
+  pool.publish_map(contents, first);
+  EXPECT_EQ(pool.get_status(first).epoch, 4);
+}
+
+TEST_F(MembershipTest, ServersIgnoreRecordsOfAnotherFleetOnTheirDisks) {
+  ASSERT_NE(pool.run_update(writer), 0);
+  ASSERT_NE(pool.run_update(reader), 0);
+  TestPool new_pool(3, /*seed=*/2);
+  for (const Node server : {0, 1, 2}) {
+    new_pool.get_server(server).disk = pool.get_server(server).disk;
+    new_pool.start_server(server);
+    EXPECT_EQ(new_pool.get_status(server).record_count, 0);
+  }
+  ASSERT_NE(new_pool.run_update(new_pool.add_device()), 0);
+  new_pool.run_for(2s);
+  new_pool.start_server(0);
+  EXPECT_EQ(new_pool.get_status(0).record_count, 1);
+}
+
 TEST_F(MembershipTest, PoolToleratesOneFaultAtEachStepOfAnAddition) {
   std::vector<TestDevice*> devices(8);
   std::ranges::generate(devices, [&] { return &pool.add_device(); });

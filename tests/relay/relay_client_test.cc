@@ -546,6 +546,27 @@ TEST_F(RelayClientTest, BindsOverAGeostationaryLink) {
   EXPECT_EQ(get_reachability().bindings, announced);
 }
 
+TEST_F(RelayClientTest, AdvertisesJoiningRelayInPlaceOfLeavingOneOnceItAnswers) {
+  PoolMapContents contents = fleet_.get_pool_map()->get_contents();
+  const auto publish_map = [&] {
+    ASSERT_TRUE(fleet_.publish_pool_map(contents));
+    client_.handle_pool_map_change(now_);
+  };
+  contents.servers[2].state = ServerState::kPending;
+  publish_map();
+  add_link();
+  run_for(1s);
+  contents.servers[0].state = ServerState::kLeaving;
+  contents.servers[2].state = ServerState::kJoining;
+  publish_map();
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{0}, ServerId{1}));
+  run_for(1s);
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{1}, ServerId{2}));
+  relays_[ServerId{2}].reset();
+  run_for(10s);
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{0}, ServerId{1}));
+}
+
 TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {
   add_link();
   run_for(1s);

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <ranges>
 #include <set>
@@ -30,6 +31,7 @@ constexpr std::string_view kStagingDirectoryName = "staging";
 constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
+constexpr std::array kFleetEntryNames{kAuthorityFileName, kCertificatesFileName, kPoolMapFileName, kServersDirectoryName, kDevicesDirectoryName};
 
 // Each enrollment numbers its devices from a random serial. A counter would repeat the serials that
 // were issued after a backup, and revoking one of two such devices would revoke both. Lower serials
@@ -81,8 +83,7 @@ Result<void> move_replaced_directory(const fs::path& directory, const fs::path& 
 }
 
 Result<void> check_holds_no_fleet(const fs::path& directory) {
-  for (const std::string_view name : {kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
-                                      kServersDirectoryName, kDevicesDirectoryName}) {
+  for (const std::string_view name : kFleetEntryNames) {
     if (!path_exists(directory / name)) continue;
     return make_error(ErrorCode::kAlreadyExists,
                       fmt::format("'{}' already holds a fleet ('{}' exists) and was not changed; "
@@ -159,11 +160,20 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
       [&] { return lock_file(directory / kLockFileName, LockMode::kWait); });
   if (!lock) return tl::unexpected(lock.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, {});
-  return check_holds_no_fleet(directory)
-      .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
+  if (auto result = check_holds_no_fleet(directory); !result) return tl::unexpected(result.error());
+  return store_root_secret(directory, authority->get_root_secret())
       .and_then([&] { return store_certificates(directory, {}); })
       .and_then([&] { return store_unverified_revocations(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
+      .map_error([&](Error error) {
+        // An incomplete fleet is unusable, and would make a second attempt fail.
+        std::error_code ignored;
+        for (const std::string_view name : kFleetEntryNames) fs::remove_all(directory / name, ignored);
+        for (const ServerSpec& server : servers) {
+          fs::remove_all(directory / kStagingDirectoryName / server.name, ignored);
+        }
+        return error;
+      })
       .map([&] { return std::move(fleet); });
 }
 
