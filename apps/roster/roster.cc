@@ -167,8 +167,9 @@ class LabelClassifier {
       for (std::size_t index = 0; index < row.cells.size(); ++index) {
         const std::string& cell = row.cells[index];
         if (const auto column = columns_.find(index); column != columns_.end() && !cell.empty()) {
-          column->second.cells.push_back(
-              {cell, row.number, row_index, list_index, normalize_label(cell) == label, has_digit(get_cell(row, header.name_indexes[0]))});
+          column->second.cells.push_back({cell, row.number, row_index, list_index,
+                                          normalize_label(cell) == label,
+                                          has_digit(get_cell(row, header.name_indexes[0]))});
         }
       }
       ++row_index;
@@ -305,11 +306,11 @@ class RosterBuilder {
       const bool is_lone_cell = count_filled_cells(row) == 1;
       const bool follows_numbered_device =
           std::exchange(follows_numbered_device_, is_numbered && !is_lone_cell);
-      const bool is_first_without_delimiter =
-          row.written_cell_count == 1 && !std::exchange(has_row_without_delimiter_, true) &&
-          !enrollments_.empty();
-      if ((follows_numbered_device || is_first_without_delimiter) &&
-          follows_empty_row && is_lone_cell && !is_numbered) {
+      const bool is_first_without_delimiter = row.written_cell_count == 1 &&
+                                              !std::exchange(has_row_without_delimiter_, true) &&
+                                              !enrollments_.empty();
+      if ((follows_numbered_device || is_first_without_delimiter) && follows_empty_row &&
+          is_lone_cell && !is_numbered) {
         return make_roster_error(
             "it may be a title, a footer or a device; delete it, or the empty rows above it if it "
             "is a device");
@@ -398,7 +399,8 @@ class RosterBuilder {
     if (indexes.empty()) return false;
     const bool is_numbered = has_digit(name) && !has_name_without_digit_;
     const auto is_value = [&](std::size_t index) {
-      return (is_numbered && !label_classifier_.has_header_spelling(row.cells[index]) && !label_classifier_.precedes_numbered_cell(row, index)) ||
+      return (is_numbered && !label_classifier_.has_header_spelling(row.cells[index]) &&
+              !label_classifier_.precedes_numbered_cell(row, index)) ||
              label_classifier_.is_value(row, index);
     };
     const bool has_unusual_name =

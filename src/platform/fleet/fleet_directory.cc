@@ -31,7 +31,8 @@ constexpr std::string_view kStagingDirectoryName = "staging";
 constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
-constexpr std::array kFleetEntryNames{kAuthorityFileName, kCertificatesFileName, kPoolMapFileName, kServersDirectoryName, kDevicesDirectoryName};
+constexpr std::array kFleetEntryNames{kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
+                                      kServersDirectoryName, kDevicesDirectoryName};
 
 // Each enrollment numbers its devices from a random serial. A counter would repeat the serials that
 // were issued after a backup, and revoking one of two such devices would revoke both. Lower serials
@@ -168,7 +169,8 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
       .map_error([&](Error error) {
         // An incomplete fleet is unusable, and would make a second attempt fail.
         std::error_code ignored;
-        for (const std::string_view name : kFleetEntryNames) fs::remove_all(directory / name, ignored);
+        for (const std::string_view name : kFleetEntryNames)
+          fs::remove_all(directory / name, ignored);
         for (const ServerSpec& server : servers) {
           fs::remove_all(directory / kStagingDirectoryName / server.name, ignored);
         }
