@@ -18,6 +18,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 /// The receiver reports progress by itself, even at the lowest rate, so a longer silence suggests
 /// a loss.
 constexpr Duration kProgressTimeout = 600ms;
+/// Delays the queries of an idle stream, which only reveal a rejection that was lost.
+constexpr Duration kIdleQueryDelay = 4s;
 /// The interval of offers to a peer that is connected but not receiving.
 constexpr Duration kDeferredOfferInterval = 4s;
 
@@ -80,6 +82,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, LoadedRecord loaded
       has_submission_(record_.is_resubmitted),
       was_stored_(true),
       may_have_unsaved_offer_(!record_.is_offered),
+      is_legacy_delivery_(record_.lacks_trailer && record_.phase == RecordPhase::kCompleted),
       has_waited_(true) {
   if (record_.phase == RecordPhase::kCompleted && !record_.is_resubmitted) raise_completed_event();
   if (record_.phase == RecordPhase::kSuspended) register_if_blocked();
@@ -127,6 +130,7 @@ void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) 
   if (!is_running_) return;
   record_.is_self_confirming = is_self_confirming;
   has_submission_ = true;
+  is_legacy_delivery_ = false;
   defers_failure_ = false;
   // The application would take that event for the result of this submission.
   if (record_.kind != TransferKind::kStream) {
@@ -625,7 +629,8 @@ std::optional<TransferMessage> OutgoingTransfer::poll_message(Duration rtt, Time
 
 TimePoint OutgoingTransfer::get_next_timeout() const {
   if (retry_time_ != kDistantPast) return retry_time_;
-  return is_awaiting_answer() ? attempt_->message_time : kNever;
+  if (is_awaiting_answer()) return attempt_->message_time;
+  return attempt_ && attempt_->buffer ? attempt_->message_time + kIdleQueryDelay : kNever;
 }
 
 void OutgoingTransfer::mark_lost(IntegerRange range) { attempt_->buffer->mark_lost(range); }
@@ -884,7 +889,7 @@ void OutgoingTransfer::confirm(TimePoint now) {
 
 bool OutgoingTransfer::is_expired(TimePoint now) const {
   const bool is_final = record_.phase == RecordPhase::kCompleted || has_expired_without_result();
-  if (record_.is_self_confirming && is_retired(now)) return true;
+  if (record_.is_self_confirming && !is_legacy_delivery_ && is_retired(now)) return true;
   const bool is_exempt = !is_running_ && (is_final || context_.settings.is_temporary);
   return !has_ended_ && !is_exempt && now - activity_time_ >= context_.settings.expiry;
 }
@@ -892,13 +897,17 @@ bool OutgoingTransfer::is_expired(TimePoint now) const {
 void OutgoingTransfer::expire(TimePoint now) {
   if (record_.phase == RecordPhase::kFailed || is_retired(now)) return remove(now);
   const TransferError error = make_unanswered_error(TransferFailure::kExpired);
-  if (error.is_result_unknown) activity_time_ = now;
+  if (error.is_result_unknown) {
+    activity_time_ = now;
+    // After `expired`, its name would open a new stream, which could be a second copy.
+    if (record_.kind == TransferKind::kStream) return;
+  }
   fail(error, attempt_ != nullptr && !error.is_result_unknown, now);
 }
 
 TransferError OutgoingTransfer::make_unanswered_error(TransferFailure reason) const {
   return {.reason = reason,
-          .is_result_unknown = record_.may_be_delivered && record_.kind != TransferKind::kStream &&
+          .is_result_unknown = record_.may_be_delivered && record_.is_size_final &&
                                record_.phase <= RecordPhase::kSuspended};
 }
 

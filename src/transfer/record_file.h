@@ -46,6 +46,9 @@ struct TransferRecord {
   /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
   /// to which the partial file is being moved, if any.
   std::string stored_name;
+  /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id under which the rename
+  /// succeeded, or zero.
+  std::uint64_t rename_mount_id = 0;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.
@@ -124,6 +127,7 @@ class RecordFile {
                      bool is_record_durable);
 
   std::shared_ptr<TransferStore> store_;
+  TransferId id_;
   std::string path_;
   std::string marker_path_;  ///< Empty without an id marker.
   std::unique_ptr<std::recursive_mutex> mutex_ = std::make_unique<std::recursive_mutex>();

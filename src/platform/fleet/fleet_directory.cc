@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <ranges>
 #include <set>
@@ -30,6 +31,8 @@ constexpr std::string_view kStagingDirectoryName = "staging";
 constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
+constexpr std::array kFleetEntryNames{kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
+                                      kServersDirectoryName, kDevicesDirectoryName};
 
 // Each enrollment numbers its devices from a random serial. A counter would repeat the serials that
 // were issued after a backup, and revoking one of two such devices would revoke both. Lower serials
@@ -81,8 +84,7 @@ Result<void> move_replaced_directory(const fs::path& directory, const fs::path& 
 }
 
 Result<void> check_holds_no_fleet(const fs::path& directory) {
-  for (const std::string_view name : {kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
-                                      kServersDirectoryName, kDevicesDirectoryName}) {
+  for (const std::string_view name : kFleetEntryNames) {
     if (!path_exists(directory / name)) continue;
     return make_error(ErrorCode::kAlreadyExists,
                       fmt::format("'{}' already holds a fleet ('{}' exists) and was not changed; "
@@ -159,11 +161,21 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
       [&] { return lock_file(directory / kLockFileName, LockMode::kWait); });
   if (!lock) return tl::unexpected(lock.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, {});
-  return check_holds_no_fleet(directory)
-      .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
+  if (auto result = check_holds_no_fleet(directory); !result) return tl::unexpected(result.error());
+  return store_root_secret(directory, authority->get_root_secret())
       .and_then([&] { return store_certificates(directory, {}); })
       .and_then([&] { return store_unverified_revocations(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
+      .map_error([&](Error error) {
+        // An incomplete fleet is unusable, and would make a second attempt fail.
+        std::error_code ignored;
+        for (const std::string_view name : kFleetEntryNames)
+          fs::remove_all(directory / name, ignored);
+        for (const ServerSpec& server : servers) {
+          fs::remove_all(directory / kStagingDirectoryName / server.name, ignored);
+        }
+        return error;
+      })
       .map([&] { return std::move(fleet); });
 }
 
@@ -278,18 +290,24 @@ Result<void> FleetDirectory::import_legacy_certificates() {
 
 Result<void> FleetDirectory::import_device_directories(std::span<const std::string> names) {
   std::vector<Certificate> certificates;
-  std::set<std::string_view> imported_names;
   for (const std::string& name : names) {
     if (!validate_device_name(name)) continue;
     Result<Certificate> certificate = load_certificate(get_device_directory(directory_, name));
     if (certificate && certificate->name == name && !is_committed(*certificate)) {
       certificates.push_back(*std::move(certificate));
-      imported_names.insert(name);
     }
   }
-  if (certificates.empty()) return {};
+  const std::set<std::string_view> imported_names(names.begin(), names.end());
+  // This saves the verification of their signatures.
+  std::set<std::pair<std::uint32_t, PublicKey>> known_certificates;
+  for (const Certificate& certificate : certificates_.earlier) {
+    known_certificates.emplace(certificate.serial, certificate.public_key);
+  }
   for (Certificate& certificate : list_replaced_certificates(directory_)) {
-    if (imported_names.contains(certificate.name)) certificates.push_back(std::move(certificate));
+    if (imported_names.contains(certificate.name) &&
+        !known_certificates.contains({certificate.serial, certificate.public_key})) {
+      certificates.push_back(std::move(certificate));
+    }
   }
   return import_authentic_certificates(std::move(certificates));
 }
@@ -305,17 +323,21 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) 
 Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
   const PoolMap& pool_map = *authority_.get_pool_map();
   std::vector<std::uint32_t> serials;
+  // A restored directory may know a predecessor only from the certificate of its replacement.
+  const auto add_serials = [&](const Certificate& certificate) {
+    serials.push_back(certificate.serial);
+    std::ranges::copy(certificate.replaced_serials, std::back_inserter(serials));
+  };
   for (const std::string& name : names) {
     const auto entry = certificates_.newest.find(name);
     if (entry == certificates_.newest.end()) return make_not_enrolled_error(name);
-    if (!pool_map.is_revoked(entry->second)) serials.push_back(entry->second.serial);
+    add_serials(entry->second);
   }
   const std::set<std::string_view> revoked_names(names.begin(), names.end());
   for (const Certificate& certificate : certificates_.earlier) {
-    if (revoked_names.contains(certificate.name) && !pool_map.is_revoked(certificate)) {
-      serials.push_back(certificate.serial);
-    }
+    if (revoked_names.contains(certificate.name)) add_serials(certificate);
   }
+  std::erase_if(serials, [&](std::uint32_t serial) { return pool_map.is_revoked(serial); });
   const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
   return result.map([&] {
     for (const std::string& name : names) unverified_revocations_[name] = 0;
