@@ -24,6 +24,9 @@ RegistryChannel::Servers RegistryChannel::get_all_servers() const {
       servers.push_back(&server);
     }
   }
+  for (const ServerInfo& server : pool_map->get_servers()) {
+    if (server.state == ServerState::kPending) servers.push_back(&server);
+  }
   return servers;
 }
 

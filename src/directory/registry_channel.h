@@ -28,7 +28,8 @@ struct RegistryChannel {
 
   /// Returns the home servers of `device` that are not lost.
   [[nodiscard]] Servers get_home_servers(DeviceId device) const;
-  /// Returns this device's home servers, followed by all others that are neither lost nor pending.
+  /// Returns this device's home servers, followed by all others that are not lost. The pending
+  /// ones are last: they may not run yet, or may have replaced all others since this map.
   [[nodiscard]] Servers get_all_servers() const;
   /// Sends the attempts of `request` that are due. Precondition: `keys` has a value.
   void send_request(RetryState& state, const Servers& servers, const RegistryRequest& request,

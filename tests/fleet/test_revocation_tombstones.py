@@ -81,3 +81,16 @@ def test_revocation_stays_unverified_without_a_majority_of_the_new_homes(
     run_roamlink(*removal, expected_status=1)
     run_current("fleet", "revoke", "carol")
     assert b"carol" in (directory / "unverified-revocations").read_bytes()
+
+
+def test_publication_stores_a_revocation_of_an_earlier_release(
+    loopback_pool, run_current, run_restored
+):
+    run_current("fleet", "enroll", "carol")
+    files = {path: path.read_bytes() for path in loopback_pool.fleet_directory.glob("*revocation*")}
+    run_current("fleet", "revoke", "--no-publish", "carol")
+    for path, contents in files.items():  # After a rollback, these stay unchanged.
+        path.write_bytes(contents)
+    run_current("pool", "publish")
+    run_restored("pool", "sync")
+    assert list_revoked_names(run_restored) == {"carol"}

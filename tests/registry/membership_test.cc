@@ -183,6 +183,21 @@ TEST_F(MembershipTest, PendingServersReplacePoolWhoseServersAreAllLost) {
   EXPECT_NE(pool.run_update(pool.add_device()), 0);
 }
 
+TEST_F(MembershipTest, DevicesFindPoolThroughPendingServersOfTheirMap) {
+  PoolMapContents contents = get_contents();
+  const std::vector<ServerSpec> specs = make_server_specs(6);
+  ASSERT_THAT(add_pending_servers(pool.fleet, std::span(specs).last(3), contents), IsOk());
+  pool.publish_map(contents, first);
+  pool.should_hold = [](const Packet& packet) { return !packet.is_replication(); };
+  const std::array devices{&pool.add_device(), &pool.add_device(/*needs_handshake=*/true)};
+  begin_replacement();
+  ASSERT_TRUE(wait_for_handoff({0, 1, 2, 3, 4, 5}));
+  pool.publish_map(complete_membership_change(get_contents()), 3);
+  for (const Node server : {0, 1, 2}) pool.stop_server(server);
+  pool.should_hold = nullptr;
+  for (TestDevice* device : devices) EXPECT_NE(pool.run_update(*device, 20s), 0);
+}
+
 TEST_F(MembershipTest, AcceptsCancellationByReleaseWithoutPlacementHistory) {
   PoolMapContents contents = get_contents();
   const std::vector<ServerSpec> specs = make_server_specs(5);

@@ -164,7 +164,6 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
   if (auto result = check_holds_no_fleet(directory); !result) return tl::unexpected(result.error());
   return store_root_secret(directory, authority->get_root_secret())
       .and_then([&] { return store_certificates(directory, {}); })
-      .and_then([&] { return store_unverified_revocations(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
       .map_error([&](Error error) {
         // An incomplete fleet is unusable, and would make a second attempt fail.
@@ -316,7 +315,6 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) 
   // With nothing to revoke, the commit still completes one that a crash interrupted.
   return import_device_directories(names)
       .and_then([&] { return sign_revocations(names); })
-      .and_then([&] { return store_unverified_revocations(directory_, unverified_revocations_); })
       .and_then([&] { return commit_pool_map(authority_.get_pool_map().get()); });
 }
 
@@ -363,7 +361,13 @@ Result<void> FleetDirectory::mark_revocations_verified(std::set<std::string> nam
   std::ranges::for_each(std::views::values(certificates_.newest), exclude_if_revoked_later);
   std::ranges::for_each(certificates_.earlier, exclude_if_revoked_later);
   for (const std::string& name : names) unverified_revocations_.erase(name);
-  return store_unverified_revocations(directory_, unverified_revocations_);
+  return store_verification_state();
+}
+
+Result<void> FleetDirectory::store_verification_state() const {
+  return store_unverified_revocations(directory_, unverified_revocations_).and_then([&] {
+    return store_revocation_count(directory_, *authority_.get_pool_map());
+  });
 }
 
 Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
@@ -510,6 +514,7 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
     if (has_server_directory(directory_, server)) continue;
     if (auto result = stage_server(server); !result) return result;
   }
+  if (auto result = store_verification_state(); !result) return result;
   Result<void> result =
       sync_file_system(directory_).and_then([&] { return store_pool_map(directory_, pool_map); });
   for (const ServerInfo& server : pool_map.get_servers()) {

@@ -89,6 +89,8 @@ class FleetDirectory {
   [[nodiscard]] Result<void> sign_revocations(std::span<const std::string> names);
   /// Stages the files that must change together with the certificates of the replaced `names`.
   [[nodiscard]] Result<void> stage_revocations(std::span<const std::string> names);
+  /// Stores the unverified names, and then the number of revocations that they cover.
+  [[nodiscard]] Result<void> store_verification_state() const;
   [[nodiscard]] Result<void> stage_server(const ServerInfo& server) const;
   /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
   [[nodiscard]] Result<void> commit_pool_map(const PoolMap* previous_map);

@@ -15,6 +15,13 @@ constexpr TaggedFormat kCertificatesFormat{
 constexpr std::size_t kMaxRevocationEntrySize = sizeof(std::uint32_t) + 1 + kMaxNameSize;
 constexpr TaggedFormat kUnverifiedRevocationsFormat{
     kUnverifiedRevocationsFileName, 1, kMaxRevokedSerialCount* kMaxRevocationEntrySize};
+constexpr TaggedFormat kRevocationCountFormat{"revocation-count", 1, sizeof(std::uint32_t)};
+
+Bytes encode_revocation_count(const PoolMap& pool_map) {
+  Bytes body(sizeof(std::uint32_t));
+  ByteWriter(body).write(pool_map.get_revoked_serials().size(), body.size());
+  return body;
+}
 
 UnverifiedRevocations list_revocations(const IssuedCertificates& certificates,
                                        const PoolMap& pool_map) {
@@ -90,7 +97,20 @@ Result<UnverifiedRevocations> load_unverified_revocations(const std::filesystem:
     if (!reader.is_valid()) return make_corrupt_file_error(path, kUnverifiedRevocationsFormat);
     revocations.emplace(as_string_view(name), serial);
   }
+  // After a rollback, an earlier release revokes without updating either file.
+  const Result<Bytes> count =
+      read_tagged_file(directory / kRevocationCountFormat.name, kRevocationCountFormat);
+  if (count != encode_revocation_count(pool_map)) {
+    revocations.merge(list_revocations(certificates, pool_map));
+  }
   return revocations;
+}
+
+Result<void> store_revocation_count(const std::filesystem::path& directory,
+                                    const PoolMap& pool_map) {
+  return write_file_atomically(
+      directory / kRevocationCountFormat.name,
+      encode_tagged_file(kRevocationCountFormat, encode_revocation_count(pool_map)));
 }
 
 Result<void> store_unverified_revocations(const std::filesystem::path& directory,
