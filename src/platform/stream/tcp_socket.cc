@@ -6,6 +6,8 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
+#include <string_view>
 
 #include "platform/io/native_address.h"
 
@@ -17,6 +19,18 @@ constexpr int kEnabled = 1;
 constexpr Duration kStallTimeout = 3s;
 constexpr Duration kStallExtension = 2s;
 
+/// Every 10 s, BBR limits the window to four segments, which are 80 ms of frames. Reno is the one
+/// algorithm that every process may select.
+void replace_bbr(int descriptor) {
+  constexpr std::string_view kReplacement = "reno";
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0 &&
+      std::string_view(name.data(), size).starts_with("bbr")) {
+    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(), kReplacement.size());
+  }
+}
+
 FileDescriptor create_tcp_socket(AddressFamily family) {
   FileDescriptor descriptor(
       socket(to_native_family(family), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -24,6 +38,7 @@ FileDescriptor create_tcp_socket(AddressFamily family) {
   descriptor.set_close_on_fork();
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, kEnabled);
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1);
+  replace_bbr(descriptor.get());
   extend_stall_timeout(descriptor.get(), {});
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, kEnabled);
   return descriptor;
