@@ -14,7 +14,8 @@ class DatagramDispatcher {
  public:
   explicit DatagramDispatcher(const ConnectionContext& context)
       : context_(context),
-        responder_(context.paths, context.keys, context.drops, context.version_error) {}
+        responder_(context.paths, context.keys, context.drops, context.version_error,
+                   context.peers.get_cache()) {}
 
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint now);
   void advance(TimePoint now) { responder_.advance(now); }

@@ -26,8 +26,7 @@ class HandshakeResponder {
   };
 
   HandshakeResponder(const PathContext& context, const HandshakeKeys& keys, DropCounters& drops,
-                     std::string& version_error)
-      : context_(context), keys_(keys), drops_(drops), version_error_(version_error) {}
+                     std::string& version_error, StateCache& cache);
 
   void handle_initiation(const Route& route, const HandshakeInitiation& initiation,
                          const Services& services, TimePoint now);
@@ -42,6 +41,8 @@ class HandshakeResponder {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  static constexpr std::size_t kMaxConfirmedKeyCount = 4096;
+
   struct Entry {
     PublicKey ephemeral_key{};
     DeviceId peer{};
@@ -58,18 +59,20 @@ class HandshakeResponder {
                                          TimePoint now);
   void send_response(Entry& entry, const Route& route, TimePoint now);
   void remove_oldest_entry();
+  void store_confirmed_key(std::uint64_t key);
 
   const PathContext& context_;
   const HandshakeKeys& keys_;
   DropCounters& drops_;
   std::string& version_error_;
+  StateCache& cache_;
   /// A handshake takes about 0.3 ms, so this keeps most of the thread free for media.
   TokenBucket budget_{1000, 200};
   std::deque<std::unique_ptr<Entry>> entries_;  ///< Oldest first.
   absl::flat_hash_map<PublicKey, Entry*> entries_by_key_;
   absl::flat_hash_map<ConnectionId, Entry*> half_open_entries_;
   /// The first bytes of the ephemeral keys of confirmed handshakes, which no initiator repeats.
-  RecentValues<std::uint64_t, 4096> confirmed_keys_;
+  RecentValues<std::uint64_t, kMaxConfirmedKeyCount> confirmed_keys_;
 };
 
 }  // namespace roamlink

@@ -36,6 +36,7 @@ class PeerDirectory {
   void start_lookup(DeviceId peer, bool is_background, TimePoint now);
   /// Reports `completed` to the application if that started the lookup.
   void handle_lookup(const directory_event::LookupCompleted& completed);
+  [[nodiscard]] StateCache& get_cache() const { return cache_; }
 
  private:
   struct PendingLookup {

@@ -336,6 +336,25 @@ TEST_F(CallLifecycleTest, ReplayedTruncatedAndCorruptDatagramsChangeNothing) {
   EXPECT_GE(drops.replayed_count, 20);
 }
 
+TEST_F(CallLifecycleTest, InitiationFromBeforeARestartIsCountedAndNotAnswered) {
+  network.start_pool();
+  alice.core->close_call(network.connect(alice, bob), network.now);
+  network.run_for(1s);
+  const auto history = network.history;
+  network.restart_phone(bob);
+  network.run_for(1s);
+  const auto initiation = std::ranges::find_if(history, [&](const LocalNetwork::Transit& each) {
+    return each.receiver == &bob && each.datagram.payload.front() == 0x40;
+  });
+  ASSERT_NE(initiation, history.end());
+  const DropCounters initial = bob.core->get_status(network.now).dropped_datagrams;
+  Bytes payload = initiation->datagram.payload;
+  bob.core->handle_datagram(initiation->datagram.route, payload, network.now);
+  EXPECT_EQ(bob.core->get_status(network.now).dropped_datagrams.replayed_count,
+            initial.replayed_count + 1);
+  EXPECT_THAT(bob.sink.take_datagrams(), IsEmpty());
+}
+
 TEST_F(CallLifecycleTest, ReplayedControlDatagramsAreCountedAndNotAnswered) {
   network.start_pool();
   network.run_for(10s);

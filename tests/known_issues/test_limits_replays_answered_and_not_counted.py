@@ -31,14 +31,14 @@ def list_uncounted_types(lab, fleet, first_bytes):
     outsider = lab.add_host("outsider", wifi=network)
     bob = fleet.add_phone("bob", wifi=network, start=False)
     bob.wifi.start_capture()
-    bob.start()
+    bob.start("--port=7500")
     alice = fleet.add_phone("alice", wifi=network)
     time.sleep(6)  # A relay asks for a proof only if the last one is older than 4.7 s.
     call = alice.start_call(bob)
     call.wait_for_audio()
     call.hang_up()
     bob.process.terminate()
-    bob.start()
+    bob.start("--port=7500")
 
     def count_dropped_datagrams():
         return sum(bob.run_command("status")["dropped_datagrams"].values())
@@ -54,7 +54,7 @@ def list_uncounted_types(lab, fleet, first_bytes):
         initial_count = count_dropped_datagrams()
         arguments = (*packet.source, *packet.destination, packet.payload.hex(), REPLAY_COUNT)
         start_script(outsider, RAW_SENDER, *arguments).wait_for_success()
-        if count_dropped_datagrams() - initial_count < REPLAY_COUNT - 1:
+        if count_dropped_datagrams() - initial_count < REPLAY_COUNT:
             uncounted_types.append(first_bytes[first_byte])
     return uncounted_types
 
