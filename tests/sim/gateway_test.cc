@@ -409,6 +409,23 @@ TEST(GatewayTest, LateCallLeavesTwoSlowGatewaysForATimelyCrewmate) {
   }
 }
 
+TEST(GatewayTest, GatewayThatATrialReplacedReturnsIfItWasFaster) {
+  for (const int index : {2, 3}) {
+    Overrides overrides =
+        make_uplink_overrides({{"wifi", 40}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
+    // The dispatcher's own delay makes the call late until 30 s.
+    overrides.insert(
+        overrides.end(),
+        {"duration_s=60", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+         "faults.delay0.enabled=false", kLateCrewmate, "links.distant={like='wired', delay_ms=250}",
+         make_fault("peer", "link_change",
+                    "links=['wired'], profile='distant', start_s=0, duration_s=30"),
+         "faults.peer.population='dispatcher'",
+         make_fault("a", "power_off", fmt::format("indexes=[{}], start_s=50", index))});
+    EXPECT_LE(measure_gap(4, overrides, {49s, 59s}) / 1ms, kMaxGap / 1ms) << "phone " << index;
+  }
+}
+
 TEST(GatewayTest, SlowStandbyIsReplacedByAFastCrewmateOnItsNetwork) {
   const std::vector<UplinkCase> uplinks = {{"wifi", 120}, {"lte", 80}, {"lte", 300}};
   Overrides overrides = make_uplink_overrides(uplinks, 5);
