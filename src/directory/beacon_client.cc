@@ -33,6 +33,7 @@ constexpr double kExpectedOfferCount = 12;
 constexpr Duration kCensusInterval = 600s;
 // Exceeds the longest interval between a device's solicitations.
 constexpr Duration kSolicitationMemory = 90s;
+constexpr std::size_t kMaxOutdatedNeighborCount = 64;
 
 }  // namespace
 
@@ -100,6 +101,31 @@ void BeaconClient::send_query(DeviceId peer, TimePoint now) {
   for (Link& link : links_) {
     multicast_beacon(link, {BeaconKind::kQuery, peer}, /*uses_every_family=*/true, now);
   }
+}
+
+void BeaconClient::send_version_1_query(DeviceId peer, TimePoint now) {
+  for (Link& link : links_) {
+    multicast_beacon(link, {.kind = BeaconKind::kQuery, .target = peer, .wire_version = 1},
+                     /*uses_every_family=*/true, now);
+  }
+}
+
+std::optional<std::uint8_t> BeaconClient::find_outdated_version(DeviceId peer, TimePoint min_time) const {
+  const auto neighbor = std::ranges::find(outdated_neighbors_, peer, &OutdatedNeighbor::device);
+  if (neighbor == outdated_neighbors_.end() || neighbor->receive_time < min_time) return std::nullopt;
+  return neighbor->wire_version;
+}
+
+void BeaconClient::record_outdated_neighbor(const Beacon& beacon, TimePoint now) {
+  // The signature is not checked: the entry only names the reason of a handshake that fails.
+  const std::optional<Certificate> certificate = decode_certificate(beacon.certificate);
+  if (!certificate || context_.get_pool_map().is_revoked(*certificate)) return;
+  const DeviceId device = compute_device_id(certificate->name);
+  std::erase_if(outdated_neighbors_, [&](const auto& each) { return each.device == device; });
+  if (outdated_neighbors_.size() == kMaxOutdatedNeighborCount) {
+    outdated_neighbors_.erase(outdated_neighbors_.begin());
+  }
+  outdated_neighbors_.push_back({device, beacon.wire_version, now});
 }
 
 void BeaconClient::solicit_member(DeviceId peer, TimePoint now) {
@@ -200,6 +226,10 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   const bool is_loopback =
       std::ranges::equal(beacon.certificate, context_.get_encoded_certificate());
   if (link == nullptr || is_loopback) return false;
+  if (beacon.wire_version < kWireVersion) {
+    record_outdated_neighbor(beacon, now);
+    return false;
+  }
   if (link->nonces.contains_value(beacon.nonce)) {
     ++context_.get_drop_counters().replayed_count;
     return false;

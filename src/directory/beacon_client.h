@@ -27,6 +27,8 @@ class BeaconClient {
   void announce_pool_map(TimePoint now);
 
   void send_query(DeviceId peer, TimePoint now);
+  void send_version_1_query(DeviceId peer, TimePoint now);
+  [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer, TimePoint min_time) const;
   void solicit_member(DeviceId peer, TimePoint now);
   void solicit_uplinks(std::uint8_t attempt, TimePoint now);
   void set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now);
@@ -66,6 +68,14 @@ class BeaconClient {
     RecentValues<std::uint32_t, 1024> nonces;
   };
 
+  /// A neighbor whose last beacon had an earlier wire version.
+  struct OutdatedNeighbor {
+    DeviceId device{};
+    std::uint8_t wire_version = 0;
+    TimePoint receive_time;
+  };
+
+  void record_outdated_neighbor(const Beacon& beacon, TimePoint now);
   [[nodiscard]] Link* find_link(LinkId id);
   void schedule_announcements(Link& link, bool is_optional, TimePoint now);
   void announce_link(Link& link, TimePoint now);
@@ -79,6 +89,7 @@ class BeaconClient {
 
   DirectoryContext& context_;
   std::vector<Link> links_;
+  std::vector<OutdatedNeighbor> outdated_neighbors_;  ///< Oldest first.
   std::uint32_t sent_count_ = 0;
 };
 

@@ -378,17 +378,19 @@ TimePoint Connection::advance_handshake(TimePoint now) {
   const bool is_unknown = (is_peer_unregistered_ || is_revoked) && !initiator_->get_peer_serial();
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
-  // Version 1 answers no initiation of a later one.
+  // Version 1 answers no initiation of a later one, and an outdated neighbor is sent none.
+  const std::optional<std::uint8_t> outdated_version =
+      has_version_1_record_ ? 1 : context_.paths.directory.find_outdated_version(peer_, connect_time_);
   const TimePoint keepalive_timeout =
-      has_version_1_record_ ? kDistantPast : extend_to_keepalive(connect_time_);
+      outdated_version ? kDistantPast : extend_to_keepalive(connect_time_);
   const TimePoint failure_time = is_unknown ? connect_time_ + kUnknownPeerDelay
                                             : std::max(connect_time_ + timeout, keepalive_timeout);
   if (is_pool_impaired_) {
     calls_.extend_connect_timeouts(failure_time);
     initiator_->use_all_homes();
   }
-  if (now >= failure_time && has_version_1_record_ && !is_unknown) {
-    handle_version_mismatch({1, 1}, now);
+  if (now >= failure_time && outdated_version && !is_unknown) {
+    handle_version_mismatch({*outdated_version, *outdated_version}, now);
     return now;
   }
   if (now >= failure_time) {

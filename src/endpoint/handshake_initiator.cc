@@ -14,6 +14,8 @@ constexpr std::array<Duration, 7> kAttemptIntervals{42ms, 150ms, 42ms, 150ms, 25
 // A known certificate is requested again now and then, because the device may have been replaced,
 // and because the request also finds the peer on local links.
 constexpr std::size_t kCertificateRefreshPeriod = 4;
+// Wire version 1 answers only its own queries. About one is sent every 4 s.
+constexpr std::size_t kVersion1QueryPeriod = 10;
 constexpr std::size_t kMaxAddressCount = 16;
 
 }  // namespace
@@ -87,6 +89,9 @@ void HandshakeInitiator::advance(TimePoint now) {
   if (!certificate_ || (!reaches_pool && addresses_.empty()) ||
       attempt_count_ % kCertificateRefreshPeriod == 2) {
     context_.directory.request_certificate(peer_, should_use_gateways(), now);
+  }
+  if (!reaches_pool && (attempt_count_ + 1) % kVersion1QueryPeriod == 0) {
+    context_.directory.send_version_1_query(peer_, now);
   }
   if (certificate_ && !noise_) create_initiation(now);
   if (noise_) send_initiation(now);

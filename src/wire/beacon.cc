@@ -1,5 +1,6 @@
 #include "wire/beacon.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/overloaded.h"
@@ -25,7 +26,9 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
     writer.write(beacon.target);
   }
   writer.write_varint(beacon.pool_map_epoch);
+  if (beacon.wire_version == 1) return writer.write_bytes(beacon.certificate);
   writer.write_sized_bytes(beacon.certificate);
+  if (beacon.wire_version < kWireVersion) return;
   writer.write(beacon.nonce);
   if (beacon.map_fingerprint != 0) {
     write_integer_field(writer, kMapFingerprintFieldType, beacon.map_fingerprint);
@@ -35,8 +38,8 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   }
 }
 
-Beacon decode_beacon(ByteReader& reader) {
-  Beacon beacon{.kind = reader.read<BeaconKind>()};
+Beacon decode_beacon(ByteReader& reader, std::uint8_t wire_version) {
+  Beacon beacon{.kind = reader.read<BeaconKind>(), .wire_version = wire_version};
   if (beacon.kind == BeaconKind::kAnnouncement) {
     beacon.uplinks = decode_uplink_offers(reader);
   } else if (beacon.kind == BeaconKind::kUplinkSolicitation) {
@@ -46,7 +49,8 @@ Beacon decode_beacon(ByteReader& reader) {
   }
   if (beacon.kind > BeaconKind::kUplinkSolicitation) reader.invalidate();
   beacon.pool_map_epoch = reader.read_varint();
-  beacon.certificate = reader.read_sized_bytes(kMaxRecordCertificateSize);
+  beacon.certificate = wire_version == 1 ? reader.read_remaining() : reader.read_sized_bytes(kMaxRecordCertificateSize);
+  if (wire_version < kWireVersion) return beacon;
   beacon.nonce = reader.read<std::uint32_t>();
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     const auto fingerprint = ByteReader(value).read<std::uint64_t>();
@@ -68,7 +72,8 @@ SocketAddress get_beacon_group(AddressFamily family) {
 
 void encode_local_message(const LocalMessage& message, ByteWriter& writer) {
   writer.write(kBeacon + message.index(), 1);
-  writer.write(kWireVersion);
+  const auto* own_beacon = std::get_if<Beacon>(&message);
+  writer.write(own_beacon != nullptr ? own_beacon->wire_version : kWireVersion);
   std::visit(Overloaded{[&](const Beacon& beacon) { encode_beacon(beacon, writer); },
                         [&](const PoolMapRequest& request) {
                           encode_pool_map_range(request.range, writer);
@@ -85,10 +90,11 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   ByteReader reader(datagram.first(datagram.size() - kBeaconTagSize));
   const auto type = reader.read<std::uint8_t>();
   // A later version only appends extension fields, so that its devices are still discovered.
-  if (reader.read<std::uint8_t>() < kWireVersion) return std::nullopt;
+  const std::uint8_t version = std::min(reader.read<std::uint8_t>(), kWireVersion);
+  if (version == 0 || (version < kWireVersion && type != kBeacon)) return std::nullopt;
   std::optional<LocalMessage> message;
   if (type == kBeacon) {
-    message = decode_beacon(reader);
+    message = decode_beacon(reader, version);
   } else if (type == kPoolMapRequest) {
     message = PoolMapRequest{decode_pool_map_range(reader)};
   } else if (type == kPoolMapResponse) {

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "roamlink/beacon_group.h"
+#include "wire/datagram_type.h"
 #include "wire/registry_messages.h"
 
 // Local discovery (docs/formats/local.md). A message leaves from the link's unicast socket, so its
@@ -47,6 +48,8 @@ struct Beacon {
   std::uint32_t nonce = 0;  ///< Differs between any two beacons, so that replays are recognized.
   std::uint64_t map_fingerprint = 0;        ///< 0 in epoch 1.
   std::uint64_t other_map_fingerprint = 0;  ///< Of a second map with further revocations, or 0.
+  /// At most `kWireVersion`. An earlier version has no field after `certificate`.
+  std::uint8_t wire_version = kWireVersion;
 };
 
 struct PoolMapRequest {

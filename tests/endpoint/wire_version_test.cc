@@ -89,6 +89,35 @@ TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
             kSupportedVersions);
 }
 
+class OutdatedNeighborTest : public WireVersionTest, public testing::WithParamInterface<std::uint8_t> {};
+
+TEST_P(OutdatedNeighborTest, IsNamedWithoutServers) {
+  bob_.core->remove_link(LinkId{0}, network_.now);
+  DropCounters drops;
+  DirectoryContext context(bob_.identity, bob_.sink, random_, drops,
+                           [&]() -> const PoolMap& { return *bob_.identity->pool_map; });
+  network_.modify_transit = [&](LocalNetwork::Transit& transit) {
+    const std::optional<LocalMessage> message = context.open_local_message(transit.datagram.payload);
+    if (transit.receiver != &bob_ || !message) return;
+    const auto& beacon = std::get<Beacon>(*message);
+    if (beacon.kind != BeaconKind::kQuery || (GetParam() == 1) != (beacon.wire_version == 1)) return;
+    context.send_local_message(transit.datagram.route,
+        Beacon{.certificate = context.get_encoded_certificate(), .wire_version = GetParam()});
+  };
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  network_.run_for(11s);
+  EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
+  EXPECT_THAT(std::string(alice_.core->get_peer_version_error()),
+              HasSubstr(fmt::format("versions {0} to {0}", GetParam())));
+
+  bob_.set_connectivity(false);
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  network_.run_for(11s);
+  EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(1).reason, CloseReason::kPeerUnreachable);
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, OutdatedNeighborTest, testing::Values(1, 2));
+
 TEST_F(WireVersionTest, CalleeThatRegisteredWithVersion1IsNamed) {
   // Only a directory client runs for bob. Like version 1, it answers no initiation.
   bob_.core->remove_link(LinkId{0}, network_.now);
