@@ -74,7 +74,7 @@ class DirectoryClient::Implementation {
         Overloaded{[&](const Beacon& beacon) {
                      // A device that trusts no peer may need a neighbor's map to find the pool.
                      if (beacons_.handle_beacon(route, beacon, now) ||
-                         context_.get_pool_map().has_lost_revocations()) {
+                         (context_.get_pool_map().has_lost_revocations() && beacon.wire_version == kWireVersion)) {
                        handle_neighbor_maps(route, beacon, now);
                      }
                    },
@@ -222,6 +222,14 @@ void DirectoryClient::withdraw_certificate() { implementation_->relays_.withdraw
 
 void DirectoryClient::query_local_links(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_query(peer, now);
+}
+
+void DirectoryClient::send_version_1_query(DeviceId peer, TimePoint now) {
+  implementation_->beacons_.send_version_1_query(peer, now);
+}
+
+std::optional<std::uint8_t> DirectoryClient::find_outdated_version(DeviceId peer, TimePoint min_time) const {
+  return implementation_->beacons_.find_outdated_version(peer, min_time);
 }
 
 void DirectoryClient::solicit_member(DeviceId peer, TimePoint now) {

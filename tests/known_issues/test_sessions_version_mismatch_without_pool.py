@@ -1,12 +1,9 @@
-"""Without servers, a call to a 0.1.0 phone in the same Wi-Fi ends with `peer_unreachable`.
+"""Without servers, a call to a 0.1.0 phone in the same Wi-Fi ends with `unsupported_version`.
 
-Needs ROAMLINK_RELEASE_DIR. Only the peer's registry record reveals wire version 1.
+Needs ROAMLINK_RELEASE_DIR.
 """
 
-import pytest
 from operator_support import create_pool, get_release_directory, run_phone_command, select_build
-
-pytestmark = pytest.mark.xfail(reason="operator-12")
 
 
 def test_call_to_release_phone_without_servers_names_the_version(lab):
