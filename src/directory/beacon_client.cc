@@ -110,9 +110,11 @@ void BeaconClient::send_version_1_query(DeviceId peer, TimePoint now) {
   }
 }
 
-std::optional<std::uint8_t> BeaconClient::find_outdated_version(DeviceId peer, TimePoint min_time) const {
+std::optional<std::uint8_t> BeaconClient::find_outdated_version(DeviceId peer,
+                                                                TimePoint min_time) const {
   const auto neighbor = std::ranges::find(outdated_neighbors_, peer, &OutdatedNeighbor::device);
-  if (neighbor == outdated_neighbors_.end() || neighbor->receive_time < min_time) return std::nullopt;
+  if (neighbor == outdated_neighbors_.end() || neighbor->receive_time < min_time)
+    return std::nullopt;
   return neighbor->wire_version;
 }
 

@@ -28,7 +28,8 @@ class BeaconClient {
 
   void send_query(DeviceId peer, TimePoint now);
   void send_version_1_query(DeviceId peer, TimePoint now);
-  [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer, TimePoint min_time) const;
+  [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer,
+                                                                  TimePoint min_time) const;
   void solicit_member(DeviceId peer, TimePoint now);
   void solicit_uplinks(std::uint8_t attempt, TimePoint now);
   void set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now);

@@ -74,7 +74,8 @@ class DirectoryClient::Implementation {
         Overloaded{[&](const Beacon& beacon) {
                      // A device that trusts no peer may need a neighbor's map to find the pool.
                      if (beacons_.handle_beacon(route, beacon, now) ||
-                         (context_.get_pool_map().has_lost_revocations() && beacon.wire_version == kWireVersion)) {
+                         (context_.get_pool_map().has_lost_revocations() &&
+                          beacon.wire_version == kWireVersion)) {
                        handle_neighbor_maps(route, beacon, now);
                      }
                    },
@@ -228,7 +229,8 @@ void DirectoryClient::send_version_1_query(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_version_1_query(peer, now);
 }
 
-std::optional<std::uint8_t> DirectoryClient::find_outdated_version(DeviceId peer, TimePoint min_time) const {
+std::optional<std::uint8_t> DirectoryClient::find_outdated_version(DeviceId peer,
+                                                                   TimePoint min_time) const {
   return implementation_->beacons_.find_outdated_version(peer, min_time);
 }
 

@@ -135,7 +135,8 @@ class DirectoryClient {
   /// As `query_local_links`, in the format of wire version 1.
   void send_version_1_query(DeviceId peer, TimePoint now);
   /// Returns the earlier wire version of a beacon that `peer` has sent since `min_time`, if any.
-  [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer, TimePoint min_time) const;
+  [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer,
+                                                                  TimePoint min_time) const;
   /// Asks the neighbors on mesh links to forward to `peer`.
   void solicit_member(DeviceId peer, TimePoint now);
   /// Asks the neighbors that offer an uplink for a beacon. On a crowded link, few answer the first

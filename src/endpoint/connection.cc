@@ -380,7 +380,8 @@ TimePoint Connection::advance_handshake(TimePoint now) {
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   // Version 1 answers no initiation of a later one, and an outdated neighbor is sent none.
   const std::optional<std::uint8_t> outdated_version =
-      has_version_1_record_ ? 1 : context_.paths.directory.find_outdated_version(peer_, connect_time_);
+      has_version_1_record_ ? 1
+                            : context_.paths.directory.find_outdated_version(peer_, connect_time_);
   const TimePoint keepalive_timeout =
       outdated_version ? kDistantPast : extend_to_keepalive(connect_time_);
   const TimePoint failure_time = is_unknown ? connect_time_ + kUnknownPeerDelay

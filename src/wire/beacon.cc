@@ -49,7 +49,8 @@ Beacon decode_beacon(ByteReader& reader, std::uint8_t wire_version) {
   }
   if (beacon.kind > BeaconKind::kUplinkSolicitation) reader.invalidate();
   beacon.pool_map_epoch = reader.read_varint();
-  beacon.certificate = wire_version == 1 ? reader.read_remaining() : reader.read_sized_bytes(kMaxRecordCertificateSize);
+  beacon.certificate = wire_version == 1 ? reader.read_remaining()
+                                         : reader.read_sized_bytes(kMaxRecordCertificateSize);
   if (wire_version < kWireVersion) return beacon;
   beacon.nonce = reader.read<std::uint32_t>();
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {

@@ -2,6 +2,7 @@
 
 #include "crypto/noise.h"
 #include "directory/directory_client.h"
+#include "directory/directory_context.h"
 #include "endpoint/handshake_keys.h"
 #include "local_network.h"
 
@@ -89,7 +90,8 @@ TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
             kSupportedVersions);
 }
 
-class OutdatedNeighborTest : public WireVersionTest, public testing::WithParamInterface<std::uint8_t> {};
+class OutdatedNeighborTest : public WireVersionTest,
+                             public testing::WithParamInterface<std::uint8_t> {};
 
 TEST_P(OutdatedNeighborTest, IsNamedWithoutServers) {
   bob_.core->remove_link(LinkId{0}, network_.now);
@@ -97,11 +99,14 @@ TEST_P(OutdatedNeighborTest, IsNamedWithoutServers) {
   DirectoryContext context(bob_.identity, bob_.sink, random_, drops,
                            [&]() -> const PoolMap& { return *bob_.identity->pool_map; });
   network_.modify_transit = [&](LocalNetwork::Transit& transit) {
-    const std::optional<LocalMessage> message = context.open_local_message(transit.datagram.payload);
+    const std::optional<LocalMessage> message =
+        context.open_local_message(transit.datagram.payload);
     if (transit.receiver != &bob_ || !message) return;
     const auto& beacon = std::get<Beacon>(*message);
-    if (beacon.kind != BeaconKind::kQuery || (GetParam() == 1) != (beacon.wire_version == 1)) return;
-    context.send_local_message(transit.datagram.route,
+    if (beacon.kind != BeaconKind::kQuery || (GetParam() == 1) != (beacon.wire_version == 1))
+      return;
+    context.send_local_message(
+        transit.datagram.route,
         Beacon{.certificate = context.get_encoded_certificate(), .wire_version = GetParam()});
   };
   ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
