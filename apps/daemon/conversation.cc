@@ -32,6 +32,8 @@ constexpr std::chrono::seconds kEmptyGroupTimeout{25};
 /// An answered group call lasts this long after a media error, because its owner invites again at
 /// once.
 constexpr std::chrono::seconds kMediaRetryInterval{5};
+/// A refusal follows the connection within this time, which includes a write to the peer's disk.
+constexpr std::chrono::seconds kMaxDeclineDelay{1};
 /// 20 s of one speaker.
 constexpr std::size_t kMaxEarlyFrameCount = 1000;
 
@@ -284,7 +286,7 @@ bool Conversation::is_other_group(CallId call) const {
 
 std::vector<Conversation*> Conversation::list_other_listeners(const Member& member) const {
   std::vector<Conversation*> listeners;
-  if (is_outgoing() && member.is_group && !member.is_outgoing) {
+  if (is_outgoing() && !member.is_outgoing) {
     for (const auto& other : *conversations_) {
       if (other.get() != this && other->has_media() &&
           other->can_merge(member.peer, member.label)) {
@@ -293,6 +295,11 @@ std::vector<Conversation*> Conversation::list_other_listeners(const Member& memb
     }
   }
   return listeners;
+}
+
+bool Conversation::plays_other_calls(TimePoint now) const {
+  return connection_time_ && (options_.media.output_path.empty() || is_answered_ ||
+                              now - *connection_time_ >= kMaxDeclineDelay);
 }
 
 void Conversation::release_other_groups() {
@@ -398,14 +405,13 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     if (frame->age + (read_clock() - take_time) > frame->deadline) {
       continue;
     }
-    // The group's owner sends to this device only on the group, however many commands call it.
+    // The caller sends to this device only on its own call, however many commands call it.
     for (const Conversation* listener : listeners) {
-      if (listener->connection_time_) {
+      if (listener->plays_other_calls(take_time)) {
         listener->media_->deliver_frame(event.call, *frame);
       }
     }
-    // Another call's audio must not replace the output of a call that fails.
-    if (!is_own_call && !connection_time_) {
+    if (!is_own_call && !plays_other_calls(take_time)) {
       continue;
     }
     is_answered_ |= is_own_call;
@@ -501,6 +507,13 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     record["state"] = to_string(state);
     record["can_hear"] = can_hear;
     report_event(record);
+    // The members follow the invitation, which has counted as a connection.
+    if (!is_ending_ && is_other_group(event.call)) {
+      if (connection_time_ && !is_answered_ && !has_connected_peer()) {
+        reset_connection();
+      }
+      hang_up_without_own_call();
+    }
     return;
   }
   if (reason) {
@@ -567,6 +580,10 @@ void Conversation::handle_event(const CallClosedEvent& event) {
   }
   members_.erase(event.call);
   copy_filter_.remove_call(event.call);
+  hang_up_without_own_call();
+}
+
+void Conversation::hang_up_without_own_call() {
   if (has_opened_calls_ && !members_.empty() &&
       std::ranges::all_of(members_,
                           [this](const auto& entry) { return is_other_group(entry.first); })) {
@@ -592,7 +609,8 @@ bool Conversation::has_connected_peer() const {
   };
   return std::ranges::any_of(members_, [&](const auto& entry) {
     const Member& member = entry.second;
-    return member.is_group ? std::ranges::any_of(member.group_states, is_connected)
+    return member.is_group ? !is_other_group(entry.first) &&
+                                 std::ranges::any_of(member.group_states, is_connected)
                            : member.is_connected;
   });
 }

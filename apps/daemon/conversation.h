@@ -113,10 +113,14 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Returns whether `call` is a merged group with unlisted members, to which this one only
   /// listens.
   [[nodiscard]] bool is_other_group(CallId call) const;
-  /// Returns the other commands that would have merged the group `member`.
+  /// Returns the other commands that would have merged the call `member`.
   [[nodiscard]] std::vector<Conversation*> list_other_listeners(const Member& member) const;
+  /// Returns false while another call's audio could replace the output of a call that then fails.
+  [[nodiscard]] bool plays_other_calls(TimePoint now) const;
   void adopt_call(CallId call, const Member& member);
   void release_other_groups();
+  /// Hangs up if only groups remain for which `is_other_group` is true.
+  void hang_up_without_own_call();
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
   void open_calls();

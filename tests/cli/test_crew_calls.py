@@ -249,3 +249,24 @@ def test_call_is_declined_if_the_callee_cannot_open_its_media(alice, bob, tmp_pa
     call = alice.start_command("call", "bob", "--silent")
     assert call.wait_for_exit() == 1
     assert call.get_events("call_closed")[0]["reason"] == "declined"
+
+
+def test_second_command_hears_a_two_party_caller(alice, bob, tmp_path):
+    alice.start_up()
+    bob.start_up()
+    alice.start_call("bob", "--input", write_tone(tmp_path / "tone.wav", 400, 2), "--loop")
+    bob.start_call("alice", "--silent")
+    output = tmp_path / "heard.wav"
+    bob.run_command("call", "alice", "--output", output, "--duration=3")
+    assert measure_tone_duration_s(output, 400) > 1
+
+
+def test_failed_group_call_beside_another_group_keeps_the_output(
+    loopback_pool, alice, bob, carol, tmp_path
+):
+    start_talking_group(alice, bob, carol, tmp_path, "--allow-caller=carol")
+    output = tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    loopback_pool.add_device("dave").start_up().terminate()
+    assert bob.start_command("call", "alice", "dave", "--output", output).wait_for_exit(60) == 1
+    assert output.read_bytes() == b"an earlier recording"

@@ -1,10 +1,12 @@
 """`up`, the control socket, `lookup`, `status` and `doctor`."""
 
+import fcntl
 import os
 import select
 import signal
 import socket
 import stat
+import time
 
 import pytest
 
@@ -194,6 +196,14 @@ def test_up_starts_while_the_endpoint_of_a_killed_command_exits(alice, monkeypat
         up = alice.start_command("up")
         assert select.select([listener], [], [], 20)[0]
     up.wait_for_event("ready")
+
+
+def test_endpoint_waits_for_the_lock_of_an_exiting_process(alice):
+    with (alice.state_directory / "endpoint.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        start_time = time.monotonic()
+        assert alice.start_command("up").wait_for_exit() == 1
+        assert time.monotonic() - start_time >= 1
 
 
 def test_call_reports_why_its_endpoint_cannot_start(alice, tmp_path):

@@ -3,17 +3,31 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "platform/fleet/file_io.h"
 
 namespace roamlink {
 namespace {
 
 constexpr std::string_view kLockFileName = "endpoint.lock";
+// The Endpoint's process of a killed `roamlink call` holds the lock briefly after that command's
+// exit.
+constexpr std::chrono::seconds kLockTimeout{1};
+constexpr std::chrono::milliseconds kRetryInterval{10};
 
 }  // namespace
 
 Result<FileDescriptor> acquire_endpoint_lock(const std::filesystem::path& state_directory) {
-  Result<FileDescriptor> lock = lock_file(state_directory / kLockFileName, LockMode::kFailIfLocked);
+  const auto try_lock = [&] {
+    return lock_file(state_directory / kLockFileName, LockMode::kFailIfLocked);
+  };
+  Result<FileDescriptor> lock = try_lock();
+  for (auto retry_count = kLockTimeout / kRetryInterval;
+       retry_count > 0 && !lock && lock.error().code == ErrorCode::kUnavailable; --retry_count) {
+    std::this_thread::sleep_for(kRetryInterval);
+    lock = try_lock();
+  }
   if (lock || lock.error().code != ErrorCode::kUnavailable) return lock;
   return make_error(ErrorCode::kAlreadyExists,
                     fmt::format("another Endpoint is running on the state directory {:?}; stop "
