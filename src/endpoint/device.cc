@@ -187,6 +187,10 @@ void Device::process_candidate_change(TimePoint now) {
   const CandidateChange change = links_.advance(links_.get_input_clock().get_time(now));
   const bool has_link_change = std::exchange(has_link_change_, false);
   if (change == CandidateChange::kNone) return;
+  // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
+  for (LocalLink* link : links_.get_links()) {
+    if (link->is_remapped && connections_.has_calls() && tuning_.starts_low) link->budget.restart(now, now);
+  }
   gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
                                      now);

@@ -223,7 +223,8 @@ CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
     link.move_version = candidate_set_.version + 1;
   }
   rebind_time_ = std::max(rebind_time_, directory_.get_reachability(link.get_id()).rebind_time);
-  if (has_new_mapping(link.candidates, candidates)) loss_time_ = now;
+  link.is_remapped = has_new_mapping(link.candidates, candidates);
+  if (link.is_remapped) loss_time_ = now;
   LinkCandidates previous = link.candidates;
   previous.is_silent = candidates.is_silent;
   if (previous != candidates || link.address_version == 0)

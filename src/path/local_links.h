@@ -43,6 +43,7 @@ struct LocalLink {
   /// When a server last answered after the link had been unresponsive.
   TimePoint pool_return_time = kDistantPast;
   bool was_responsive = true;
+  bool is_remapped = false;  ///< The latest update of `candidates` found a new NAT mapping.
   LocalBudget budget;
   OverloadDetector overload;
   ControlPacer control;

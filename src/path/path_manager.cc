@@ -33,6 +33,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
 
 void PathManager::handle_candidate_change(CandidateChange change, TimePoint now) {
   table_.update_pairs();
+  table_.invalidate_remapped_paths(now);
   announcer_.handle_candidate_change(change, now);
   if (change != CandidateChange::kReachability) return;
   checker_.handle_new_link(now);

@@ -38,6 +38,13 @@ bool has_moved(const LinkCandidates& before, const LinkCandidates& after) {
                               has_new_mapping(before, after));
 }
 
+/// Returns whether `path` is direct and leads to a public IPv4 address.
+bool may_cross_nat(const Path& path) {
+  const SocketAddress& address = path.remote->address;
+  return !path.is_relayed() && address.get_family() == AddressFamily::kIpv4 &&
+         address.get_scope() == AddressScope::kGlobal;
+}
+
 /// Forgets the failed checks of `path`, because one of its links has returned.
 void restart_checks(Path& path) {
   path.unanswered_challenge_count = 0;
@@ -288,6 +295,15 @@ void PathTable::require_new_proofs(TimePoint now) {
       path.direct_lease.revoke();
       path.is_check_requested = true;
     }
+  }
+  ++revision_;
+}
+
+void PathTable::invalidate_remapped_paths(TimePoint now) {
+  for (Path& path : get_paths()) {
+    // The mapping changed before the request that revealed it, about one round trip ago.
+    if (path.local->is_remapped && path.was_answered() && may_cross_nat(path))
+      path.record_timeout(now - path.estimate.get_base_rtt(), now);
   }
   ++revision_;
 }

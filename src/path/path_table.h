@@ -51,6 +51,9 @@ class PathTable {
   void resume_heard_link(LinkId remote_link, TimePoint now);
   /// Makes every destination prove its address again before it gets media.
   void require_new_proofs(TimePoint now);
+  /// Marks the direct paths through the NAT of a remapped local link as overdue, because the peer's
+  /// NAT may admit only the old mapping.
+  void invalidate_remapped_paths(TimePoint now);
   /// Forgets the unanswered challenges on `link`.
   void restart_link_checks(const LocalLink& link);
 

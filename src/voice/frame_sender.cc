@@ -68,9 +68,14 @@ Duration FrameSender::get_receiver_margin() const {
 
 TimePoint FrameSender::get_deferral_end_time(const PendingFrame& frame) const {
   const Path* active = paths_.get_selector().get_active();
-  if (active == nullptr) return kNever;
-  return frame.deadline - get_receiver_margin() - active->estimate.get_base_delay() -
-         active->estimate.get_queue_threshold();
+  const CallState* call = calls_.find_call(frame.call);
+  if (active == nullptr || call == nullptr) return kNever;
+  const Duration interval = call->send_cadence.get_interval();
+  const TimePoint due_time = frame.enqueue_time + interval;
+  const Duration slack = frame.deadline - get_receiver_margin() - due_time -
+                         active->estimate.get_base_delay() - active->estimate.get_queue_threshold();
+  // A late successor gets at most half of the slack, which jitter and a late timer need too.
+  return due_time + std::min({slack, slack / 2, interval});
 }
 
 bool FrameSender::are_new_frames_deferred(TimePoint now) const {

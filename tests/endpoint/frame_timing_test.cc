@@ -131,6 +131,24 @@ TEST(FramePairTest, FrameDoesNotWaitForItsSuccessorBeyondItsDeadline) {
   EXPECT_THAT(fixture.bob.deliveries, SizeIs(160));
 }
 
+TEST(FramePairTest, LastFrameOfABatchLeavesRoomForJitter) {
+  for (const int batch_size : {4, 5}) {
+    TimingFixture fixture({{LinkKind::kWifi, 10ms}, {LinkKind::kMesh, 30ms}});
+    fixture.submit_frames(100);
+    fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+    for (int index = 1; index <= 200; ++index) {
+      fixture.alice.uplink_delay = 0ms;
+      fixture.submit_frame(fixture.alice, fixture.call);
+      fixture.network.run_for(1ms);
+      // Only a frame that waits for the next batch meets this delay.
+      fixture.alice.uplink_delay = 15ms;
+      if (index % batch_size == 0) fixture.network.run_for(batch_size * 19ms);
+    }
+    fixture.network.run_for(500ms);
+    EXPECT_EQ(fixture.bob.deliveries.size(), 300) << batch_size;
+  }
+}
+
 TEST(FramePairTest, QueueInTheOppositeDirectionCostsNoFrame) {
   TimingFixture fixture({{LinkKind::kWifi, 51ms}});
   fixture.submit_frames(100);

@@ -31,6 +31,18 @@ TEST(CrewMoveTest, RecoveryDoesNotSustainTheQueueOfANearlyFullLink) {
   EXPECT_LE(std::ranges::max(list_values(summary, "audio_gap_ms")), 600);
 }
 
+TEST(CrewMoveTest, CallsLeaveTheirDirectPathsOnceANewNatMappingIsKnown) {
+  double sum_ms = 0;
+  double sample_count = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const double value : list_values(run_case("carrier_rebinds_crew", seed), "reattach_ms")) {
+      sum_ms += value;
+      ++sample_count;
+    }
+  }
+  EXPECT_LE(sum_ms / sample_count, 132);
+}
+
 TEST(TowerReturnTest, HoldOutlastsAQueueThatDropsEveryProof) {
   for (const std::uint64_t seed : {11U, 12U, 17U}) {
     EXPECT_THAT(run_case("crowded_tower_return", seed).violations.get_examples(),
