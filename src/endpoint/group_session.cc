@@ -168,10 +168,14 @@ Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& opti
   const auto has_left_with_key = [this](const Slot& slot) {
     return slot.member.may_have_key(cipher_->key.epoch) && slot.member.is_closing();
   };
-  if (cipher_->packet_count >= kMaxPacketCountPerKey ||
+  if (is_key_obsolete_ || cipher_->packet_count >= kMaxPacketCountPerKey ||
       std::ranges::any_of(std::views::values(slots_), has_left_with_key))
     replace_key();
   if (timeout_ <= now) advance(now);
+  if (is_key_obsolete_ && !is_closed_) {  // `advance` has detached a member.
+    replace_key();
+    send_updates(now);
+  }
   if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {
     // This only reports the bitrate. Each member's own share decides about a refusal.
@@ -243,10 +247,10 @@ void GroupSession::attach_call(Slot& slot, CallId call, bool awaits_join) {
 }
 
 void GroupSession::detach_call(Slot& slot, MemberState state, std::optional<CloseReason> reason) {
-  const bool may_have_key = slot.member.may_have_key(cipher_->key.epoch);
+  // If every member replaced its key now, those packets would fill a link that the group shares.
+  is_key_obsolete_ |= slot.member.may_have_key(cipher_->key.epoch);
   slot.member.detach_call(state, reason);
   slot.dial_time = slot.connect_timeout = kNever;
-  if (may_have_key) replace_key();
   timeout_ = kDistantPast;
 }
 
@@ -410,6 +414,7 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
 }
 
 void GroupSession::replace_key() {
+  is_key_obsolete_ = false;
   const SenderKey key{
       cipher_ ? cipher_->key.epoch + 1 : 1,
       generate_random<decltype(SenderKey::secret)>(context_.connections.paths.random)};

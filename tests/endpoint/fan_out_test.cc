@@ -123,6 +123,22 @@ TEST_F(FanOutTest, KeyChangeDoesNotGiveEachListenerItsOwnPackets) {
   EXPECT_EQ(count_unshared_media_packets(), 0);
 }
 
+TEST_F(FanOutTest, SilentMemberReplacesItsKeyWithItsNextFrame) {
+  network.segments[0].delay = 40ms;
+  speak(200);
+  network.run_for(1s);
+  const std::vector<SymmetricKey> earlier_keys = network.get_generated_keys();
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  network.run_for(2s);
+  EXPECT_EQ(network.get_generated_keys().size(), earlier_keys.size());
+
+  bob.deliveries.clear();
+  const std::vector<Bytes> bodies = speak(20);
+  EXPECT_EQ(bob.deliveries.size(), 20);
+  ASSERT_THAT(bodies, Not(IsEmpty()));
+  for (const Bytes& body : bodies) EXPECT_FALSE(find_key(earlier_keys, body));
+}
+
 TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
   speak(50);
   ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));

@@ -40,7 +40,7 @@ TEST(CrewMoveTest, CallsLeaveTheirDirectPathsOnceANewNatMappingIsKnown) {
       ++sample_count;
     }
   }
-  EXPECT_LE(sum_ms / sample_count, 132);
+  EXPECT_LE(sum_ms / sample_count, 123);
 }
 
 TEST(TowerReturnTest, HoldOutlastsAQueueThatDropsEveryProof) {
