@@ -11,8 +11,18 @@
   for 15 s. In both cases, the reactions to a queue then sustained it; see [known-5](bug-known-5-recovery-sustains-queue.md).
 - **Fix:** Those of known-5, and a verdict on a slow peer needs several packets in a row. The tower failure now has 0.954 and 2,620 ms,
   and the NAT rebind 0.972 and 600 ms.
+- **Second cause, of the NAT rebind:** A phone that had found its new mapping kept sending on direct paths that the peer's NAT
+  dropped, for up to 600 ms, because a congested link allows no copies. Nor did the link's budget restart, as it does after other moves.
+- **Its fix:** A new mapping makes those paths overdue, and restarts the budget if the device has a call. The NAT rebind went from 0.971 and 700 ms
+  to 0.9775 and 460 ms. Such a call restarts at its minimum bitrate, and a file beside it slows down as after a move. Of 23,300 fresh
+  fuzz seeds, 624 failed, against 621 before; other changes lie between the two runs too.
 - **Cost:** In the same three seeds, `peak_elastic` went from 0.985 and 140 ms to 0.984 and 160 ms; other changes lie between the two runs too.
 - **Tried:** Ignoring every objection to pairs gained 0.008 in six seeds of the tower failure, but tripled the stuck calls and undoes
   sim-10. Waiving the pair margin and the memory of delay spikes after a move, and requiring three objections in a row, gained nothing.
-- **Test:** `LinkBudgetTest.OneCheckOfASilentPeerDoesNotRestoreTheShareOfTheLink`, and
-  `tests/known_issues/test_peak_with_fixed_frames.py`, which is expected to fail.
+  In six seeds of one region at a load of 0.68, four changes for a congested path together raised the tower failure from 0.866 to 0.894
+  (0.2.0: 0.893): ignoring objections to pairs; ignoring the reported margin and a base delay above the route's; one requested check per
+  second; no repeated or returned challenges. They were undone: the first loses every second frame in seed 214, the second in
+  `SlowerLinkTest`, and the others fail further fixed cases. Copies in a recovery on a congested link lowered the NAT rebind's ratio by 0.013.
+- **Test:** `LinkBudgetTest.OneCheckOfASilentPeerDoesNotRestoreTheShareOfTheLink`,
+  `CrewMoveTest.CallsLeaveTheirDirectPathsOnceANewNatMappingIsKnown`, and `tests/known_issues/test_peak_with_fixed_frames.py`, whose tower
+  failure is expected to fail.

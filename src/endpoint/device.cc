@@ -189,7 +189,8 @@ void Device::process_candidate_change(TimePoint now) {
   if (change == CandidateChange::kNone) return;
   // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
   for (LocalLink* link : links_.get_links()) {
-    if (link->is_remapped && connections_.has_calls() && tuning_.starts_low) link->budget.restart(now, now);
+    if (link->is_remapped && connections_.has_calls() && tuning_.starts_low)
+      link->budget.restart(now, now);
   }
   gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
