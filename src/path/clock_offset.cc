@@ -32,6 +32,11 @@ constexpr Duration kSymmetricTripLifetime = 20s;
 // Links register the routes of a new connection, and so measure their excess, this shortly before
 // its packets settle on one route.
 constexpr Duration kMaxExcessLead = 1s;
+// On a link that often has a queue, even the fastest packet may have waited for `kJitter`, which no
+// measurement shows. Half of that adds to the error from asymmetry.
+constexpr Duration kResidualQueueMargin = kJitter / 2;
+// Spans several of the links' measurements, any of which may miss an intermittent queue.
+constexpr Duration kResidualQueueDuration = 20s;
 // Exceeds every deadline.
 constexpr Duration kUnboundedMargin = 1h;
 
@@ -77,11 +82,12 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   compare_routes(bound, route_key);
   inbound_bound_ = bound;
   route_key_ = route_key;
+  direct_limit_.select_links(get_links_key());
   if (inbound_bound_ < upper_bound_) lower_upper_bound(time);
   floor_ = std::max(floor_, upper_bound_);
   if (is_at_floor()) {
     floor_duration_ += std::min(now - std::exchange(floor_time_, now), kMaxFloorInterval);
-    floor_links_key_ = static_cast<std::uint8_t>(route_key);
+    floor_links_key_ = get_links_key();
   }
   inbound_plateau_.add_sample(inbound_bound_, now);
   has_plateau_trip_ &= inbound_plateau_.is_stable();
@@ -119,36 +125,33 @@ void ClockOffset::handle_local_discontinuity(TimePoint now) {
 
 void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
                                   const std::optional<LinkExcess>& peer) {
-  const LinkExcess first = local.value_or(LinkExcess{});
-  const LinkExcess second = peer.value_or(LinkExcess{});
-  const LinkExcess excess{first.forward_delay + second.forward_delay,
-                          first.reverse_delay + second.reverse_delay,
-                          std::max(first.age, second.age)};
-  direct_limit_.set_excess(excess, *update_time_);
-  excess_links_key_ = static_cast<std::uint8_t>(route_key_);
+  direct_limit_.set_excess(local.value_or(LinkExcess{}), peer.value_or(LinkExcess{}), *update_time_);
+  if (direct_limit_.get_excess().forward_delay > kJitter) inbound_queue_time_ = *update_time_;
   if (!inbound_plateau_.contains(inbound_bound_)) return;
   link_excess_time_ = *update_time_;
-  link_excess_ = excess;
+  link_excess_ = direct_limit_.get_excess();
+  plateau_links_key_ = get_links_key();
 }
 
 void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseline) {
   const TimePoint now = *update_time_;
   if (baseline.is_direct) {
-    direct_limit_.add_direct_trip(trip.lower_bound, trip.upper_bound, baseline.is_mixed, now);
+    // The detour of an answer is no part of the direct path's delay.
+    const Duration upper_bound = baseline.is_mixed ? upper_bound_ : trip.upper_bound;
+    direct_limit_.add_direct_trip(trip.lower_bound, upper_bound, baseline.is_mixed, now);
     if (const std::optional<Duration> offset = direct_limit_.get_proven_offset(now))
       trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
   } else {
-    const bool has_exact_pool_delay = !baseline.is_mixed && !baseline.may_exceed_pool_delay;
     direct_limit_.add_relayed_trip(trip.lower_bound + trip.base_delay,
-                                   baseline.pool_delay && has_exact_pool_delay
-                                       ? std::optional(trip.get_rtt() - 2 * *baseline.pool_delay)
+                                   baseline.pool_delay && !baseline.is_mixed
+                                       ? std::optional(trip.get_rtt() - trip.return_detour - 2 * *baseline.pool_delay)
                                        : std::nullopt,
                                    now);
     // This answer met no queue that the trusted offset could include.
     if (trip.upper_bound - trip.base_delay <= trusted_offset_ + kAsymmetryMargin) return;
   }
   // A queue on other links is no part of `upper_bound_`.
-  if (excess_links_key_ != floor_links_key_) return;
+  if (get_links_key() != floor_links_key_) return;
   const std::optional<Duration> max_offset =
       direct_limit_.get_max_initial_offset(std::max(lower_bound_, trip.lower_bound), now);
   if (max_offset && *max_offset + kJitter < trusted_offset_) trusted_offset_ = *max_offset;
@@ -192,6 +195,7 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
   // The last two make frames late, so a step is assumed until round trips show otherwise.
   lower_bound_ -= decrease;
   trusted_offset_ -= decrease;
+  assumed_step_ += decrease;
   last_trip_.lower_bound -= decrease;
   floor_ = upper_bound_;
   floor_duration_ = {};
@@ -216,7 +220,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   RoundTrip trip{.lower_bound = bound,
                  .upper_bound = bound + rtt,
                  .base_delay = std::min(get_base_delay(rtt, baseline), (rtt - return_detour) / 2),
-                 .return_detour = return_detour};
+                 .return_detour = return_detour,
+ .links_key = get_links_key()};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {
@@ -225,6 +230,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     has_symmetric_bounds_ = false;
     direct_limit_.discard_trips();
   }
+  reduce_assumed_step(trip);
   apply_direct_limit(trip, baseline);
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
@@ -273,6 +279,11 @@ bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baselin
                           : matches_pool_delay(trip.get_rtt(), baseline);
   return highest_offset < std::max(lower_bound_, trusted_offset_) && !baseline.is_mixed &&
          has_no_queue;
+}
+
+void ClockOffset::reduce_assumed_step(const RoundTrip& trip) {
+  trusted_offset_ += std::clamp(trip.lower_bound - lower_bound_, Duration{}, assumed_step_);
+  assumed_step_ = {};
 }
 
 void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {
@@ -357,7 +368,7 @@ Duration ClockOffset::get_outbound_excess() const {
 }
 
 bool ClockOffset::has_plateau_excess() const {
-  return inbound_plateau_.contains(last_trip_.upper_bound) &&
+  return last_trip_.links_key == plateau_links_key_ && inbound_plateau_.contains(last_trip_.upper_bound) &&
          link_excess_time_ >= inbound_plateau_.get_start_time();
 }
 
@@ -408,7 +419,9 @@ void ClockOffset::update_trusted_offset() {
 Duration ClockOffset::get_deadline_margin() const {
   if (!is_bounded_) return kUnboundedMargin;
   if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
-  const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - kAsymmetryMargin);
+  const bool has_recent_queue = inbound_queue_time_ > *update_time_ - kResidualQueueDuration;
+  const Duration max_error = kAsymmetryMargin + (has_recent_queue ? kResidualQueueMargin : Duration{});
+  const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - max_error);
   return get_estimate() - lowest_offset + kDeliveryMargin;
 }
 

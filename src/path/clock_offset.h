@@ -101,6 +101,7 @@ class ClockOffset {
     bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
     std::optional<Duration> pool_delay;  ///< Absent if the round trip is mixed.
     Duration return_detour{};            ///< What a more distant relay has added to the answer.
+    std::uint8_t links_key = 0;  ///< Of the answer.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;
@@ -113,7 +114,7 @@ class ClockOffset {
     Duration previous_bound{};
     /// The earlier values of `tie_step_state`.
     std::tuple<Duration, Duration, Duration, Duration, Duration, RoundTrip, DelayPlateau, TimePoint,
-               PeerTime, bool, bool>
+               PeerTime, bool, bool, Duration>
         state;
   };
 
@@ -121,11 +122,13 @@ class ClockOffset {
   [[nodiscard]] auto tie_step_state() {
     return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_,
                     last_trip_, inbound_plateau_, symmetric_trip_time_, step_time_, suspects_step_,
-                    is_shifted_);
+                    is_shifted_, assumed_step_);
   }
   /// Takes back a suspected step if the route in use before it still has its delay, since a step
   /// would have changed every route. `bound` and `route_key` are those of a new packet.
   void compare_routes(Duration bound, std::uint64_t route_key);
+  /// Identifies the two links of the last packet.
+  [[nodiscard]] std::uint8_t get_links_key() const { return static_cast<std::uint8_t>(route_key_); }
   [[nodiscard]] Duration get_estimate() const {
     return lower_bound_ + (upper_bound_ - lower_bound_) / 2;
   }
@@ -138,7 +141,7 @@ class ClockOffset {
   [[nodiscard]] Duration get_outbound_excess() const;
   /// Gives `trip` to `direct_limit_`, and applies its limits to `trip` and to the trusted offset.
   void apply_direct_limit(RoundTrip& trip, const PathBaseline& baseline);
-  /// Returns whether `last_trip_` and `link_excess_` belong to the current inbound plateau.
+  /// Returns whether `last_trip_` and `link_excess_` belong to the same links and to the current inbound plateau.
   [[nodiscard]] bool has_plateau_excess() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
@@ -149,6 +152,9 @@ class ClockOffset {
   void lower_upper_bound(PeerTime send_time);
   /// Returns whether `trip` cannot be explained without a step of either clock.
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
+  /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since a
+  /// step lowers the bounds of both directions.
+  void reduce_assumed_step(const RoundTrip& trip);
   /// Lowers the shifted bounds to what the answer of `trip` allows, unless `trip` confirms them.
   void verify_shift(const RoundTrip& trip, const PathBaseline& baseline);
   /// Returns whether the last packet was as fast as any, apart from jitter.
@@ -179,18 +185,20 @@ class ClockOffset {
   std::optional<Duration> previous_offset_;
   Duration floor_{};  ///< `upper_bound_` without its small falls, as far as they exceed drift.
   Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
+  Duration assumed_step_{};  ///< By how much `trusted_offset_` has fallen since the last round trip.
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
   LinkExcess link_excess_;  ///< The sum over both links of a packet on the plateau.
   TimePoint link_excess_time_ = kDistantPast;  ///< When that packet arrived.
+  TimePoint inbound_queue_time_ = kDistantPast;  ///< When a link last reported one.
   DelayPlateau inbound_plateau_;               ///< Of the bounds of all inbound packets.
   DirectOffsetLimit direct_limit_;
   OutboundDelayTracker outbound_delay_;
   std::uint64_t route_key_ = 0;  ///< Of the last packet.
-  /// The low bytes of the route keys of the last packet at the floor, and of the last excess.
+  /// The links of the last packet at the floor, and of `link_excess_`.
   std::uint8_t floor_links_key_ = 0;
-  std::uint8_t excess_links_key_ = 0;
+  std::uint8_t plateau_links_key_ = 0;
   std::optional<RouteChange> route_change_;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};

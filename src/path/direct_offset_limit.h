@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/time_util.h"
 #include "path/windowed_minimum.h"
@@ -15,17 +17,19 @@ namespace roamlink {
 /// trips of its own time. Bounds and offsets are those of `ClockOffset`.
 class DirectOffsetLimit {
  public:
-  /// `excess` is the sum over both links.
-  void set_excess(const LinkExcess& excess, TimePoint now);
+  /// Selects the two links to which later calls refer. A queue on other links says nothing of them.
+  void select_links(std::uint8_t links_key);
+  void set_excess(const LinkExcess& local, const LinkExcess& peer, TimePoint now);
   /// `is_mixed` is `PathBaseline::is_mixed`.
   void add_direct_trip(Duration lower_bound, Duration upper_bound, bool is_mixed, TimePoint now);
   /// `offset` is the lower bound plus the base delay, and `excess` the RTT less twice the pool
   /// delay.
   void add_relayed_trip(Duration offset, std::optional<Duration> excess, TimePoint now);
-  /// Discards all round trips, because a clock has stepped.
-  void discard_trips() { trips_ = {}; }
+  /// Discards the round trips of all links, because a clock has stepped.
+  void discard_trips();
 
-  [[nodiscard]] const LinkExcess& get_excess() const { return excess_; }
+  /// Returns the sum over both links.
+  [[nodiscard]] const LinkExcess& get_excess() const { return pair_.excess; }
   /// Returns the offset if the excess was measured during the least favourable recent round trips,
   /// or `std::nullopt` if no queue is known.
   [[nodiscard]] std::optional<Duration> get_proven_offset(TimePoint now) const;
@@ -42,22 +46,30 @@ class DirectOffsetLimit {
   };
 
   struct Trips {
-    TimePoint start_time = kNever;
     WindowedMinimum lower_bounds;
     WindowedMinimum upper_bounds;
     WindowedMinimum relayed_excess;
     std::optional<Duration> highest_upper_bound;
-    Duration relayed_offset = Duration::min();  ///< The highest. No link's queue raises it.
-    std::optional<Bounds> idle_bounds;  ///< Of a direct round trip without `excess_`, at least.
+    std::optional<Bounds> idle_bounds;  ///< Of a direct round trip without the excess, at least.
+  };
+
+  /// The measurements of a local and a remote link, and the round trips that returned over them.
+  struct LinkPair {
+    std::uint8_t key = 0;
+    bool is_symmetric = true;  ///< Each link has the same excess in both directions.
+    LinkExcess excess;
+    TimePoint report_time = kDistantPast;     ///< When `excess` first arrived.
+    TimePoint asymmetry_time = kDistantPast;  ///< Until when `is_symmetric` was false.
+    Trips trips;
   };
 
   /// Returns the excess of all the first relayed round trips that the links have not measured yet.
   [[nodiscard]] Duration get_unreported_excess(TimePoint now) const;
 
-  LinkExcess excess_;
-  TimePoint report_time_ = kDistantPast;     ///< When `excess_` first arrived.
-  TimePoint asymmetry_time_ = kDistantPast;  ///< Until when the directions of `excess_` differed.
-  Trips trips_;
+  LinkPair pair_;  ///< The selected one.
+  std::vector<LinkPair> other_pairs_;
+  TimePoint start_time_ = kNever;              ///< Of the first round trip over any links.
+  Duration relayed_offset_ = Duration::min();  ///< The highest. No link's queue raises it.
 };
 
 }  // namespace roamlink
