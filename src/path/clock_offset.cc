@@ -91,6 +91,9 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   }
   inbound_plateau_.add_sample(inbound_bound_, now);
   has_plateau_trip_ &= inbound_plateau_.is_stable();
+  if (!inbound_plateau_.is_stable()) verified_links_key_.reset();
+  if (verified_links_key_ == get_links_key() && inbound_plateau_.contains(inbound_bound_))
+    verified_time_ = now;
   update_trusted_offset();
   return time;
 }
@@ -230,7 +233,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     has_symmetric_bounds_ = false;
     direct_limit_.discard_trips();
   }
-  reduce_assumed_step(trip);
+  reduce_assumed_step(trip, baseline);
   apply_direct_limit(trip, baseline);
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
@@ -243,6 +246,8 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   lower_bound_ = std::max(lower_bound_, bound);
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
+  if (!baseline.is_mixed && is_outbound_unchanged && is_on_stable_plateau(trip))
+    verified_links_key_ = trip.links_key;
   // If a symmetric round trip gave the bounds, a rise of only the inbound delay by more than the
   // supported asymmetry is a queue.
   if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
@@ -269,6 +274,10 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
 bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
   if (trip.lower_bound > upper_bound_) return true;
   if (baseline.has_shorter_return) return false;
+  // A step would have changed the delay on the verified links too.
+  if (verified_links_key_.value_or(trip.links_key) != trip.links_key &&
+      verified_time_ >= *update_time_ - DelayPlateau::kMaxSampleInterval)
+    return false;
   // The lowest RTT of a path that was first measured behind a queue includes it.
   if (trip.has_queue() && !baseline.may_exceed_pool_delay) return false;
   // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
@@ -281,9 +290,11 @@ bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baselin
          has_no_queue;
 }
 
-void ClockOffset::reduce_assumed_step(const RoundTrip& trip) {
-  trusted_offset_ += std::clamp(trip.lower_bound - lower_bound_, Duration{}, assumed_step_);
-  assumed_step_ = {};
+void ClockOffset::reduce_assumed_step(const RoundTrip& trip, const PathBaseline& baseline) {
+  const Duration step = std::exchange(assumed_step_, {});
+  // Unless the pool delay excludes it, a queue that has drained may have counted as base delay.
+  if (baseline.pool_delay && trip.get_rtt() / 2 > *baseline.pool_delay + kRttJitter)
+    trusted_offset_ += std::clamp(trip.lower_bound - lower_bound_, Duration{}, step);
 }
 
 void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {

@@ -154,7 +154,7 @@ class ClockOffset {
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
   /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since a
   /// step lowers the bounds of both directions.
-  void reduce_assumed_step(const RoundTrip& trip);
+  void reduce_assumed_step(const RoundTrip& trip, const PathBaseline& baseline);
   /// Lowers the shifted bounds to what the answer of `trip` allows, unless `trip` confirms them.
   void verify_shift(const RoundTrip& trip, const PathBaseline& baseline);
   /// Returns whether the last packet was as fast as any, apart from jitter.
@@ -199,6 +199,10 @@ class ClockOffset {
   /// The links of the last packet at the floor, and of `link_excess_`.
   std::uint8_t floor_links_key_ = 0;
   std::uint8_t plateau_links_key_ = 0;
+  /// The links whose round trip has confirmed `lower_bound_` on the current plateau, and when a
+  /// packet over them was last on that plateau.
+  std::optional<std::uint8_t> verified_links_key_;
+  TimePoint verified_time_ = kDistantPast;
   std::optional<RouteChange> route_change_;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime step_time_{Duration::min()};
