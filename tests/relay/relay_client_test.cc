@@ -360,6 +360,16 @@ TEST_F(RelayClientTest, WithdrawsADeadRelay) {
   EXPECT_EQ(get_bound_servers(), (std::set{homes_[1], homes_[2]}));
 }
 
+TEST_F(RelayClientTest, NewLinkAdvertisesEveryRelayIfAllHaveFailed) {
+  const RouteMap routes;
+  PoolAccess pool{.keys = keys_};
+  for (const ServerId server : homes_)
+    pool.relays.push_back({{server}, RouteRegistration(routes), /*has_failed=*/true});
+  const LinkBindings link(kLink, {.kind = LinkKind::kWifi, .addresses = local_addresses_}, context_,
+                          pool, now_);
+  EXPECT_THAT(link.get_reachability().bindings, SizeIs(3));
+}
+
 TEST_F(RelayClientTest, BindsToTheOnlyLiveHomeServer) {
   relays_[homes_[0]].reset();
   relays_[homes_[1]].reset();
@@ -534,6 +544,27 @@ TEST_F(RelayClientTest, BindsOverAGeostationaryLink) {
   run_for(3s);
   for (int count = 0; count < 50; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_EQ(get_reachability().bindings, announced);
+}
+
+TEST_F(RelayClientTest, AdvertisesJoiningRelayInPlaceOfLeavingOneOnceItAnswers) {
+  PoolMapContents contents = fleet_.get_pool_map()->get_contents();
+  const auto publish_map = [&] {
+    ASSERT_TRUE(fleet_.publish_pool_map(contents));
+    client_.handle_pool_map_change(now_);
+  };
+  contents.servers[2].state = ServerState::kPending;
+  publish_map();
+  add_link();
+  run_for(1s);
+  contents.servers[0].state = ServerState::kLeaving;
+  contents.servers[2].state = ServerState::kJoining;
+  publish_map();
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{0}, ServerId{1}));
+  run_for(1s);
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{1}, ServerId{2}));
+  relays_[ServerId{2}].reset();
+  run_for(10s);
+  EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{0}, ServerId{1}));
 }
 
 TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {

@@ -35,6 +35,27 @@ class RecordLifecycleTest : public TransferFixture {
     ASSERT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
   }
 
+  TransferId write_stream() {
+    const TransferId id = alice.get_manager().open_stream("bob", "log", get_time()).value();
+    EXPECT_THAT(alice.get_manager().write_stream(id, 0, Bytes(3, 1), get_time()), IsOk());
+    EXPECT_THAT(alice.get_manager().finish_stream(id, get_time()), IsOk());
+    return id;
+  }
+
+  /// Lets Bob complete the stream `id`, and kills him before Alice learns of that.
+  void lose_stream_delivery_report(TransferId id) {
+    const TransferManager& manager = bob.get_manager();
+    const auto is_complete = [&] {
+      const auto status = manager.get_transfer_status(id, get_time());
+      return status && status->state == TransferState::kCompleted;
+    };
+    ASSERT_TRUE(network.run_until(is_complete, 10s));
+    alice.kill();
+    bob.kill();
+    alice.start();
+    ASSERT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+  }
+
   /// Queues "map" for the offline Bob, in a record without a valid trailer, as release 0.2.0 did.
   void queue_file_without_trailer(bool uses_queue_file) {
     bob.kill();
@@ -99,6 +120,36 @@ TEST_F(RecordLifecycleTest, RevocationAfterAnUnreportedDeliveryMakesNoSecondCopy
   send_file("map");
   ASSERT_TRUE(wait_for_completion());
   EXPECT_THAT(list_inbox(), ElementsAre("map"));
+}
+
+TEST_F(RecordLifecycleTest, StreamWithAnUnreportedDeliveryOutlastsTheExpiry) {
+  const TransferId id = write_stream();
+  lose_stream_delivery_report(id);
+  network.run_for(8 * 24h);
+  restart_device(alice);
+  network.run_for(15 * 24h);
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(alice.get_events<TransferCompletedEvent>()[0].transfer, id);
+  EXPECT_EQ(bob.get_manager().list_transfers(get_time()).size(), 1);
+}
+
+TEST_F(RecordLifecycleTest, StreamWithAnUnreportedDeliveryReachesAReplacementAfterTheExpiry) {
+  lose_stream_delivery_report(write_stream());
+  network.run_for(8 * 24h);
+  bob.get_disk().restore_snapshot({});
+  bob.start();
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.get_manager().list_transfers(get_time()).at(0).acknowledged_bytes, 3);
+}
+
+TEST_F(RecordLifecycleTest, FinishedStreamThatWasNeverSentExpires) {
+  bob.kill();
+  write_stream();
+  network.run_for(8 * 24h);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
+  EXPECT_EQ(count_transfers(), 0);
 }
 
 TEST_F(RecordLifecycleTest, EditedFileStartsAfterAnExpiryWithUnknownResult) {
@@ -214,6 +265,41 @@ TEST_F(RecordLifecycleTest, RepeatsTheDeletionOfAPartialFileAfterARestart) {
   restart_device(bob);
   network.run_for(1s);
   EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(RecordLifecycleTest, RepeatsTheDeletionUnderAnotherSpellingOfTheReceiveDirectory) {
+  cancel_with_undeletable_partial_file();
+  restart_device(bob, [](TransferSettings& settings) { settings.receive_directory = "/./inbox"; });
+  network.run_for(1s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+}
+
+TEST_F(RecordLifecycleTest, ExpiredRecordsOutlastTheirPartialFilesInAFormerDirectory) {
+  create_and_send("map", kLargeFileSize);
+  create_and_send("video", kLargeFileSize);
+  network.run_for(1s);
+  alice.kill();
+  bob.get_disk().set_undeletable_prefix("/inbox/");
+  restart_device(bob, [](TransferSettings& settings) {
+    settings.receive_directory = "/downloads";
+    settings.expiry = 1min;
+  });
+  network.run_for(3min);
+  // The next connection shows that Alice has forgotten both transfers.
+  alice.get_disk().restore_snapshot({});
+  alice.start();
+  checks_progress = false;
+  create_and_send("note", 10);
+  network.run_for(10s);
+  const auto count_state_files = [&] {
+    return bob.get_disk().list_directory("/state/transfers")->size();
+  };
+  const std::size_t state_file_count = count_state_files();
+  ASSERT_EQ(list_inbox().size(), 2);
+  bob.get_disk().set_undeletable_prefix("");
+  network.run_for(4s);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  EXPECT_EQ(count_state_files(), state_file_count - 2);
 }
 
 TEST_F(RecordLifecycleTest, BothEndsRepeatTheDeletionOfASpool) {

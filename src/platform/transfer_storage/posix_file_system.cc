@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <fstream>
 #include <utility>
 
 #include "platform/fleet/file_io.h"
@@ -24,6 +25,8 @@ constexpr std::uint64_t kKeptFreeDivisor = 50;
 constexpr std::uint64_t kMaxKeptFreeSize = 256 << 20;
 /// A quarter of Linux's usual limit. Further files are opened again for each operation.
 constexpr std::size_t kMaxKeptDescriptorCount = 256;
+/// STATX_MNT_ID_UNIQUE of Linux 6.8. Other mount ids are reused.
+constexpr unsigned kUniqueMountIdMask = 0x4000;
 
 /// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
@@ -53,8 +56,9 @@ Result<void> check_status(int status, std::string_view operation, const std::str
   return {};
 }
 
-std::chrono::nanoseconds to_duration(const timespec& time) {
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+/// Returns nanoseconds modulo 2^64.
+std::uint64_t to_stamp(const timespec& time) {
+  return static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec;
 }
 
 FileInfo to_file_info(const struct stat& status) {
@@ -65,8 +69,8 @@ FileInfo to_file_info(const struct stat& status) {
           .size = static_cast<std::uint64_t>(status.st_size),
           .device = status.st_dev,
           .inode = status.st_ino,
-          .modification_stamp = static_cast<std::uint64_t>(to_duration(status.st_mtim).count()),
-          .change_stamp = static_cast<std::uint64_t>(to_duration(status.st_ctim).count())};
+          .modification_stamp = to_stamp(status.st_mtim),
+          .change_stamp = to_stamp(status.st_ctim)};
 }
 
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
@@ -259,6 +263,17 @@ Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& directo
     const std::uint64_t total_size = std::uint64_t{status.f_blocks} * status.f_frsize;
     return free_size - std::min({free_size, total_size / kKeptFreeDivisor, kMaxKeptFreeSize});
   });
+}
+
+std::uint64_t PosixFileSystem::get_mount_id(const std::string& directory) {
+  struct statx status {};
+  std::string boot_id;
+  if (statx(AT_FDCWD, directory.c_str(), 0, kUniqueMountIdMask, &status) != 0 ||
+      (status.stx_mask & kUniqueMountIdMask) == 0 ||
+      !(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id)) {
+    return 0;
+  }
+  return std::hash<std::string>()(boot_id) ^ status.stx_mnt_id;
 }
 
 }  // namespace roamlink
