@@ -91,8 +91,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   }
   inbound_plateau_.add_sample(inbound_bound_, now);
   has_plateau_trip_ &= inbound_plateau_.is_stable();
-  if (!inbound_plateau_.is_stable()) verified_links_key_.reset();
-  if (verified_links_key_ == get_links_key() && inbound_plateau_.contains(inbound_bound_))
+  if (verified_links_key_ == get_links_key() && std::chrono::abs(bound - verified_bound_) <= kRttJitter)
     verified_time_ = now;
   update_trusted_offset();
   return time;
@@ -246,8 +245,11 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   lower_bound_ = std::max(lower_bound_, bound);
   round_trip_time_ = *update_time_;
   has_plateau_trip_ |= is_on_stable_plateau(trip);
-  if (!baseline.is_mixed && is_outbound_unchanged && is_on_stable_plateau(trip))
+  if (!baseline.is_mixed && is_outbound_unchanged && !trip.has_queue()) {
     verified_links_key_ = trip.links_key;
+    verified_bound_ = trip.upper_bound;
+    verified_time_ = *update_time_;
+  }
   // If a symmetric round trip gave the bounds, a rise of only the inbound delay by more than the
   // supported asymmetry is a queue.
   if (!baseline.is_mixed && !(is_outbound_unchanged && has_symmetric_bounds_ &&
@@ -271,13 +273,14 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
 }
 
+bool ClockOffset::is_step_refuted(const RoundTrip& trip) const {
+  return verified_links_key_.value_or(trip.links_key) != trip.links_key &&
+      verified_time_ >= *update_time_ - DelayPlateau::kMaxSampleInterval;
+}
+
 bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
   if (trip.lower_bound > upper_bound_) return true;
-  if (baseline.has_shorter_return) return false;
-  // A step would have changed the delay on the verified links too.
-  if (verified_links_key_.value_or(trip.links_key) != trip.links_key &&
-      verified_time_ >= *update_time_ - DelayPlateau::kMaxSampleInterval)
-    return false;
+  if (baseline.has_shorter_return || is_step_refuted(trip)) return false;
   // The lowest RTT of a path that was first measured behind a queue includes it.
   if (trip.has_queue() && !baseline.may_exceed_pool_delay) return false;
   // A smaller step of the peer's clock shows in a round trip that met no queue, and whose
@@ -300,6 +303,7 @@ void ClockOffset::reduce_assumed_step(const RoundTrip& trip, const PathBaseline&
 void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {
   is_shifted_ = trip.lower_bound + kJitter < lower_bound_;
   if (!is_shifted_ || baseline.is_mixed || (!baseline.pool_delay && !baseline.lowest_rtt)) return;
+  if (is_step_refuted(trip)) return;
   // Unlike the middle of `trip`, this does not fall with a stall of the outbound packet.
   const Duration highest_offset = trip.upper_bound - trip.base_delay;
   trusted_offset_ = std::min(trusted_offset_, highest_offset);

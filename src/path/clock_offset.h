@@ -150,6 +150,9 @@ class ClockOffset {
   void apply_drift(Duration drift);
   /// Applies `inbound_bound_`, which is that of a packet sent at `send_time`.
   void lower_upper_bound(PeerTime send_time);
+  /// Returns whether other links than those of `trip` still have their verified delay, which a step
+  /// would have changed.
+  [[nodiscard]] bool is_step_refuted(const RoundTrip& trip) const;
   /// Returns whether `trip` cannot be explained without a step of either clock.
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
   /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since a
@@ -199,9 +202,10 @@ class ClockOffset {
   /// The links of the last packet at the floor, and of `link_excess_`.
   std::uint8_t floor_links_key_ = 0;
   std::uint8_t plateau_links_key_ = 0;
-  /// The links whose round trip has confirmed `lower_bound_` on the current plateau, and when a
-  /// packet over them was last on that plateau.
+  /// The links and the upper bound of the last round trip without a queue that confirmed
+  /// `lower_bound_`, and when a packet over those links last repeated that bound.
   std::optional<std::uint8_t> verified_links_key_;
+  Duration verified_bound_{};
   TimePoint verified_time_ = kDistantPast;
   std::optional<RouteChange> route_change_;
   /// Earlier readings of the peer's clock may precede a step.
