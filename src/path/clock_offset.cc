@@ -32,11 +32,6 @@ constexpr Duration kSymmetricTripLifetime = 20s;
 // Links register the routes of a new connection, and so measure their excess, this shortly before
 // its packets settle on one route.
 constexpr Duration kMaxExcessLead = 1s;
-// On a link that often has a queue, even the fastest packet may have waited for `kJitter`, which no
-// measurement shows. Half of that adds to the error from asymmetry.
-constexpr Duration kResidualQueueMargin = kJitter / 2;
-// Spans several of the links' measurements, any of which may miss an intermittent queue.
-constexpr Duration kResidualQueueDuration = 20s;
 // Exceeds every deadline.
 constexpr Duration kUnboundedMargin = 1h;
 
@@ -128,7 +123,6 @@ void ClockOffset::handle_local_discontinuity(TimePoint now) {
 void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
                                   const std::optional<LinkExcess>& peer) {
   direct_limit_.set_excess(local.value_or(LinkExcess{}), peer.value_or(LinkExcess{}), *update_time_);
-  if (direct_limit_.get_excess().forward_delay > kJitter) inbound_queue_time_ = *update_time_;
   if (!inbound_plateau_.contains(inbound_bound_)) return;
   link_excess_time_ = *update_time_;
   link_excess_ = direct_limit_.get_excess();
@@ -434,9 +428,7 @@ void ClockOffset::update_trusted_offset() {
 Duration ClockOffset::get_deadline_margin() const {
   if (!is_bounded_) return kUnboundedMargin;
   if (!update_time_) return kAsymmetryMargin + kDeliveryMargin;
-  const bool has_recent_queue = inbound_queue_time_ > *update_time_ - kResidualQueueDuration;
-  const Duration max_error = kAsymmetryMargin + (has_recent_queue ? kResidualQueueMargin : Duration{});
-  const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - max_error);
+  const Duration lowest_offset = std::max(lower_bound_, trusted_offset_ - kAsymmetryMargin);
   return get_estimate() - lowest_offset + kDeliveryMargin;
 }
 

@@ -194,7 +194,6 @@ class ClockOffset {
   RoundTrip last_trip_;
   LinkExcess link_excess_;  ///< The sum over both links of a packet on the plateau.
   TimePoint link_excess_time_ = kDistantPast;  ///< When that packet arrived.
-  TimePoint inbound_queue_time_ = kDistantPast;  ///< When a link last reported one.
   DelayPlateau inbound_plateau_;               ///< Of the bounds of all inbound packets.
   DirectOffsetLimit direct_limit_;
   OutboundDelayTracker outbound_delay_;

@@ -13,6 +13,7 @@ struct ClockPair {
   std::int64_t drift_ppm = 0;
   TimePoint now{1000s};
   ClockOffset clock{now - 200ms};
+  std::uint64_t route_key = 0;
 
   [[nodiscard]] std::uint32_t get_peer_timestamp(TimePoint time) const {
     const Duration drift = time.time_since_epoch() / 1'000'000 * drift_ppm;
@@ -25,9 +26,15 @@ struct ClockPair {
                             const PathBaseline& baseline = {}) {
     const TimePoint send_time = now;
     now += outbound_delay + inbound_delay;
-    const PeerTime time = clock.record_inbound(get_peer_timestamp(now - inbound_delay), now);
+    const PeerTime time = clock.record_inbound(get_peer_timestamp(now - inbound_delay), now, route_key);
     clock.record_outbound(send_time, time, baseline);
     return now - clock.to_local_time(time) - inbound_delay;
+  }
+
+  /// Returns the age that the deadline check assumes for a packet that has taken `delay`.
+  Duration measure_max_age(Duration delay) {
+    const PeerTime time = clock.record_inbound(get_peer_timestamp(now - delay), now, route_key);
+    return now - clock.to_local_time(time) + clock.get_deadline_margin();
   }
 
   /// Exchanges packets over a symmetric path for `duration`, and returns the last error.
@@ -330,6 +337,26 @@ TEST(ClockOffsetTest, CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees) {
     EXPECT_GE(max_age, 90ms);
     EXPECT_EQ(max_age < 94ms, step == 0ms);
   }
+}
+
+TEST(ClockOffsetTest, AsymmetricRoundTripOnOtherLinksIsNoStep) {
+  // The shorter delay also lowers the floor.
+  for (const Duration inbound_delay : {50ms, 43ms}) {
+    ClockPair pair;
+    pair.repeat_exchange(4s, 50ms, {.pool_delay = 50ms});
+    pair.route_key = 1;
+    pair.now -= 150ms;  // The challenge leaves before the last answer on the first links arrives.
+    pair.exchange_packets(180ms - inbound_delay, inbound_delay, {.pool_delay = 90ms});
+    pair.route_key = 0;
+    EXPECT_LT(pair.measure_max_age(50ms), 80ms);
+  }
+}
+
+TEST(ClockOffsetTest, UnchangedOutboundDelayRefutesAStep) {
+  ClockPair pair;
+  pair.repeat_exchange(4s, 70ms, {.pool_delay = 70ms});
+  pair.exchange_packets(70ms, 20ms, {.pool_delay = 20ms});
+  EXPECT_LT(pair.measure_max_age(20ms), 65ms);
 }
 
 TEST(ClockOffsetTest, WorstCaseDriftIsNotTakenForAStep) {
