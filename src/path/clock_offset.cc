@@ -297,7 +297,6 @@ void ClockOffset::reduce_assumed_step(const RoundTrip& trip, const PathBaseline&
 void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {
   is_shifted_ = trip.lower_bound + kJitter < lower_bound_;
   if (!is_shifted_ || baseline.is_mixed || (!baseline.pool_delay && !baseline.lowest_rtt)) return;
-  if (is_step_refuted(trip)) return;
   // Unlike the middle of `trip`, this does not fall with a stall of the outbound packet.
   const Duration highest_offset = trip.upper_bound - trip.base_delay;
   trusted_offset_ = std::min(trusted_offset_, highest_offset);
