@@ -1,7 +1,10 @@
-# fix14-4: late frames when both uplinks have a queue at the start of a call (open)
+# fix14-4: late frames when both uplinks had a queue at the start of a call
 
-- **Found by:** The tester of the rate and relay fixes (a model).
-- **Symptom:** In 8 of 12 runs, 1 to 270 frames were delivered at 114 to 118 ms. Before the fix of fix9-2, 10 of 12 runs had 103 to 392.
-- **Cause:** Not traced. By the code, the queues of the two directions partly cancel in `DirectOffsetLimit`.
-- **Fix:** None was tried.
-- **Test:** `tests/known_issues/test_queues_on_both_uplinks.py`, expected to fail.
+- **Found by:** The tester of the rate and relay fixes (a model). `QueueSweepTest`, with two links or 12 servers, then found the other causes.
+- **Symptom:** In 8 of 12 runs, 1 to 270 frames were delivered at 114 to 118 ms.
+- **Cause:** The outbound queue of LTE was added to a round trip over Wi-Fi, whose queue was shorter. Also, equal queues on two uplinks passed for
+  one at the pool, the detour of an answer counted as delay of a direct path, and a queue that began during setup was ignored without a common relay.
+- **Fix:** Measurements and round trips are kept for each pair of links. Directions cancel only if each link is symmetric. A mixed round trip counts
+  with the lowest inbound delay, and the first relayed round trips show a queue without a common relay too.
+- **Test:** `QueueSweepTest`. Of the seeds modelled on the report, 416 of 1,000 had late frames, and none of 500 has now. The tester's script passes 12 of 12 runs.
+- **Cost:** Under random queues, direct calls with one link drop about 16.4% of their timely frames, against 15.6%. With two links it is about 17%, against 19%.

@@ -86,7 +86,8 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   }
   inbound_plateau_.add_sample(inbound_bound_, now);
   has_plateau_trip_ &= inbound_plateau_.is_stable();
-  if (verified_links_key_ == get_links_key() && std::chrono::abs(bound - verified_bound_) <= kRttJitter)
+  if (verified_links_key_ == get_links_key() &&
+      std::chrono::abs(bound - verified_bound_) <= kRttJitter)
     verified_time_ = now;
   update_trusted_offset();
   return time;
@@ -122,7 +123,8 @@ void ClockOffset::handle_local_discontinuity(TimePoint now) {
 
 void ClockOffset::set_link_excess(const std::optional<LinkExcess>& local,
                                   const std::optional<LinkExcess>& peer) {
-  direct_limit_.set_excess(local.value_or(LinkExcess{}), peer.value_or(LinkExcess{}), *update_time_);
+  direct_limit_.set_excess(local.value_or(LinkExcess{}), peer.value_or(LinkExcess{}),
+                           *update_time_);
   if (!inbound_plateau_.contains(inbound_bound_)) return;
   link_excess_time_ = *update_time_;
   link_excess_ = direct_limit_.get_excess();
@@ -138,11 +140,12 @@ void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseli
     if (const std::optional<Duration> offset = direct_limit_.get_proven_offset(now))
       trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
   } else {
-    direct_limit_.add_relayed_trip(trip.lower_bound + trip.base_delay,
-                                   baseline.pool_delay && !baseline.is_mixed
-                                       ? std::optional(trip.get_rtt() - trip.return_detour - 2 * *baseline.pool_delay)
-                                       : std::nullopt,
-                                   now);
+    direct_limit_.add_relayed_trip(
+        trip.lower_bound + trip.base_delay,
+        baseline.pool_delay && !baseline.is_mixed
+            ? std::optional(trip.get_rtt() - trip.return_detour - 2 * *baseline.pool_delay)
+            : std::nullopt,
+        now);
     // This answer met no queue that the trusted offset could include.
     if (trip.upper_bound - trip.base_delay <= trusted_offset_ + kAsymmetryMargin) return;
   }
@@ -217,7 +220,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
                  .upper_bound = bound + rtt,
                  .base_delay = std::min(get_base_delay(rtt, baseline), (rtt - return_detour) / 2),
                  .return_detour = return_detour,
- .links_key = get_links_key()};
+                 .links_key = get_links_key()};
   const bool has_stepped = proves_step(trip, baseline);
   if (has_stepped) upper_bound_ = floor_ = trip.upper_bound;
   if (std::exchange(needs_restart_, false) || has_stepped) {
@@ -269,7 +272,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
 
 bool ClockOffset::is_step_refuted(const RoundTrip& trip) const {
   return verified_links_key_.value_or(trip.links_key) != trip.links_key &&
-      verified_time_ >= *update_time_ - DelayPlateau::kMaxSampleInterval;
+         verified_time_ >= *update_time_ - DelayPlateau::kMaxSampleInterval;
 }
 
 bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baseline) const {
@@ -376,7 +379,8 @@ Duration ClockOffset::get_outbound_excess() const {
 }
 
 bool ClockOffset::has_plateau_excess() const {
-  return last_trip_.links_key == plateau_links_key_ && inbound_plateau_.contains(last_trip_.upper_bound) &&
+  return last_trip_.links_key == plateau_links_key_ &&
+         inbound_plateau_.contains(last_trip_.upper_bound) &&
          link_excess_time_ >= inbound_plateau_.get_start_time();
 }
 

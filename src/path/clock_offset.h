@@ -101,7 +101,7 @@ class ClockOffset {
     bool may_exceed_base_delay = false;  ///< See `PathBaseline::may_exceed_pool_delay`.
     std::optional<Duration> pool_delay;  ///< Absent if the round trip is mixed.
     Duration return_detour{};            ///< What a more distant relay has added to the answer.
-    std::uint8_t links_key = 0;  ///< Of the answer.
+    std::uint8_t links_key = 0;          ///< Of the answer.
 
     [[nodiscard]] Duration get_rtt() const { return upper_bound - lower_bound; }
     [[nodiscard]] bool has_queue() const;
@@ -141,7 +141,8 @@ class ClockOffset {
   [[nodiscard]] Duration get_outbound_excess() const;
   /// Gives `trip` to `direct_limit_`, and applies its limits to `trip` and to the trusted offset.
   void apply_direct_limit(RoundTrip& trip, const PathBaseline& baseline);
-  /// Returns whether `last_trip_` and `link_excess_` belong to the same links and to the current inbound plateau.
+  /// Returns whether `last_trip_` and `link_excess_` belong to the same links and to the current
+  /// inbound plateau.
   [[nodiscard]] bool has_plateau_excess() const;
   /// Returns the highest offset that `last_trip_` and the plateau of its answer support.
   [[nodiscard]] Duration get_supported_offset() const;
@@ -155,8 +156,8 @@ class ClockOffset {
   [[nodiscard]] bool is_step_refuted(const RoundTrip& trip) const;
   /// Returns whether `trip` cannot be explained without a step of either clock.
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
-  /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since a
-  /// step lowers the bounds of both directions.
+  /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since
+  /// a step lowers the bounds of both directions.
   void reduce_assumed_step(const RoundTrip& trip, const PathBaseline& baseline);
   /// Lowers the shifted bounds to what the answer of `trip` allows, unless `trip` confirms them.
   void verify_shift(const RoundTrip& trip, const PathBaseline& baseline);
@@ -188,7 +189,8 @@ class ClockOffset {
   std::optional<Duration> previous_offset_;
   Duration floor_{};  ///< `upper_bound_` without its small falls, as far as they exceed drift.
   Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
-  Duration assumed_step_{};  ///< By how much `trusted_offset_` has fallen since the last round trip.
+  Duration
+      assumed_step_{};  ///< By how much `trusted_offset_` has fallen since the last round trip.
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;

@@ -49,7 +49,8 @@ void DirectOffsetLimit::add_direct_trip(Duration lower_bound, Duration upper_bou
   start_time_ = std::min(start_time_, now);
   const Bounds lowest{pair_.trips.lower_bounds.add_sample(lower_bound, now),
                       pair_.trips.upper_bounds.add_sample(upper_bound, now)};
-  if (!pair_.trips.highest_upper_bound || (!is_mixed && upper_bound > *pair_.trips.highest_upper_bound))
+  if (!pair_.trips.highest_upper_bound ||
+      (!is_mixed && upper_bound > *pair_.trips.highest_upper_bound))
     pair_.trips.highest_upper_bound = upper_bound;
   if (!pair_.trips.idle_bounds) {
     // A queue at the pool, or a slower route, adds the same to both directions. Any other outbound
@@ -89,7 +90,8 @@ std::optional<Duration> DirectOffsetLimit::get_proven_offset(TimePoint now) cons
 
 std::optional<Duration> DirectOffsetLimit::get_max_initial_offset(Duration lower_bound,
                                                                   TimePoint now) const {
-  const Duration queue = pair_.excess.forward_delay + get_unreported_excess(now) - pair_.excess.reverse_delay;
+  const Duration queue =
+      pair_.excess.forward_delay + get_unreported_excess(now) - pair_.excess.reverse_delay;
   if (!pair_.trips.highest_upper_bound || queue <= kRttJitter ||
       pair_.report_time - pair_.excess.age - WindowedMinimum::kWindow > start_time_)
     return std::nullopt;

@@ -26,7 +26,8 @@ struct ClockPair {
                             const PathBaseline& baseline = {}) {
     const TimePoint send_time = now;
     now += outbound_delay + inbound_delay;
-    const PeerTime time = clock.record_inbound(get_peer_timestamp(now - inbound_delay), now, route_key);
+    const PeerTime time =
+        clock.record_inbound(get_peer_timestamp(now - inbound_delay), now, route_key);
     clock.record_outbound(send_time, time, baseline);
     return now - clock.to_local_time(time) - inbound_delay;
   }
@@ -340,13 +341,13 @@ TEST(ClockOffsetTest, CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees) {
 }
 
 TEST(ClockOffsetTest, AsymmetricRoundTripOnOtherLinksIsNoStep) {
-    ClockPair pair;
-    pair.repeat_exchange(4s, 50ms, {.pool_delay = 50ms});
-    pair.route_key = 1;
-    pair.now -= 150ms;  // The challenge leaves before the last answer on the first links arrives.
-    pair.exchange_packets(130ms, 50ms, {.pool_delay = 90ms});
-    pair.route_key = 0;
-    EXPECT_LT(pair.measure_max_age(50ms), 80ms);
+  ClockPair pair;
+  pair.repeat_exchange(4s, 50ms, {.pool_delay = 50ms});
+  pair.route_key = 1;
+  pair.now -= 150ms;  // The challenge leaves before the last answer on the first links arrives.
+  pair.exchange_packets(130ms, 50ms, {.pool_delay = 90ms});
+  pair.route_key = 0;
+  EXPECT_LT(pair.measure_max_age(50ms), 80ms);
 }
 
 TEST(ClockOffsetTest, UnchangedOutboundDelayRefutesAStep) {

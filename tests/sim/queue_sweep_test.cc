@@ -78,11 +78,12 @@ Duration draw_duration(SeededRandom& random, Duration low, Duration high) {
 
 QueueCase draw_case(std::uint64_t seed) {
   SeededRandom random(seed);
-  QueueCase result{.link_delays = {{draw_duration(random, 5ms, 35ms), draw_duration(random, 5ms, 35ms)}},
-                   .server_delay = random() % 3 == 0 ? 1ms : draw_duration(random, 5ms, 40ms),
-                   .is_relayed = random() % 3 == 0,
-                   .talk = static_cast<Talk>(random() % 3),
-                   .call_start = draw_duration(random, 3s, 9s)};
+  QueueCase result{
+      .link_delays = {{draw_duration(random, 5ms, 35ms), draw_duration(random, 5ms, 35ms)}},
+      .server_delay = random() % 3 == 0 ? 1ms : draw_duration(random, 5ms, 40ms),
+      .is_relayed = random() % 3 == 0,
+      .talk = static_cast<Talk>(random() % 3),
+      .call_start = draw_duration(random, 3s, 9s)};
   for (std::uint64_t count = 1 + random() % 3; count > 0; --count) {
     const RunTime start = draw_duration(random, 2s, 12s);
     result.queues.push_back({static_cast<Location>(random() % 5),
@@ -224,7 +225,8 @@ TEST(QueueSweepTest, NoFrameIsLateAndMostTimelyFramesAreDelivered) {
   EXPECT_LT(total.dropped_count, total.timely_count / 5);
 }
 
-void expect_no_late_frame(std::initializer_list<std::uint64_t> seeds, const std::function<QueueCase(std::uint64_t)>& make_case = draw_case) {
+void expect_no_late_frame(std::initializer_list<std::uint64_t> seeds,
+                          const std::function<QueueCase(std::uint64_t)>& make_case = draw_case) {
   for (const std::uint64_t seed : seeds)
     EXPECT_EQ(run_case(make_case(seed), seed).late_count, 0) << "seed " << seed;
 }
