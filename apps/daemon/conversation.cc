@@ -34,6 +34,8 @@ constexpr std::chrono::seconds kEmptyGroupTimeout{25};
 constexpr std::chrono::seconds kMediaRetryInterval{5};
 /// A refusal follows the connection within this time, which includes a write to the peer's disk.
 constexpr std::chrono::seconds kMaxDeclineDelay{1};
+/// A group that names no further member within this time of its invitation has none.
+constexpr std::chrono::seconds kMemberListTimeout{5};
 /// 20 s of one speaker.
 constexpr std::size_t kMaxEarlyFrameCount = 1000;
 
@@ -236,6 +238,7 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
                          .is_group = call.is_group};
   if (call.is_group) {
     members_[call.call].group_states[call.peer] = MemberState::kConnected;
+    members_[call.call].member_list_deadline = read_clock() + kMemberListTimeout;
   }
   Json event = make_call_event("incoming_call", call.call, "Answered a call from {}");
   event["label"] = call.options.label;
@@ -305,7 +308,7 @@ bool Conversation::plays_other_calls(TimePoint now) const {
 void Conversation::release_other_groups() {
   const auto release_group = [this](const auto& entry) {
     const auto& [id, member] = entry;
-    if (!is_other_group(id)) {
+    if (!is_other_group(id) && (!is_outgoing() || read_clock() >= member.member_list_deadline)) {
       return false;
     }
     if (const std::vector<Conversation*> listeners = list_other_listeners(member);
@@ -507,6 +510,7 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
     record["state"] = to_string(state);
     record["can_hear"] = can_hear;
     report_event(record);
+    group.member_list_deadline = {};
     // The members follow the invitation, which has counted as a connection.
     if (!is_ending_ && is_other_group(event.call)) {
       if (connection_time_ && !is_answered_ && !has_connected_peer()) {

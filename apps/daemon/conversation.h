@@ -94,6 +94,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     std::map<std::string, MemberState> group_states;
     /// Of an outgoing group call: the devices that have answered, and that it invites again.
     std::set<std::string> lost_peers;
+    /// Of an answered group call: until then, its list of members may still be on its way.
+    TimePoint member_list_deadline;
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;

@@ -206,6 +206,14 @@ void Channel::review_clock_margin(TimePoint now) {
     paths_.request_check(*active, now);
 }
 
+bool Channel::has_timely_calls() const {
+  const Path* active = paths_.get_selector().get_active();
+  return active != nullptr && std::ranges::any_of(calls_.get_calls(), [&](const CallState& call) {
+           return active->estimate.get_base_delay() + paths_.get_clock().get_peer_margin() <=
+                  call.entry.options.deadline;
+         });
+}
+
 bool Channel::has_timely_standby(TimePoint now) const {
   const Duration delay_limit = get_demand(now).delay_limit;
   return std::ranges::any_of(paths_.get_selector().get_standbys(), [&](const Path* path) {

@@ -54,6 +54,8 @@ class Channel {
   [[nodiscard]] bool lacks_timely_path(TimePoint now) const {
     return paths_.get_selector().exceeds_delay_limit() && !has_timely_standby(now);
   }
+  /// Returns whether the active path meets the deadline of at least one call.
+  [[nodiscard]] bool has_timely_calls() const;
   /// Returns when the current recovery counts as a hold, or `kNever`.
   [[nodiscard]] TimePoint get_hold_time() const;
 

@@ -49,6 +49,7 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] bool has_late_calls(TimePoint now) const {
     return has_calls() && channel_ && channel_->lacks_timely_path(now);
   }
+  [[nodiscard]] bool has_timely_calls() const { return channel_ && channel_->has_timely_calls(); }
   [[nodiscard]] bool has_sessions() const { return is_retained_ || !calls_.is_empty(); }
   /// Returns whether a session is connecting or held, or needs a path over the mesh.
   [[nodiscard]] bool needs_path(TimePoint now) const {

@@ -87,6 +87,8 @@ void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   update_count(session_connection_count_, entry.has_sessions, connection.has_sessions());
   update_count(call_connection_count_, entry.has_calls, connection.has_calls());
   update_count(late_call_connection_count_, entry.has_late_calls, connection.has_late_calls(now));
+  update_count(timely_call_connection_count_, entry.has_timely_calls,
+               connection.has_timely_calls());
   update_count(transfer_connection_count_, entry.has_transfers, connection.has_transfers());
   timers_.set_timeout(index, connection.is_finished() ? kNever : timeout);
   if (connection.is_finished()) {

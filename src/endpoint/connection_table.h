@@ -30,6 +30,7 @@ class ConnectionTable {
   [[nodiscard]] bool has_sessions() const { return session_connection_count_ > 0; }
   [[nodiscard]] bool has_calls() const { return call_connection_count_ > 0; }
   [[nodiscard]] bool has_late_calls() const { return late_call_connection_count_ > 0; }
+  [[nodiscard]] bool has_timely_calls() const { return timely_call_connection_count_ > 0; }
   [[nodiscard]] bool has_transfers() const { return transfer_connection_count_ > 0; }
   /// Returns all connections, oldest first.
   [[nodiscard]] std::vector<Connection*> list_connections() const;
@@ -77,6 +78,7 @@ class ConnectionTable {
     bool has_sessions = false;
     bool has_calls = false;
     bool has_late_calls = false;
+    bool has_timely_calls = false;
     bool has_transfers = false;
   };
 
@@ -102,6 +104,7 @@ class ConnectionTable {
   std::size_t session_connection_count_ = 0;
   std::size_t call_connection_count_ = 0;
   std::size_t late_call_connection_count_ = 0;
+  std::size_t timely_call_connection_count_ = 0;
   std::size_t transfer_connection_count_ = 0;
   std::uint32_t last_serial_ = 0;
 };

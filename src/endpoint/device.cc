@@ -229,7 +229,7 @@ void Device::advance(TimePoint now) {
       directory_.set_has_sessions(has_sessions_, now);
     }
     gateway_.set_demand({has_sessions_, connections_.has_transfers(), connections_.has_calls(),
-                         connections_.has_late_calls()});
+                         connections_.has_late_calls(), connections_.has_timely_calls()});
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
     }

@@ -142,7 +142,7 @@ bool UplinkClient::needs_trial(DeviceId neighbor, const UplinkOffer& offer) cons
   const std::optional<GatewayLink>& link = links_.at(select_slot());
   if (!link) return tried == tried_neighbors_.end() && std::ranges::any_of(links_, is_unusable);
   if (!is_unusable(link) || is_file_route(link)) return false;
-  if (tried == tried_neighbors_.end()) return demand_.has_late_calls;
+  if (tried == tried_neighbors_.end()) return demand_.has_late_calls && !demand_.has_timely_calls;
   // A call with a longer deadline may need the gateway that an earlier trial replaced.
   return tried->second > Duration{} && tried->second + kMinUplinkRttGain < link->get_rtt();
 }

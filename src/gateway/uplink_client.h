@@ -16,6 +16,7 @@ struct RouteDemand {
   bool has_transfers = false;
   bool has_calls = false;
   bool has_late_calls = false;  ///< No path of some call meets its deadline.
+  bool has_timely_calls = false;
 
   friend bool operator==(const RouteDemand&, const RouteDemand&) = default;
 };
@@ -74,8 +75,8 @@ class UplinkClient {
   [[nodiscard]] std::size_t select_worst_link() const;
   [[nodiscard]] bool has_surplus_link(const Uplinks& uplinks) const;
   /// Returns whether to measure `offer` of `neighbor`, because a link misses the default deadline
-  /// and an offer does not show how slow its uplink is. A trial replaces such a link only while a
-  /// call is late, or if `neighbor` was faster.
+  /// and an offer does not show how slow its uplink is. A trial replaces such a link only while
+  /// every call is late, or if `neighbor` was faster.
   [[nodiscard]] bool needs_trial(DeviceId neighbor, const UplinkOffer& offer) const;
   /// Returns whether `offer` serves calls or transfers that the existing links do not.
   [[nodiscard]] bool is_improvement(const UplinkOffer& offer) const;

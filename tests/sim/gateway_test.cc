@@ -426,6 +426,25 @@ TEST(GatewayTest, GatewayThatATrialReplacedReturnsIfItWasFaster) {
   }
 }
 
+TEST(GatewayTest, LateCallTakesNoGatewayFromATimelyOne) {
+  for (const int index : {2, 3}) {
+    for (const int start_s : {13, 16, 19, 22}) {
+      Overrides overrides =
+          make_uplink_overrides({{"wifi", 40}, {"wifi", 660}, {"lte", 200}, {"lte2", 200}}, 5);
+      overrides.insert(
+          overrides.end(),
+          {"duration_s=30", "voice.deadline_ms=300", "faults.absent0.links=['wifi', 'lte', 'lte2']",
+           "faults.delay0.enabled=false", kLateCrewmate,
+           "links.distant={like='wired', delay_ms=250}",
+           "populations.remote={count=1, links=['distant']}",
+           "calls.remote={from='phone', to='remote', pairing='in_order', count=1}",
+           make_fault("a", "power_off", fmt::format("indexes=[{}], start_s={}", index, start_s))});
+      EXPECT_LE(measure_gap(4, overrides, {12s, 29s}) / 1ms, kMaxGap / 1ms)
+          << "phone " << index << " at " << start_s;
+    }
+  }
+}
+
 TEST(GatewayTest, SlowStandbyIsReplacedByAFastCrewmateOnItsNetwork) {
   const std::vector<UplinkCase> uplinks = {{"wifi", 120}, {"lte", 80}, {"lte", 300}};
   Overrides overrides = make_uplink_overrides(uplinks, 5);
