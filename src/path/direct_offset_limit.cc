@@ -72,6 +72,12 @@ void DirectOffsetLimit::add_relayed_trip(Duration offset, std::optional<Duration
   if (excess) pair_.trips.relayed_excess.add_sample(*excess, now);
 }
 
+Duration DirectOffsetLimit::get_inbound_queue(std::uint8_t links_key) const {
+  if (links_key == pair_.key) return pair_.excess.forward_delay;
+  const auto pair = std::ranges::find(other_pairs_, links_key, &LinkPair::key);
+  return pair == other_pairs_.end() ? Duration{} : pair->excess.forward_delay;
+}
+
 Duration DirectOffsetLimit::get_unreported_excess(TimePoint now) const {
   if (now - WindowedMinimum::kWindow > start_time_) return {};
   const Duration excess = pair_.trips.relayed_excess.get_minimum(now).value_or(Duration{}) -

@@ -30,6 +30,8 @@ class DirectOffsetLimit {
 
   /// Returns the sum over both links.
   [[nodiscard]] const LinkExcess& get_excess() const { return pair_.excess; }
+  /// Returns the forward delay of the excess of the links with `links_key`, or 0 if it is unknown.
+  [[nodiscard]] Duration get_inbound_queue(std::uint8_t links_key) const;
   /// Returns the offset if the excess was measured during the least favourable recent round trips,
   /// or `std::nullopt` if no queue is known.
   [[nodiscard]] std::optional<Duration> get_proven_offset(TimePoint now) const;

@@ -5,14 +5,13 @@ A change of packet timing changes which seeds fail.
 
 import pytest
 
-pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, sim-9, known-1")
+pytestmark = pytest.mark.xfail(reason="sim-4, sim-10, known-1")
 
 
 @pytest.mark.parametrize(
     ("seed", "check"),
     [
         pytest.param(3101434, "transfer_stuck", id="sim-4"),
-        pytest.param(4000006, "slow_resume", id="sim-9"),
         pytest.param(3100392, "slow_resume", id="sim-10"),
         pytest.param(3100763, "late_frame", id="known-1"),
     ],

@@ -260,6 +260,10 @@ TEST(QueueSweepTest, EqualQueuesOnBothUplinksDoNotCancel) {
   expect_no_late_frame({5750, 5931}, draw_two_link_case);
 }
 
+TEST(QueueSweepTest, AnswerOverUnmeasuredLinksRaisesNoOffset) {
+  expect_no_late_frame({23531, 23748}, draw_two_link_case);
+}
+
 TEST(QueueSweepTest, DetourOfAnAnswerIsNoDelayOfTheDirectPath) {
   expect_no_late_frame({2104, 2455, 3807}, draw_two_link_case);
 }
