@@ -9,4 +9,4 @@
 - **Test:** `QueueSweepTest`. Of the seeds modelled on the report, 416 of 1,000 had late frames, and none of 500 has now. The tester's script passes 12 of 12 runs.
 - **Remainder (known-1):** If a queue begins during the handshake of a direct call, frames can be late until a link measures it. That was 1 of 4,000 fresh seeds with 12 servers (23157).
   With two links, 1 of 10,000 fresh seeds has late frames, against 8: in 27239, requests are direct, and even the fastest answers take a relay's detour.
-- **Cost:** Under random queues, direct calls with one link drop about 16.4% of their timely frames, against 15.6%. With two links it is about 16%, against 19%.
+- **Cost:** Under random queues, direct calls with one link drop about 16.4% of their timely frames, against 15.6%. With two links it is about 17%, against 19%.

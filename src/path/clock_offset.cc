@@ -139,9 +139,11 @@ void ClockOffset::apply_direct_limit(RoundTrip& trip, const PathBaseline& baseli
     direct_limit_.add_direct_trip(trip.lower_bound, upper_bound, baseline.is_mixed, now);
     if (const std::optional<Duration> offset = direct_limit_.get_proven_offset(now))
       trip.base_delay = std::min(std::max(*offset - trip.lower_bound, Duration{}), trip.base_delay);
-    // Only a round trip over one idle pair of links overrules a queue that the fastest packet has met.
+    // Only a round trip over one idle pair of links overrules a queue that the fastest packet has
+    // met.
     const Duration queue = direct_limit_.get_inbound_queue(floor_links_key_);
-    const bool has_other_queue = trip.links_key != floor_links_key_ && direct_limit_.get_inbound_queue(trip.links_key) > kRttJitter;
+    const bool has_other_queue = trip.links_key != floor_links_key_ &&
+                                 direct_limit_.get_inbound_queue(trip.links_key) > kRttJitter;
     if ((baseline.is_mixed || has_other_queue) && queue > kRttJitter) {
       trip.base_delay =
           std::clamp((upper_bound_ - queue - trip.lower_bound) / 2, Duration{}, trip.base_delay);
