@@ -8,3 +8,4 @@
 - **Test:** `GatewayTest.LateCallLeavesTwoSlowGatewaysForATimelyCrewmate` and `test_call_leaves_two_slow_gateways_for_a_timely_one`.
 - **Cost:** Each trial takes up to 8 s. A late call gets none beside a timely call: a tester of the fix (a model) saw that cost
   the timely call its standby, and 1 to 14 s in a failover (`GatewayTest.LateCallTakesNoGatewayFromATimelyOne`).
+  `tests/known_issues/test_late_call_beside_timely_call.py` has that remaining case, and is expected to fail.
