@@ -45,7 +45,8 @@ class Call {
   [[nodiscard]] Result<std::uint32_t> get_target_bitrate() const;
 
   /// Changes the longest time from `send_frame` to delivery. A shorter deadline also applies to the
-  /// frames that are already queued.
+  /// frames that are already queued. The change applies in both directions, and the later change
+  /// wins. If neither end could have seen the other's change, the shorter deadline wins.
   Result<void> set_deadline(Duration deadline) const;
   [[nodiscard]] Result<CallStats> get_stats() const;
   /// Ends the call. A CallClosedEvent follows.

@@ -20,21 +20,17 @@ constexpr Duration kMaxOfferAge = kMaxOfferWait + 500ms;
 constexpr Duration kMaxTalkPause = 10s;
 // Own, incoming and closing calls.
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
+// The peer's echo of an older change counts as a concurrent change.
+constexpr std::size_t kMaxOwnDeadlineCount = 64;
 
 void apply_deadline(CallState& call, Duration deadline) {
   const Duration previous = std::exchange(call.entry.options.deadline, deadline);
   if (deadline < previous) call.reorder_buffer.shorten_deadline(previous - deadline);
 }
 
-/// Applies a change of the deadline. Of two concurrent changes, the longer wins at both ends. A
-/// group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
-bool merge_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
-  CallEntry& entry = call.entry;
-  if (entry.group) revision = 0;
-  const bool wins_tie =
-      entry.group ? deadline < entry.options.deadline : deadline > entry.options.deadline;
-  if (revision < entry.revision || (revision == entry.revision && !wins_tie)) return false;
-  entry.revision = revision;
+/// A group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
+bool merge_initial_deadline(CallState& call, Duration deadline) {
+  if (call.entry.revision > 0 || deadline >= call.entry.options.deadline) return false;
   apply_deadline(call, deadline);
   return true;
 }
@@ -103,6 +99,7 @@ CallState& CallTable::add_call(const CallEntry& entry) {
   CallState& call = *calls_.emplace_back(std::make_unique<CallState>());
   call.id = CallId{++last_call_id_};
   call.entry = entry;
+  call.peer_revision = entry.revision;
   if (entry.group) {
     call.entry.group = GroupFields{entry.group->id, entry.group->kind,
                                    entry.group->invitation_number, entry.group->addition_age};
@@ -141,14 +138,34 @@ void CallTable::extend_member_timeouts(TimePoint time) {
 }
 
 void CallTable::limit_deadline(CallState& call, Duration deadline) {
-  has_changed_ |= merge_deadline(call, 0, deadline);
+  has_changed_ |= merge_initial_deadline(call, deadline);
 }
 
 void CallTable::set_deadline(CallState& call, Duration deadline) {
   apply_deadline(call, deadline);
-  ++call.entry.revision;
+  if (call.own_deadlines.size() == kMaxOwnDeadlineCount)
+    call.own_deadlines.erase(call.own_deadlines.begin());
+  call.own_deadlines.emplace_back(++call.entry.revision, deadline);
   call.infeasible_frame_count = 0;
   has_changed_ = true;
+}
+
+void CallTable::merge_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
+  if (call.entry.group) {
+    merge_initial_deadline(call, deadline);
+    return;
+  }
+  if (revision <= std::exchange(call.peer_revision, revision)) return;
+  if (revision > call.entry.revision) {
+    call.entry.revision = revision;
+    return apply_deadline(call, deadline);
+  }
+  if (std::ranges::count(call.own_deadlines, std::pair(revision, deadline)) > 0) return;
+  // The changes are concurrent. A new revision gives both ends the shorter deadline. With equal
+  // revisions, only the end that has the shorter deadline issues it.
+  const Duration own_deadline = call.entry.options.deadline;
+  if (revision == call.entry.revision ? own_deadline < deadline : deadline < own_deadline)
+    set_deadline(call, std::min(own_deadline, deadline));
 }
 
 void CallTable::set_group_fields(CallState& call, GroupFields fields) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <ranges>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,6 +26,9 @@ inline constexpr Duration kConnectTimeout = 10s;
 struct CallState {
   CallId id{};
   CallEntry entry;
+  /// The revision and the value of this end's last changes of the deadline.
+  std::vector<std::pair<std::uint32_t, Duration>> own_deadlines;
+  std::uint32_t peer_revision = 0;  ///< In the peer's newest list.
   bool is_outgoing = false;
   /// The peer is known to have the call.
   bool is_accepted = false;
@@ -134,6 +138,8 @@ class CallTable {
   /// Stores `fields` and their key, and raises a GroupMemberEvent with the id of `call` for its
   /// group.
   void handle_group_fields(CallState& call, const GroupFields& fields);
+  /// Applies the `revision` and `deadline` that the peer lists for `call`.
+  void merge_deadline(CallState& call, std::uint32_t revision, Duration deadline);
   [[nodiscard]] CallNumber allocate_number();
   [[nodiscard]] bool is_own_number(CallNumber number) const {
     return (to_underlying(number) % 2 == 0) == opens_even_numbers_;

@@ -105,6 +105,48 @@ TEST(DeadlineChangeTest, ShorterDeadlineAppliesToUnsentFrames) {
   EXPECT_EQ(alice.core->get_call_stats(call).value().unsent_frame_count, 5);
 }
 
+TEST(DeadlineChangeTest, ShorterOfConcurrentChangesAppliesUntilTheNextChange) {
+  struct Case {
+    std::vector<Duration> alice_deadlines;
+    std::vector<Duration> bob_deadlines;
+  };
+  for (const Case& each : std::vector<Case>{{{400ms}, {40ms}},
+                                            {{40ms}, {400ms}},
+                                            {{50ms, 300ms, 400ms}, {40ms}},
+                                            {{400ms, 40ms}, {300ms}}}) {
+    TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+    LocalNetwork& network = fixture.network;
+    const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+    const auto set_deadlines = [&](Phone& phone, CallId call, const std::vector<Duration>& values) {
+      for (const Duration deadline : values) {
+        ASSERT_TRUE(phone.core->set_call_deadline(call, deadline, network.now));
+        network.run_for(500ms);
+      }
+    };
+    fixture.alice.set_connectivity(false);
+    set_deadlines(fixture.alice, fixture.call, each.alice_deadlines);
+    set_deadlines(fixture.bob, bob_call, each.bob_deadlines);
+    fixture.alice.set_connectivity(true);
+    network.run_for(5s);
+    EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
+    EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+    set_deadlines(fixture.bob, bob_call, {400ms});
+    EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+  }
+}
+
+TEST(DeadlineChangeTest, EchoOfAnEarlierChangeIsNotAConcurrentChange) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 40ms, network.now));
+  network.run_for(1s);
+  // The list with bob's new call repeats the 40 ms.
+  ASSERT_TRUE(fixture.bob.core->open_call("alice", {}, network.now));
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  network.run_for(1s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+}
+
 TEST(FrameSequenceTest, CountsSeveralWrapsOfDroppedFrames) {
   TimingFixture fixture({{LinkKind::kWifi, 10ms}});
   fixture.submit_frames(1);

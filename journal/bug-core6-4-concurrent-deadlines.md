@@ -1,0 +1,11 @@
+# core6-4: a two-party call's later and shorter deadline was undone
+
+- **Found by:** the core tester (a model).
+- **Symptom:** In an outage, alice set 400 ms, and then bob 40 ms. Afterwards bob got every frame later than 40 ms.
+- **Cause:** Of concurrent changes, the longer won at equal revisions, and otherwise the end that had made more changes.
+- **Fix:** Each end remembers its own changes, which distinguishes a concurrent change from the peer's echo. One end
+  then sends the shorter deadline with a new revision, which earlier releases accept too.
+- **Test:** `DeadlineChangeTest.ShorterOfConcurrentChangesAppliesUntilTheNextChange`, `EchoOfAnEarlierChangeIsNotAConcurrentChange`.
+- **Cost:** One more call list after concurrent changes.
+- **Limit:** If the end with the longer deadline made more changes, the other end adopts it until that list arrives.
+  It keeps it if it opens or closes another call with that peer before its own change has been delivered.
