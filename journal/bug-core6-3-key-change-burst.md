@@ -7,3 +7,7 @@
 - **Test:** `FanOutTest.SilentMemberReplacesItsKeyWithItsNextFrame`.
 - **Cost:** A listener that loses the packet with the key now misses the start of that talkspurt.
 - **Open:** When a group opens, all pairs of members still connect at once.
+- **Tried and undone:** Silent members spread their dials over 80 ms per pair, and a member's first frame started its
+  remaining dials. That removed the gaps (4 of 4 runs, against 0 of 4). But on fast links, a member of 16 who spoke 2 s
+  after the invitation lost 14 frames for 6 to 10 listeners, against none before, and 64 members would take 156 s to
+  connect. The rate of dials has to follow the link's capacity.
