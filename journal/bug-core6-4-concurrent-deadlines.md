@@ -4,8 +4,9 @@
 - **Symptom:** In an outage, alice set 400 ms, and then bob 40 ms. Afterwards bob got every frame later than 40 ms.
 - **Cause:** Of concurrent changes, the longer won at equal revisions, and otherwise the end that had made more changes.
 - **Fix:** Each end remembers its own changes, which distinguishes a concurrent change from the peer's echo. One end
-  then sends the shorter deadline with a new revision, which earlier releases accept too.
-- **Test:** `DeadlineChangeTest.ShorterOfConcurrentChangesAppliesUntilTheNextChange`, `EchoOfAnEarlierChangeIsNotAConcurrentChange`.
+  then sends the shorter deadline with a new revision, which earlier releases accept too. An end adopts a longer
+  deadline only after its own change is acknowledged.
+- **Test:** `DeadlineChangeTest.ShorterOfConcurrentChangesAppliesUntilTheNextChange`, `EchoOfAnEarlierChangeIsNotAConcurrentChange`,
+  `UnacknowledgedChangeSurvivesAHigherRevision`, `LaterChangeAppliesAfterALostAcknowledgement`.
 - **Cost:** One more call list after concurrent changes.
-- **Limit:** If the end with the longer deadline made more changes, the other end adopts it until that list arrives.
-  It keeps it if it opens or closes another call with that peer before its own change has been delivered.
+- **Limit:** If the end with the longer deadline made more changes, the other uses it between the acknowledgement and that list.

@@ -136,6 +136,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
     calls_.handle_peer_list(*call_list, now);
     announce_calls(now);
   }
+  if (payload->acknowledgement)
+    calls_.handle_acknowledgement(payload->acknowledgement->call_version);
   if (candidates || call_list) {
     reply.acknowledgement = {paths_.get_table().get_remote_set().version,
                              calls_.get_peer_version()};

@@ -28,6 +28,12 @@ void apply_deadline(CallState& call, Duration deadline) {
   if (deadline < previous) call.reorder_buffer.shorten_deadline(previous - deadline);
 }
 
+void adopt_peer_deadline(CallState& call) {
+  call.entry.revision = call.peer_revision;
+  call.has_unacknowledged_deadline = false;
+  apply_deadline(call, call.peer_deadline);
+}
+
 /// A group's call has the shorter deadline of its ends until its `PairDeadline` sets one.
 bool merge_initial_deadline(CallState& call, Duration deadline) {
   if (call.entry.revision > 0 || deadline >= call.entry.options.deadline) return false;
@@ -145,9 +151,19 @@ void CallTable::set_deadline(CallState& call, Duration deadline) {
   apply_deadline(call, deadline);
   if (call.own_deadlines.size() == kMaxOwnDeadlineCount)
     call.own_deadlines.erase(call.own_deadlines.begin());
-  call.own_deadlines.emplace_back(++call.entry.revision, deadline);
+  call.entry.revision = std::max(call.entry.revision, call.peer_revision) + 1;
+  call.own_deadlines.emplace_back(call.entry.revision, deadline);
+  call.has_unacknowledged_deadline = true;
   call.infeasible_frame_count = 0;
   has_changed_ = true;
+}
+
+void CallTable::handle_acknowledgement(std::uint32_t version) {
+  if (has_changed_ || version != own_version_) return;
+  for (const std::unique_ptr<CallState>& call : calls_) {
+    call->has_unacknowledged_deadline = false;
+    if (call->peer_revision > call->entry.revision) adopt_peer_deadline(*call);
+  }
 }
 
 void CallTable::merge_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
@@ -156,9 +172,12 @@ void CallTable::merge_deadline(CallState& call, std::uint32_t revision, Duration
     return;
   }
   if (revision <= std::exchange(call.peer_revision, revision)) return;
+  call.peer_deadline = deadline;
   if (revision > call.entry.revision) {
-    call.entry.revision = revision;
-    return apply_deadline(call, deadline);
+    // This end's shorter deadline stays in its lists until the peer has seen it.
+    if (!call.has_unacknowledged_deadline || deadline <= call.entry.options.deadline)
+      adopt_peer_deadline(call);
+    return;
   }
   if (std::ranges::count(call.own_deadlines, std::pair(revision, deadline)) > 0) return;
   // The changes are concurrent. A new revision gives both ends the shorter deadline. With equal

@@ -29,6 +29,8 @@ struct CallState {
   /// The revision and the value of this end's last changes of the deadline.
   std::vector<std::pair<std::uint32_t, Duration>> own_deadlines;
   std::uint32_t peer_revision = 0;  ///< In the peer's newest list.
+  Duration peer_deadline{};         ///< Of `peer_revision`.
+  bool has_unacknowledged_deadline = false;
   bool is_outgoing = false;
   /// The peer is known to have the call.
   bool is_accepted = false;
@@ -94,6 +96,8 @@ class CallTable {
   /// is sent `now` after its call has timed out.
   [[nodiscard]] bool has_expiring_offer(TimePoint answer_time, TimePoint now) const;
   void set_deadline(CallState& call, Duration deadline);
+  /// Records that the peer has applied this end's list `version`.
+  void handle_acknowledgement(std::uint32_t version);
   /// Shortens the initial deadline of a group's call to `deadline`.
   void limit_deadline(CallState& call, Duration deadline);
   void set_group_fields(CallState& call, GroupFields fields);

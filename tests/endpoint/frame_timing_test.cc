@@ -135,6 +135,36 @@ TEST(DeadlineChangeTest, ShorterOfConcurrentChangesAppliesUntilTheNextChange) {
   }
 }
 
+TEST(DeadlineChangeTest, UnacknowledgedChangeSurvivesAHigherRevision) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+  fixture.bob.can_send = false;
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 300ms, network.now));
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  ASSERT_TRUE(fixture.bob.core->set_call_deadline(bob_call, 40ms, network.now));
+  network.run_for(100ms);
+  // The new call replaces the list with bob's change.
+  ASSERT_TRUE(fixture.bob.core->open_call("alice", {}, network.now));
+  fixture.bob.can_send = true;
+  network.run_for(5s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+}
+
+TEST(DeadlineChangeTest, LaterChangeAppliesAfterALostAcknowledgement) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+  fixture.alice.can_send = false;
+  ASSERT_TRUE(fixture.bob.core->set_call_deadline(bob_call, 40ms, network.now));
+  network.run_for(100ms);
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  fixture.alice.can_send = true;
+  network.run_for(5s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+}
+
 TEST(DeadlineChangeTest, EchoOfAnEarlierChangeIsNotAConcurrentChange) {
   TimingFixture fixture({{LinkKind::kWifi, 10ms}});
   LocalNetwork& network = fixture.network;
