@@ -94,6 +94,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     std::map<std::string, MemberState> group_states;
     /// Of an outgoing group call: the devices that have answered, and that it invites again.
     std::set<std::string> lost_peers;
+    /// Of an answered group call: until then, its list of members may still be on its way.
+    TimePoint member_list_deadline;
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
@@ -113,10 +115,14 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Returns whether `call` is a merged group with unlisted members, to which this one only
   /// listens.
   [[nodiscard]] bool is_other_group(CallId call) const;
-  /// Returns the other commands that would have merged the group `member`.
+  /// Returns the other commands that would have merged the call `member`.
   [[nodiscard]] std::vector<Conversation*> list_other_listeners(const Member& member) const;
+  /// Returns false while another call's audio could replace the output of a call that then fails.
+  [[nodiscard]] bool plays_other_calls(TimePoint now) const;
   void adopt_call(CallId call, const Member& member);
   void release_other_groups();
+  /// Hangs up if only groups remain for which `is_other_group` is true.
+  void hang_up_without_own_call();
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
   void open_calls();

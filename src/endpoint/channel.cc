@@ -136,6 +136,8 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
     calls_.handle_peer_list(*call_list, now);
     announce_calls(now);
   }
+  if (payload->acknowledgement)
+    calls_.handle_acknowledgement(payload->acknowledgement->call_version);
   if (candidates || call_list) {
     reply.acknowledgement = {paths_.get_table().get_remote_set().version,
                              calls_.get_peer_version()};
@@ -204,6 +206,14 @@ void Channel::review_clock_margin(TimePoint now) {
   };
   if (is_excluded(active) || std::ranges::any_of(paths_.get_selector().get_standbys(), is_excluded))
     paths_.request_check(*active, now);
+}
+
+bool Channel::has_timely_calls() const {
+  const Path* active = paths_.get_selector().get_active();
+  return active != nullptr && std::ranges::any_of(calls_.get_calls(), [&](const CallState& call) {
+           return active->estimate.get_base_delay() + paths_.get_clock().get_peer_margin() <=
+                  call.entry.options.deadline;
+         });
 }
 
 bool Channel::has_timely_standby(TimePoint now) const {

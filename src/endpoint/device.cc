@@ -187,6 +187,11 @@ void Device::process_candidate_change(TimePoint now) {
   const CandidateChange change = links_.advance(links_.get_input_clock().get_time(now));
   const bool has_link_change = std::exchange(has_link_change_, false);
   if (change == CandidateChange::kNone) return;
+  // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
+  for (LocalLink* link : links_.get_links()) {
+    if (link->is_remapped && connections_.has_calls() && tuning_.starts_low)
+      link->budget.restart(now, now);
+  }
   gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
                                      now);
@@ -224,7 +229,7 @@ void Device::advance(TimePoint now) {
       directory_.set_has_sessions(has_sessions_, now);
     }
     gateway_.set_demand({has_sessions_, connections_.has_transfers(), connections_.has_calls(),
-                         connections_.has_late_calls()});
+                         connections_.has_late_calls(), connections_.has_timely_calls()});
     if (std::exchange(connection_count_, connections_.get_count()) != connections_.get_count()) {
       links_.set_connection_count(connection_count_, now);
     }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <ranges>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,6 +26,11 @@ inline constexpr Duration kConnectTimeout = 10s;
 struct CallState {
   CallId id{};
   CallEntry entry;
+  /// The revision and the value of this end's last changes of the deadline.
+  std::vector<std::pair<std::uint32_t, Duration>> own_deadlines;
+  std::uint32_t peer_revision = 0;  ///< In the peer's newest list.
+  Duration peer_deadline{};         ///< Of `peer_revision`.
+  bool has_unacknowledged_deadline = false;
   bool is_outgoing = false;
   /// The peer is known to have the call.
   bool is_accepted = false;
@@ -90,6 +96,8 @@ class CallTable {
   /// is sent `now` after its call has timed out.
   [[nodiscard]] bool has_expiring_offer(TimePoint answer_time, TimePoint now) const;
   void set_deadline(CallState& call, Duration deadline);
+  /// Records that the peer has applied this end's list `version`.
+  void handle_acknowledgement(std::uint32_t version);
   /// Shortens the initial deadline of a group's call to `deadline`.
   void limit_deadline(CallState& call, Duration deadline);
   void set_group_fields(CallState& call, GroupFields fields);
@@ -134,6 +142,8 @@ class CallTable {
   /// Stores `fields` and their key, and raises a GroupMemberEvent with the id of `call` for its
   /// group.
   void handle_group_fields(CallState& call, const GroupFields& fields);
+  /// Applies the `revision` and `deadline` that the peer lists for `call`.
+  void merge_deadline(CallState& call, std::uint32_t revision, Duration deadline);
   [[nodiscard]] CallNumber allocate_number();
   [[nodiscard]] bool is_own_number(CallNumber number) const {
     return (to_underlying(number) % 2 == 0) == opens_even_numbers_;

@@ -105,6 +105,78 @@ TEST(DeadlineChangeTest, ShorterDeadlineAppliesToUnsentFrames) {
   EXPECT_EQ(alice.core->get_call_stats(call).value().unsent_frame_count, 5);
 }
 
+TEST(DeadlineChangeTest, ShorterOfConcurrentChangesAppliesUntilTheNextChange) {
+  struct Case {
+    std::vector<Duration> alice_deadlines;
+    std::vector<Duration> bob_deadlines;
+  };
+  for (const Case& each : std::vector<Case>{{{400ms}, {40ms}},
+                                            {{40ms}, {400ms}},
+                                            {{50ms, 300ms, 400ms}, {40ms}},
+                                            {{400ms, 40ms}, {300ms}}}) {
+    TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+    LocalNetwork& network = fixture.network;
+    const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+    const auto set_deadlines = [&](Phone& phone, CallId call, const std::vector<Duration>& values) {
+      for (const Duration deadline : values) {
+        ASSERT_TRUE(phone.core->set_call_deadline(call, deadline, network.now));
+        network.run_for(500ms);
+      }
+    };
+    fixture.alice.set_connectivity(false);
+    set_deadlines(fixture.alice, fixture.call, each.alice_deadlines);
+    set_deadlines(fixture.bob, bob_call, each.bob_deadlines);
+    fixture.alice.set_connectivity(true);
+    network.run_for(5s);
+    EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
+    EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+    set_deadlines(fixture.bob, bob_call, {400ms});
+    EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+  }
+}
+
+TEST(DeadlineChangeTest, UnacknowledgedChangeSurvivesAHigherRevision) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+  fixture.bob.can_send = false;
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 300ms, network.now));
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  ASSERT_TRUE(fixture.bob.core->set_call_deadline(bob_call, 40ms, network.now));
+  network.run_for(100ms);
+  // The new call replaces the list with bob's change.
+  ASSERT_TRUE(fixture.bob.core->open_call("alice", {}, network.now));
+  fixture.bob.can_send = true;
+  network.run_for(5s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+}
+
+TEST(DeadlineChangeTest, LaterChangeAppliesAfterALostAcknowledgement) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+  fixture.alice.can_send = false;
+  ASSERT_TRUE(fixture.bob.core->set_call_deadline(bob_call, 40ms, network.now));
+  network.run_for(100ms);
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  fixture.alice.can_send = true;
+  network.run_for(5s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+}
+
+TEST(DeadlineChangeTest, EchoOfAnEarlierChangeIsNotAConcurrentChange) {
+  TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+  LocalNetwork& network = fixture.network;
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 40ms, network.now));
+  network.run_for(1s);
+  // The list with bob's new call repeats the 40 ms.
+  ASSERT_TRUE(fixture.bob.core->open_call("alice", {}, network.now));
+  ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, 400ms, network.now));
+  network.run_for(1s);
+  EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 10);
+}
+
 TEST(FrameSequenceTest, CountsSeveralWrapsOfDroppedFrames) {
   TimingFixture fixture({{LinkKind::kWifi, 10ms}});
   fixture.submit_frames(1);
@@ -129,6 +201,24 @@ TEST(FramePairTest, FrameDoesNotWaitForItsSuccessorBeyondItsDeadline) {
   fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
   submit_bursts();
   EXPECT_THAT(fixture.bob.deliveries, SizeIs(160));
+}
+
+TEST(FramePairTest, LastFrameOfABatchLeavesRoomForJitter) {
+  for (const int batch_size : {4, 5}) {
+    TimingFixture fixture({{LinkKind::kWifi, 10ms}, {LinkKind::kMesh, 30ms}});
+    fixture.submit_frames(100);
+    fixture.alice.core->remove_link(LinkId{0}, fixture.network.now);
+    for (int index = 1; index <= 200; ++index) {
+      fixture.alice.uplink_delay = 0ms;
+      fixture.submit_frame(fixture.alice, fixture.call);
+      fixture.network.run_for(1ms);
+      // Only a frame that waits for the next batch meets this delay.
+      fixture.alice.uplink_delay = 15ms;
+      if (index % batch_size == 0) fixture.network.run_for(batch_size * 19ms);
+    }
+    fixture.network.run_for(500ms);
+    EXPECT_EQ(fixture.bob.deliveries.size(), 300) << batch_size;
+  }
 }
 
 TEST(FramePairTest, QueueInTheOppositeDirectionCostsNoFrame) {
