@@ -93,12 +93,12 @@ Result<Verification> compare_with_pool(const FleetSnapshot& fleet) {
   std::vector<Certificate> stored_certificates;
   for (Certificate& certificate :
        select_certificates(fleet.revocations, fleet.issued, found->certificates)) {
-    // A restored directory must learn of a replacement that has not registered yet.
-    if (pool->map->is_revoked(certificate) ||
-        certificate.serial == fleet.revocations.at(certificate.name)) {
+    const bool is_missed = !pool->map->is_revoked(certificate) &&
+                           certificate.serial != fleet.revocations.at(certificate.name);
+    if (is_missed) result.missed_names.insert(certificate.name);
+    // A restored directory must learn of a valid phone that has not registered yet.
+    if (!is_missed || std::ranges::count(found->certificates, certificate) == 0) {
       stored_certificates.push_back(std::move(certificate));
-    } else {
-      result.missed_names.insert(certificate.name);
     }
   }
   const Result<std::vector<std::string>> unstored_names =

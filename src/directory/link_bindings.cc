@@ -504,17 +504,28 @@ void LinkBindings::advance(TimePoint now) {
 
 void LinkBindings::withdraw_departing_relays(LinkReachability& reachability) const {
   auto& bindings = reachability.bindings;
-  const auto home_count = std::ranges::count(pool_.relays, false, &HomeRelay::is_departing);
-  for (const bool is_answering : {false, true}) {
-    for (const Slot& slot : slots_) {
-      if (std::ssize(bindings) <= home_count) return;
-      const auto* binding = std::ranges::find(bindings, slot.binding);
-      if (binding != bindings.end() && slot.state.is_answering() == is_answering &&
-          pool_.find_relay(slot.binding.server)->is_departing) {
-        bindings.erase(binding);
+  const auto is_current_home = [this](const RelayBinding& binding) {
+    return !pool_.find_relay(binding.server)->is_arriving;
+  };
+  const auto withdraw_relays = [&](std::size_t max_count, const auto& may_withdraw) {
+    for (const bool is_answering : {false, true}) {
+      for (const Slot& slot : slots_) {
+        if (bindings.size() <= max_count) return;
+        const auto* binding = std::ranges::find(bindings, slot.binding);
+        if (binding != bindings.end() && slot.state.is_answering() == is_answering &&
+            may_withdraw(slot)) {
+          bindings.erase(binding);
+        }
       }
     }
-  }
+  };
+  withdraw_relays(std::ranges::count(pool_.relays, false, &HomeRelay::is_departing),
+                  [&](const Slot& slot) {
+                    return pool_.find_relay(slot.binding.server)->is_departing &&
+                           std::ranges::count_if(bindings, is_current_home) > 1;
+                  });
+  withdraw_relays(kHomeServerCount,
+                  [&](const Slot& slot) { return !is_current_home(slot.binding); });
 }
 
 bool LinkBindings::is_advertised(const Slot& slot) const {

@@ -105,7 +105,8 @@ class LinkBindings {
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;
   /// Removes the departing relays that others have replaced. Their bindings stay proven, for
-  /// handshakes and for peers that still use them.
+  /// handshakes and for peers that still use them. The last current home stays, if necessary in
+  /// place of an arriving relay, because a cancellation removes all arriving relays in one map.
   void withdraw_departing_relays(LinkReachability& reachability) const;
   [[nodiscard]] LinkReachability compute_reachability() const;
 

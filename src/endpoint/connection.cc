@@ -226,6 +226,10 @@ void Connection::handle_link_event(const LocalLink& link, TimePoint now) {
   if (initiator_) initiator_->restart_attempts(now);
 }
 
+void Connection::handle_pool_map_change() {
+  if (channel_) channel_->get_paths().remove_departed_relays();
+}
+
 void Connection::handle_version_mismatch(VersionRange peer_versions, TimePoint now) {
   context_.version_error = describe_version_mismatch("device", peer_name_, peer_versions);
   calls_.close_calls(CloseReason::kUnsupportedVersion);

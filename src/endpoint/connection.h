@@ -100,6 +100,7 @@ class Connection final : private FileChannel::Owner {
   /// See `EndpointCore::handle_clock_discontinuity`.
   void handle_clock_discontinuity(TimePoint now);
   void handle_link_event(const LocalLink& link, TimePoint now);
+  void handle_pool_map_change();
 
   /// Returns false if `noise_message` is not the awaited response.
   bool handle_response(ByteView noise_message, std::optional<Route> direct_route, TimePoint now);

@@ -172,6 +172,7 @@ bool Device::process_directory_events(TimePoint now) {
       },
       [&](const PoolMapChanged&) {
         close_revoked_connections(now);
+        update_connections([](Connection& connection) { connection.handle_pool_map_change(); });
         groups_.close_revoked_groups(now);
         gateway_.request_review();
       }};

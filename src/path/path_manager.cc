@@ -27,6 +27,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
   if (const TimePoint time = get_input_clock().get_discontinuity_time(); time > handshake.send_time)
     clock_.handle_local_discontinuity(time);
   table_.set_remote_candidates(std::move(handshake.peer_candidates), now);
+  remove_departed_relays();
   sender_.restart_home_rotation(table_.get_remote_set());
   announcer_.handle_candidate_change(CandidateChange::kReachability, now);
 }
@@ -50,6 +51,11 @@ void PathManager::handle_link_event(const LocalLink& link) {
 void PathManager::set_peer_candidates(CandidateSet set, TimePoint now) {
   if (set.version <= table_.get_remote_set().version) return;
   table_.set_remote_candidates(std::move(set), now);
+  remove_departed_relays();
+}
+
+void PathManager::remove_departed_relays() {
+  table_.remove_departed_relays(context_.directory.get_pool_map());
 }
 
 void PathManager::add_hint(const SocketAddress& address, LocalLink* link) {

@@ -43,6 +43,8 @@ class PathManager {
   void remove_local_link(const LocalLink& link) { table_.remove_local_link(link); }
   /// Checks the failed paths of `link` again, because the system reported a change of it.
   void handle_link_event(const LocalLink& link);
+  /// Removes the paths through servers that have left the pool map.
+  void remove_departed_relays();
   /// Applies `set` unless a newer one is known.
   void set_peer_candidates(CandidateSet set, TimePoint now);
   /// Adds `address` as a candidate, on `link` or, if that is null, on every link that can reach it.

@@ -156,6 +156,17 @@ void PathTable::set_remote_candidates(CandidateSet set, TimePoint now) {
   update_pairs();
 }
 
+void PathTable::remove_departed_relays(const PoolMap& pool_map) {
+  const auto has_departed = [&](const RemoteCandidate& candidate) {
+    // An id from `next_server_id` on belongs to a later map, which the peer already has.
+    return candidate.kind == CandidateKind::kRelay &&
+           candidate.binding.server < pool_map.get_contents().next_server_id &&
+           pool_map.find_server(candidate.binding.server) == nullptr;
+  };
+  if (std::ranges::any_of(candidates_, [&](const auto& each) { return has_departed(*each); }))
+    remove_candidates(has_departed);
+}
+
 void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandidate& candidate,
                                    TimePoint now) {
   auto existing = std::ranges::find_if(candidates_, [&](const auto& other) {

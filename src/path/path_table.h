@@ -7,6 +7,7 @@
 #include <ranges>
 #include <vector>
 
+#include "crypto/pool_map.h"
 #include "path/path.h"
 #include "wire/candidate_set.h"
 
@@ -40,6 +41,8 @@ class PathTable {
 
   /// Replaces the announced candidates with those of `set`.
   void set_remote_candidates(CandidateSet set, TimePoint now);
+  /// Removes the relay candidates whose servers have left `pool_map`, so that they have no address.
+  void remove_departed_relays(const PoolMap& pool_map);
   /// Pairs the candidates again, after the local candidate set changed.
   void update_pairs();
   void remove_local_link(const LocalLink& link);

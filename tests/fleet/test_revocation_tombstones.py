@@ -4,6 +4,7 @@ import json
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
@@ -26,6 +27,15 @@ def run_restored(loopback_pool, run_roamlink, tmp_path):
         return run_roamlink(*arguments, "--json", f"--fleet-dir={backup}", **options)
 
     return run
+
+
+@contextmanager
+def preserve_verification_state(fleet_directory):
+    """Restores the files that an earlier release does not update during a rollback."""
+    files = {path: path.read_bytes() for path in fleet_directory.glob("*revocation*")}
+    yield
+    for path, contents in files.items():
+        path.write_bytes(contents)
 
 
 def list_revoked_names(run_command):
@@ -87,10 +97,37 @@ def test_publication_stores_a_revocation_of_an_earlier_release(
     loopback_pool, run_current, run_restored
 ):
     run_current("fleet", "enroll", "carol")
-    files = {path: path.read_bytes() for path in loopback_pool.fleet_directory.glob("*revocation*")}
-    run_current("fleet", "revoke", "--no-publish", "carol")
-    for path, contents in files.items():  # After a rollback, these stay unchanged.
-        path.write_bytes(contents)
+    with preserve_verification_state(loopback_pool.fleet_directory):
+        run_current("fleet", "revoke", "--no-publish", "carol")
     run_current("pool", "publish")
     run_restored("pool", "sync")
     assert list_revoked_names(run_restored) == {"carol"}
+
+
+@pytest.mark.parametrize("options", [[], ["--no-publish"]], ids=["published", "unpublished"])
+def test_publication_stores_replacement_of_revoked_phone_by_an_earlier_release(
+    loopback_pool, run_current, run_restored, options
+):
+    run_current("fleet", "enroll", "carol")
+    run_current("fleet", "revoke", *options, "carol")
+    with preserve_verification_state(loopback_pool.fleet_directory):
+        run_current("fleet", "enroll", "--replace", "--no-publish", "carol")
+    run_current("pool", "publish")
+    run_restored("pool", "sync")
+    restored, current = (
+        json.loads(run("fleet", "list").stdout) for run in (run_restored, run_current)
+    )
+    assert (restored["serial"], restored["revoked"]) == (current["serial"], False)
+
+
+def test_publication_reports_and_stores_valid_phone_without_a_device_directory(
+    loopback_pool, run_current, run_restored
+):
+    run_current("fleet", "enroll", "carol")
+    run_current("fleet", "revoke", "--no-publish", "carol")
+    with preserve_verification_state(loopback_pool.fleet_directory):
+        run_current("fleet", "enroll", "--replace", "--no-publish", "carol")
+    shutil.rmtree(loopback_pool.fleet_directory / "devices/carol")
+    assert "another phone of carol" in run_current("pool", "publish", expected_status=1).stderr
+    run_restored("pool", "sync")
+    assert not json.loads(run_restored("fleet", "list").stdout)["revoked"]

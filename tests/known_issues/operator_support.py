@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import wait_until
+from lab import Nat, wait_until
 from lab.fleet import SERVER_PORT, Phone, Server
 from lab.sandbox import find_program
 
@@ -172,3 +172,22 @@ def revoke_phone_on_one_server(lab):
         "the other servers to take the revocation",
     )
     return operator, [source, *others], lost
+
+
+def create_pool_with_pending_servers(lab, uses_tcp=False):
+    """Starts three active servers, three pending servers and two phones that need a relay."""
+    operator, servers = create_pool(lab)
+    operator.check_command("fleet", "enroll", "alice", "bob")
+    phones = [
+        operator.deploy_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("alice", "bob")
+    ]
+    for phone in phones:
+        if uses_tcp:
+            phone.lte.block_udp()
+        phone.start()
+    new_servers = [operator.create_server(f"n{index}") for index in range(3)]
+    operator.check_command("pool", "add", "--no-wait", *map(format_server_option, new_servers))
+    for server in new_servers:
+        operator.deploy_server(server)
+    operator.wait_for_pool()
+    return operator, servers, new_servers, phones

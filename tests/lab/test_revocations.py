@@ -109,7 +109,7 @@ def test_sync_takes_a_conflicting_revocation_whose_server_is_gone(lab):
 
 
 def test_sync_takes_the_revocations_of_several_conflicting_maps(lab):
-    operator, (first, second, third), _ = revoke_phone_on_one_server(lab)
+    operator, (first, second, third), lost = revoke_phone_on_one_server(lab)
     first.process.terminate()
     second.process.terminate()
     operator.restore_backup()
@@ -123,6 +123,10 @@ def test_sync_takes_the_revocations_of_several_conflicting_maps(lab):
         "the second map",
     )
     second.process.terminate()
+    wait_until(
+        lambda: "certificate was revoked" in run_phone_command(lost, "lookup", "lost").stderr,
+        "the refusal of the lost phone",
+    )
     operator.restore_backup()
     operator.run_command("pool", "sync")
     pool_map = (operator.fleet_directory / "pool-map").read_bytes()

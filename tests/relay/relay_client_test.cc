@@ -567,6 +567,17 @@ TEST_F(RelayClientTest, AdvertisesJoiningRelayInPlaceOfLeavingOneOnceItAnswers) 
   EXPECT_THAT(get_bound_servers(), ElementsAre(ServerId{0}, ServerId{1}));
 }
 
+TEST_F(RelayClientTest, KeepsAdvertisingOneLeavingRelayIfAllOthersAreJoining) {
+  PoolMapContents contents = fleet_.get_pool_map()->get_contents();
+  contents.servers[0].state = contents.servers[1].state = ServerState::kLeaving;
+  contents.servers[2].state = ServerState::kJoining;
+  ASSERT_TRUE(fleet_.publish_pool_map(contents));
+  client_.handle_pool_map_change(now_);
+  add_link();
+  run_for(1s);
+  EXPECT_THAT(get_bound_servers(), ElementsAre(testing::Ne(ServerId{2}), ServerId{2}));
+}
+
 TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {
   add_link();
   run_for(1s);

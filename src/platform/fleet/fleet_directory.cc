@@ -271,7 +271,12 @@ Result<void> FleetDirectory::import_certificates(std::span<const Certificate> ce
     certificates_.earlier.push_back(std::move(certificate));
     has_change = true;
   }
-  return has_change ? store_certificates(directory_, certificates_) : Result<void>();
+  if (!has_change) return {};
+  return store_certificates(directory_, certificates_).and_then([&] {
+    // Without that file every revocation is unverified, and `open` imports before it lists them.
+    return path_exists(directory_ / kUnverifiedRevocationsFileName) ? store_verification_state()
+                                                                    : Result<void>();
+  });
 }
 
 Result<void> FleetDirectory::import_authentic_certificates(std::vector<Certificate> certificates) {
@@ -366,7 +371,7 @@ Result<void> FleetDirectory::mark_revocations_verified(std::set<std::string> nam
 
 Result<void> FleetDirectory::store_verification_state() const {
   return store_unverified_revocations(directory_, unverified_revocations_).and_then([&] {
-    return store_revocation_count(directory_, *authority_.get_pool_map());
+    return store_revocation_count(directory_, certificates_, *authority_.get_pool_map());
   });
 }
 

@@ -4,6 +4,8 @@
 
 #include "platform/fleet/enrollment.h"
 #include "platform/fleet/file_io.h"
+#include "platform/fleet/fleet_directory.h"
+#include "platform/fleet/state_directory.h"
 #include "platform/fleet/tagged_file.h"
 
 namespace roamlink {
@@ -15,11 +17,14 @@ constexpr TaggedFormat kCertificatesFormat{
 constexpr std::size_t kMaxRevocationEntrySize = sizeof(std::uint32_t) + 1 + kMaxNameSize;
 constexpr TaggedFormat kUnverifiedRevocationsFormat{
     kUnverifiedRevocationsFileName, 1, kMaxRevokedSerialCount* kMaxRevocationEntrySize};
-constexpr TaggedFormat kRevocationCountFormat{"revocation-count", 1, sizeof(std::uint32_t)};
+constexpr TaggedFormat kRevocationCountFormat{"revocation-count", 2, 2 * sizeof(std::uint32_t)};
 
-Bytes encode_revocation_count(const PoolMap& pool_map) {
-  Bytes body(sizeof(std::uint32_t));
-  ByteWriter(body).write(pool_map.get_revoked_serials().size(), body.size());
+Bytes encode_revocation_count(const IssuedCertificates& certificates, const PoolMap& pool_map) {
+  Bytes body(2 * sizeof(std::uint32_t));
+  ByteWriter writer(body);
+  writer.write(pool_map.get_revoked_serials().size(), sizeof(std::uint32_t));
+  // The replacement of a revoked device adds no revocation.
+  writer.write(certificates.earlier.size(), sizeof(std::uint32_t));
   return body;
 }
 
@@ -97,20 +102,26 @@ Result<UnverifiedRevocations> load_unverified_revocations(const std::filesystem:
     if (!reader.is_valid()) return make_corrupt_file_error(path, kUnverifiedRevocationsFormat);
     revocations.emplace(as_string_view(name), serial);
   }
-  // After a rollback, an earlier release revokes without updating either file.
+  // After a rollback, an earlier release revokes and replaces without updating either file.
   const Result<Bytes> count =
       read_tagged_file(directory / kRevocationCountFormat.name, kRevocationCountFormat);
-  if (count != encode_revocation_count(pool_map)) {
-    revocations.merge(list_revocations(certificates, pool_map));
+  if (count == encode_revocation_count(certificates, pool_map)) return revocations;
+  for (const auto& [name, serial] : list_revocations(certificates, pool_map)) {
+    std::uint32_t& stored_serial = revocations.emplace(name, serial).first->second;
+    if (stored_serial == serial) continue;
+    // A replacement has a device directory. A phone that the revocation missed has none.
+    const Result<Certificate> issued = load_certificate(get_device_directory(directory, name));
+    if (issued && issued->serial == serial) stored_serial = serial;
   }
   return revocations;
 }
 
 Result<void> store_revocation_count(const std::filesystem::path& directory,
+                                    const IssuedCertificates& certificates,
                                     const PoolMap& pool_map) {
   return write_file_atomically(
       directory / kRevocationCountFormat.name,
-      encode_tagged_file(kRevocationCountFormat, encode_revocation_count(pool_map)));
+      encode_tagged_file(kRevocationCountFormat, encode_revocation_count(certificates, pool_map)));
 }
 
 Result<void> store_unverified_revocations(const std::filesystem::path& directory,

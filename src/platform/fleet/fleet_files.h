@@ -42,9 +42,11 @@ using UnverifiedRevocations = std::map<std::string, std::uint32_t>;
     const PoolMap& pool_map);
 [[nodiscard]] Result<void> store_unverified_revocations(const std::filesystem::path& directory,
                                                         const UnverifiedRevocations& revocations);
-/// Records that the stored `UnverifiedRevocations` cover the revocations of `pool_map`. With any
-/// other number of revocations, every revoked name is loaded as unverified.
+/// Records that the stored `UnverifiedRevocations` cover the revocations of `pool_map` and the
+/// earlier `certificates`. With another number of either, every revoked name is loaded as
+/// unverified.
 [[nodiscard]] Result<void> store_revocation_count(const std::filesystem::path& directory,
+                                                  const IssuedCertificates& certificates,
                                                   const PoolMap& pool_map);
 
 }  // namespace roamlink
