@@ -5,4 +5,4 @@
 - **Cause:** Since the fix of ops6-1, a phone could announce only joining relays, which a cancellation removes in one map. Its peer also kept the paths through relays that its own map lacked.
 - **Fix:** One current home stays announced until the final map, and a new map removes the paths through departed relays at once.
 - **Test:** `test_relayed_call_survives_the_cancellation_of_a_replacement`, `RelayClientTest.KeepsAdvertisingOneLeavingRelayIfAllOthersAreJoining`.
-- **Cost:** If all homes of a phone are replaced, a session may use an old one until the final map arrives.
+- **Cost:** If all homes of a phone are replaced, a session may use an old one until the final map arrives. Killing the old servers right after the command then gave gaps of up to 120 ms.
