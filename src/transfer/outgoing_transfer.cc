@@ -43,6 +43,16 @@ bool is_resumable(TransferFailure reason, std::uint64_t saved_size, bool was_que
   }
 }
 
+/// Returns whether `record` is a stream that was suspended by an answer which rules out its
+/// delivery. A storage error does not: it may follow the write of the receiver's completed record.
+bool is_rejected_stream(const TransferRecord& record) {
+  return record.kind == TransferKind::kStream && record.phase == RecordPhase::kSuspended &&
+         (record.failure == TransferFailure::kRefused ||
+          record.failure == TransferFailure::kSizeLimitExceeded ||
+          record.failure == TransferFailure::kTooManyTransfers ||
+          record.failure == TransferFailure::kQuotaExceeded);
+}
+
 /// Closing a file may block.
 void close_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader, TimePoint now) {
   tasks.run_task([reader](FileSystem& /*file_system*/) { reader->close(); }, now);
@@ -908,7 +918,8 @@ void OutgoingTransfer::expire(TimePoint now) {
 TransferError OutgoingTransfer::make_unanswered_error(TransferFailure reason) const {
   return {.reason = reason,
           .is_result_unknown = record_.may_be_delivered && record_.is_size_final &&
-                               record_.phase <= RecordPhase::kSuspended};
+                               record_.phase <= RecordPhase::kSuspended &&
+                               !is_rejected_stream(record_)};
 }
 
 bool OutgoingTransfer::has_expired_without_result() const {

@@ -300,7 +300,8 @@ Result<void> roll_back_removal(FileSystem& file_system, const std::shared_ptr<Tr
 }
 
 /// Durably deletes the undo log at `path`, whose records are loaded, if it has one of
-/// `removed_ids`. Returns whether it did. Fails if it is the only copy of another record.
+/// `removed_ids`. Returns whether it did. Fails if it is the only copy of another record that
+/// is not obsolete.
 Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& store,
                               const std::string& path,
                               const TransferStore::MarkerPaths& marker_paths,
@@ -311,7 +312,7 @@ Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& stor
   const std::string& directory = store.get_record_directory();
   const std::set<TransferId> exempt_ids(removed_ids.begin(), removed_ids.end());
   for (const auto& [id, marker_path] : marker_paths) {
-    if (exempt_ids.contains(id) || file_system.get_info(marker_path) ||
+    if (exempt_ids.contains(id) || marker_path.empty() || file_system.get_info(marker_path) ||
         file_system.get_info(make_store_path(store, id, kRecordExtension))) {
       continue;
     }
@@ -559,6 +560,7 @@ Result<RecordFile::Position> RecordFile::enlarge(FileSystem& file_system,
 Result<void> RecordFile::remove(FileSystem& file_system, SyncMode mode) {
   const std::scoped_lock lock(*mutex_);
   is_final_ = true;
+  store_->mark_records_obsolete({&id_, 1});
   if (auto undone = roll_back_failed_removals(file_system, store_, {&id_, 1}); !undone)
     return undone;
   // A read-only file system refuses the removal even of a file that it does not have.

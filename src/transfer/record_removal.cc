@@ -74,6 +74,7 @@ void enqueue_confirmation(TransferContext& context, const Confirmation& confirma
   context.batcher.add_change(
       {nullptr,
        [store = context.store, confirmation](FileSystem& file_system, SyncMode /*mode*/) {
+         store->mark_records_obsolete(confirmation.ids);
          bool is_committed = false;
          return store_confirmation(file_system, store, confirmation, is_committed).map([] {
            return false;

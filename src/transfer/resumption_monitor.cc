@@ -12,30 +12,45 @@ constexpr std::size_t kMaxBusyDirectoryCount = 64;
 }  // namespace
 
 void ResumptionMonitor::check_transfers(TimePoint now) {
-  remaining_count_ = kMaxCheckCount;
-  start_checks(now);
-}
-
-void ResumptionMonitor::start_checks(TimePoint now) {
   auto& keys = context_.blocked_transfers;
-  std::map<std::string, std::vector<TransferRecord>> batches;
   auto key = keys.lower_bound(next_key_);
-  while (key != keys.end() && remaining_count_ > 0 &&
-         busy_directories_.size() + batches.size() < kMaxBusyDirectoryCount) {
-    --remaining_count_;
-    const auto transfer = table_.find_transfer<OutgoingTransfer>(key->second);
-    if (transfer && transfer->is_blocked()) {
-      const TransferRecord& record = transfer->get_record();
-      const std::string directory = get_parent_path(record.path);
-      if (!busy_directories_.contains(directory)) batches[directory].push_back(record);
+  for (std::size_t count = 0; key != keys.end() && count < kMaxCheckCount; ++count) {
+    if (const TransferRecord* record = find_blocked_record(*key)) {
+      enqueue_check(*key, get_parent_path(record->path));
       ++key;
     } else {
       key = keys.erase(key);
     }
   }
   next_key_ = key == keys.end() ? QueueKey() : *key;
-  if (key == keys.end()) remaining_count_ = 0;
-  for (auto& [directory, records] : batches) check_directory(directory, std::move(records), now);
+  start_checks(now);
+}
+
+const TransferRecord* ResumptionMonitor::find_blocked_record(QueueKey key) const {
+  const auto transfer = table_.find_transfer<OutgoingTransfer>(key.second);
+  return transfer && transfer->is_blocked() ? &transfer->get_record() : nullptr;
+}
+
+void ResumptionMonitor::enqueue_check(QueueKey key, const std::string& directory) {
+  if (!pending_keys_.insert(key).second) return;
+  auto& queue = queued_keys_[directory];
+  if (queue.empty() && !busy_directories_.contains(directory)) ready_directories_.push(directory);
+  queue.push(key);
+}
+
+void ResumptionMonitor::start_checks(TimePoint now) {
+  while (!ready_directories_.empty() && busy_directories_.size() < kMaxBusyDirectoryCount) {
+    const std::string directory = std::move(ready_directories_.front());
+    ready_directories_.pop();
+    auto& queue = queued_keys_.at(directory);
+    std::vector<TransferRecord> records;
+    for (; !queue.empty() && records.size() < kMaxCheckCount; queue.pop()) {
+      pending_keys_.erase(queue.front());
+      if (const auto* record = find_blocked_record(queue.front())) records.push_back(*record);
+    }
+    if (queue.empty()) queued_keys_.erase(directory);
+    if (!records.empty()) check_directory(directory, std::move(records), now);
+  }
 }
 
 void ResumptionMonitor::check_directory(const std::string& directory,
@@ -53,6 +68,7 @@ void ResumptionMonitor::check_directory(const std::string& directory,
       },
       [this, directory](const auto& results, TimePoint time) {
         busy_directories_.erase(directory);
+        if (queued_keys_.contains(directory)) ready_directories_.push(directory);
         bool has_resumed = false;
         for (const auto& [checked_key, is_readable] : results) {
           has_resumed |= handle_check(checked_key, is_readable, time);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <queue>
 #include <set>
 
 #include "transfer/transfer_table.h"
@@ -21,6 +23,9 @@ class ResumptionMonitor {
   void check_transfers(TimePoint now);
 
  private:
+  /// Returns null unless the transfer of `key` is blocked.
+  [[nodiscard]] const TransferRecord* find_blocked_record(QueueKey key) const;
+  void enqueue_check(QueueKey key, const std::string& directory);
   /// Starts one detached task for each directory, so that none waits for another.
   void start_checks(TimePoint now);
   void check_directory(const std::string& directory, std::vector<TransferRecord> records,
@@ -33,8 +38,11 @@ class ResumptionMonitor {
   Callback enqueue_transfer_;
   TaskScope tasks_{context_.storage, TransferId{}};
   QueueKey next_key_;
-  std::size_t remaining_count_ = 0;  ///< Of the files to check before the next `check_transfers`.
-  /// Each has a running task, and its files are skipped until that returns.
+  /// The files whose check has not started, by directory. No queue is empty.
+  std::map<std::string, std::queue<QueueKey>> queued_keys_;
+  std::set<QueueKey> pending_keys_;            ///< All keys in `queued_keys_`.
+  std::queue<std::string> ready_directories_;  ///< Those in `queued_keys_` that are not busy.
+  /// Each has a running task, and its files stay queued until that returns.
   std::set<std::string> busy_directories_;
 };
 

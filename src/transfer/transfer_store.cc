@@ -109,6 +109,17 @@ void TransferStore::add_undo_log(std::string path, MarkerPaths marker_paths) {
   undo_logs_.emplace(std::move(path), std::move(marker_paths));
 }
 
+void TransferStore::mark_records_obsolete(std::span<const TransferId> ids) {
+  const std::scoped_lock lock(undo_mutex_);
+  for (auto& [path, marker_paths] : undo_logs_) {
+    for (const TransferId id : ids) {
+      if (const auto entry = marker_paths.find(id); entry != marker_paths.end()) {
+        entry->second.clear();
+      }
+    }
+  }
+}
+
 Result<void> TransferStore::drain_undo_logs(
     const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back) {
   const std::scoped_lock lock(undo_mutex_);

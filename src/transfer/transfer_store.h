@@ -49,11 +49,14 @@ class TransferStore {
   /// Keeps this process from clearing the flag.
   void retain_delivery_flag();
 
-  /// The paths of the id markers of an undo log's records, by id.
+  /// The paths of the id markers of an undo log's records, by id. The path of an obsolete record is
+  /// empty.
   using MarkerPaths = std::map<TransferId, std::string>;
   /// Remembers an undo log that is still on the disk after an error. `marker_paths` is empty unless
   /// a start has loaded its records and could not store all of them.
   void add_undo_log(std::string path, MarkerPaths marker_paths = {});
+  /// Lets an undo log be deleted although it has the only records of `ids`, whose removal is final.
+  void mark_records_obsolete(std::span<const TransferId> ids);
   /// Calls `roll_back` with each remembered log, and forgets those for which it returns true.
   Result<void> drain_undo_logs(
       const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back);

@@ -90,7 +90,8 @@ def test_suspended_file_resumes_beside_failing_mount(
         assert poll_until((bob.receive_directory / "photo").exists, 25)
 
 
-def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path):
+@pytest.mark.parametrize("expiry_hours", [0.001, 168])
+def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path, expiry_hours):
     up = bob.start_receiver()
     note = tmp_path / "note"
     note.write_text("note")
@@ -103,7 +104,38 @@ def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path):
     up.terminate()
     alice.start_receiver()
     with mount_failing_file_system(bob.receive_directory, 3600):
-        bob.start_up(f"--receive-dir={tmp_path / 'new-inbox'}", "--partial-expiry=0.001")
+        bob.start_up(f"--receive-dir={tmp_path / 'new-inbox'}", f"--partial-expiry={expiry_hours}")
         time.sleep(6)
         bob.start_command("send", "alice", note)
         assert poll_until((alice.receive_directory / "note").exists, 5)
+
+
+@pytest.mark.parametrize(
+    "sender_action",
+    [
+        "none",
+        pytest.param("cancel", marks=pytest.mark.xfail(reason="fix16-4")),
+        pytest.param("resume", marks=pytest.mark.xfail(reason="fix16-4")),
+    ],
+)
+def test_up_sends_beside_unfinished_files_in_former_directory(alice, bob, tmp_path, sender_action):
+    carol = bob.pool.add_device("carol")
+    carol.start_receiver()
+    up = bob.start_receiver()
+    note = tmp_path / "note"
+    note.write_text("note")
+    videos = [tmp_path / f"{index}.mp4" for index in range(20)]
+    subprocess.run(["truncate", "-s", "300M", *videos], check=True)
+    send = alice.start_command("send", "bob", *videos)
+    wait_until(lambda: len(send.get_events("transfer_started")) >= len(videos), "the starts")
+    send.kill()
+    up.terminate()
+    with mount_failing_file_system(bob.receive_directory, 3600):
+        bob.start_up(f"--receive-dir={tmp_path / 'new-inbox'}")
+        if sender_action == "cancel":
+            alice.start_command("cancel", "--peer", "bob")
+        elif sender_action == "resume":
+            alice.start_up()
+        time.sleep(7)
+        bob.start_command("send", "carol", note)
+        assert poll_until((carol.receive_directory / "note").exists, 10)

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from files_support import list_delivered_files, start_up_with_library, write_random_file
 
+from lab import wait_until
 from tests.transfer.loop_disk import mount_file_system, requires_root
 
 pytestmark = requires_root
@@ -13,6 +14,11 @@ pytestmark = requires_root
 
 def write_photos(tmp_path, size):
     return [write_random_file(tmp_path / "photos" / f"{index}.jpg", size) for index in range(40)]
+
+
+def set_free_inode_count(directory, count):
+    options = f"remount,nr_inodes={len(list(directory.iterdir())) + 1 + count}"
+    subprocess.run(["mount", "-o", options, directory], check=True)
 
 
 @pytest.fixture
@@ -32,8 +38,7 @@ def record_directory(alice, bob, tmp_path):
 
 
 def test_sender_with_an_undo_log_and_no_free_inode_sends(alice, bob, record_directory, tmp_path):
-    options = f"remount,nr_inodes={len(list(record_directory.iterdir())) + 1}"
-    subprocess.run(["mount", "-o", options, record_directory], check=True)
+    set_free_inode_count(record_directory, 0)
     alice.run_command("send", "bob", write_random_file(tmp_path / "map.pdf", 10))
     # The log has the only records of the other photos.
     send = alice.run_command("send", "bob", tmp_path / "photos" / "0.jpg", expected_status=1)
@@ -55,3 +60,19 @@ def test_edited_files_that_were_restored_as_id_markers_are_sent(
     alice.run_command("send", "bob", tmp_path / name)
     filler.unlink()
     alice.run_command("send", "bob", *write_photos(tmp_path, 20))
+
+
+def test_superseded_records_block_no_confirmation_after_inodes_are_freed(
+    alice, bob, record_directory, tmp_path
+):
+    set_free_inode_count(record_directory, 0)
+    alice.start_up()
+    photos = sorted((tmp_path / "photos").iterdir())
+    for photo in photos[:2]:
+        alice.run_command("send", "bob", write_random_file(photo, 20))
+    set_free_inode_count(record_directory, 10_000)
+    wait_until(lambda: len(list(record_directory.glob("*.transfer"))) >= 38, "the records")
+    alice.run_command("send", "bob", photos[2])
+    alice.run_command("send", "bob", *photos[3:])
+    assert len(list_delivered_files(bob.receive_directory)) == 42
+    assert not list(record_directory.glob("*.undo"))

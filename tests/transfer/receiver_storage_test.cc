@@ -336,6 +336,24 @@ TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesO
   EXPECT_GT(rename_count, 3);
 }
 
+TEST_F(ReceiverStorageTest, FileEditedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
+  std::size_t rename_count = 0;
+  for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
+    ReceiverWorld world;
+    world.create_and_send("map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    VirtualFileSystem& disk = world.bob.get_disk();
+    // The first operation after the rename records it.
+    if (!disk.get_info("/inbox/map") || ++rename_count == 1) continue;
+    ASSERT_THAT(disk.open_file("/inbox/map", OpenMode::kWrite).value()->truncate(10), IsOk());
+    world.bob.start();
+    ASSERT_TRUE(world.wait_for_completion());
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+    EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
+  }
+  EXPECT_GT(rename_count, 2);
+}
+
 TEST_F(ReceiverStorageTest, PartialFileDeletedAfterAKillAtEveryOperationArrivesAgain) {
   std::size_t deletion_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {

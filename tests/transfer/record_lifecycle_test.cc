@@ -149,6 +149,19 @@ TEST_F(RecordLifecycleTest, StreamWithAnUnreportedDeliveryReachesAReplacementAft
   EXPECT_EQ(bob.get_manager().list_transfers(get_time()).at(0).acknowledged_bytes, 3);
 }
 
+TEST_F(RecordLifecycleTest, StreamThatIsRejectedAfterItsLastByteExpires) {
+  bob.get_settings().max_size_bytes = 2;
+  restart_device(bob);
+  const TransferId id = alice.get_manager().open_stream("bob", "log", get_time()).value();
+  ASSERT_TRUE(wait_for_events<TransferStartedEvent>(alice));
+  ASSERT_THAT(alice.get_manager().write_stream(id, 0, Bytes(3, 1), get_time()), IsOk());
+  ASSERT_THAT(alice.get_manager().finish_stream(id, get_time()), IsOk());
+  network.run_for(8 * 24h);
+  EXPECT_THAT(list_failures(alice),
+              ElementsAre(TransferFailure::kSizeLimitExceeded, TransferFailure::kExpired));
+  EXPECT_THAT(alice.get_manager().list_transfers(get_time()), IsEmpty());
+}
+
 TEST_F(RecordLifecycleTest, FinishedStreamThatWasNeverSentExpires) {
   bob.kill();
   write_stream();
