@@ -71,8 +71,7 @@ def test_superseded_records_block_no_confirmation_after_inodes_are_freed(
     for photo in photos[:2]:
         alice.run_command("send", "bob", write_random_file(photo, 20))
     set_free_inode_count(record_directory, 10_000)
-    wait_until(lambda: len(list(record_directory.glob("*.transfer"))) >= 38, "the records")
+    wait_until(lambda: not any(record_directory.glob("*.undo")), "the deletion of the undo log")
     alice.run_command("send", "bob", photos[2])
     alice.run_command("send", "bob", *photos[3:])
     assert len(list_delivered_files(bob.receive_directory)) == 42
-    assert not list(record_directory.glob("*.undo"))
