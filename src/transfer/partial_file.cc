@@ -207,17 +207,12 @@ Result<bool> PartialFile::check_rename(FileSystem& file_system) const {
   return check_directory(file_system).map([&] { return is_moved_after_rename(file_system); });
 }
 
-bool PartialFile::is_rename_certain(FileSystem& file_system) const {
+bool PartialFile::is_moved_after_rename(FileSystem& file_system) const {
   // Under another mount id, a power loss may have removed both names.
   return record_.rename_mount_id != 0 &&
-         record_.rename_mount_id == file_system.get_mount_id(record_.path);
-}
-
-bool PartialFile::is_moved_after_rename(FileSystem& file_system) const {
-  // The mount id is read last, so that an unmount cannot pass for a move.
-  return !check_existence(file_system, fmt::format("{}/{}", record_.path, record_.stored_name))
+         !check_existence(file_system, fmt::format("{}/{}", record_.path, record_.stored_name))
               .value_or(true) &&
-         is_rename_certain(file_system);
+         record_.rename_mount_id == file_system.get_mount_id(record_.path);
 }
 
 Result<void> PartialFile::check_directory(FileSystem& file_system) const {
@@ -247,10 +242,6 @@ Result<bool> PartialFile::continue_delivery(FileSystem& file_system) {
     return file_system.sync_file_system(record.path)
         .and_then([&] { return finish_rename(file_system, record.path); })
         .map([] { return true; });
-  }
-  if (delivery_->is_renamed && is_rename_certain(file_system)) {
-    // The file was verified before its rename, so any difference is a later edit.
-    return complete_delivery(file_system, *delivery_);
   }
   const auto verdict = delivery_->verifier.verify_next_part(file_system);
   if (!verdict) return tl::unexpected(verdict.error());

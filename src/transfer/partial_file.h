@@ -76,8 +76,6 @@ class PartialFile {
   void release_space(std::uint64_t size);
   /// Returns whether the rename of a record in RecordPhase::kPublishing has happened.
   Result<bool> check_rename(FileSystem& file_system) const;
-  /// Returns whether the rename succeeded under the current mount id, so that it cannot be lost.
-  [[nodiscard]] bool is_rename_certain(FileSystem& file_system) const;
   /// Returns whether the rename is known to have succeeded, and its target no longer exists.
   [[nodiscard]] bool is_moved_after_rename(FileSystem& file_system) const;
   void save_rename_mount_id(FileSystem& file_system, std::uint64_t mount_id);
