@@ -20,6 +20,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 constexpr Duration kProgressTimeout = 600ms;
 /// Delays the queries of an idle stream, which only reveal a rejection that was lost.
 constexpr Duration kIdleQueryDelay = 4s;
+/// A stream that writes more often keeps its attempt while other transfers wait.
+constexpr Duration kMinPreemptionIdleTime = 4s;
 /// The interval of offers to a peer that is connected but not receiving.
 constexpr Duration kDeferredOfferInterval = 4s;
 
@@ -337,6 +339,16 @@ Result<void> OutgoingTransfer::finish_stream(TimePoint now) {
   input_.is_finished = true;
   spool_input(now);
   return {};
+}
+
+bool OutgoingTransfer::is_idle_stream() const {
+  return record_.kind == TransferKind::kStream && is_prepared() && !input_.is_finished &&
+         record_.acknowledged.size == input_.written_size;
+}
+
+bool OutgoingTransfer::is_preemptible(TimePoint now) const {
+  return is_idle_stream() && attempt_ && attempt_->buffer &&
+         now - activity_time_ >= kMinPreemptionIdleTime;
 }
 
 void OutgoingTransfer::spool_input(TimePoint now) {

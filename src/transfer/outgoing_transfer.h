@@ -58,6 +58,11 @@ class OutgoingTransfer final : public StoredTransfer,
   Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
   Result<void> finish_stream(TimePoint now);
 
+  /// Returns whether this is an open stream whose written bytes are all acknowledged.
+  [[nodiscard]] bool is_idle_stream() const;
+  /// Returns whether this is an accepted stream that has been idle for several seconds.
+  [[nodiscard]] bool is_preemptible(TimePoint now) const;
+
   /// Returns whether the record is kept until the receiver confirms an abort.
   [[nodiscard]] bool needs_abort() const;
   /// A cancellation that is not yet reported becomes a completion if the receiver has `delivered`.
@@ -71,6 +76,7 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_attempt_due(TimePoint now) const;
   /// Precondition: `is_attempt_due(now)`.
   void start_attempt(TransferHandle handle, TimePoint now);
+  void end_attempt(TimePoint now);
   /// Ends the attempt. The transfer waits for its peer, unless `reason` is kRevoked, or is
   /// kUnknownPeer and the transfer has not waited before. Idempotent.
   void handle_disconnected(TransferFailure reason, TimePoint now);
@@ -136,7 +142,6 @@ class OutgoingTransfer final : public StoredTransfer,
   void release_digest(const Result<void>& flag_result, TimePoint now);
   void complete_stream(const PrefixDigest& delivered, TimePoint now);
   void complete(const ContentHash& delivered_hash, TimePoint now);
-  void end_attempt(TimePoint now);
   void spool_input(TimePoint now);
   void store_input_at_shutdown(TimePoint now);
   /// Starts the next due inspection or save. If none is due, raises the events that awaited them.

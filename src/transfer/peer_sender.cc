@@ -45,6 +45,7 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
     reason = TransferFailure::kPeerUnreachable;
   }
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
+  for (const auto& stream : preempted_streams_) stream->handle_disconnected(reason, now);
   if (reason == TransferFailure::kRevoked) {
     for (const Abort& abort : std::exchange(aborts_, {})) {
       abort.transfer->discard_abort(now);
@@ -112,6 +113,8 @@ void PeerSender::advance_queues(TimePoint now) {
     return !transfer->is_running();
   };
   std::erase_if(active_, dequeue_if_stopped);
+  std::erase_if(preempted_streams_, dequeue_if_stopped);
+  resume_busy_streams(now);
   std::erase_if(preparing_indices_, [&](std::uint64_t index) {
     const auto entry = queue_.find(index);
     if (entry == queue_.end()) return true;
@@ -138,10 +141,9 @@ void PeerSender::advance_queues(TimePoint now) {
   }
   // A final reason applies to the queue as a whole, so no transfer may leave it unnotified.
   const bool is_failing = outage_ && outage_->reason != TransferFailure::kPeerUnreachable;
-  while (!is_failing && !queue_.empty() && active_.size() < kMaxActiveTransfersPerPeer &&
-         can_continue()) {
+  while (!is_failing && !queue_.empty() && can_continue()) {
     const auto& [index, transfer] = *queue_.begin();
-    if (index >= unprepared_index_ || transfer->is_preparing()) break;
+    if (index >= unprepared_index_ || transfer->is_preparing() || !obtain_slot(now)) break;
     if (dequeue_if_stopped(transfer)) {
       ++stopped_count;
     } else {
@@ -149,11 +151,47 @@ void PeerSender::advance_queues(TimePoint now) {
     }
     queue_.erase(queue_.begin());
   }
+  while (queue_.empty() && !preempted_streams_.empty() &&
+         active_.size() < kMaxActiveTransfersPerPeer) {
+    active_.push_back(std::move(preempted_streams_.back()));
+    preempted_streams_.pop_back();
+  }
   for (const auto& transfer : active_) {
     // A transfer that stopped and was submitted again before it left the queue starts over.
     if (transfer->needs_preparation()) transfer->prepare(now);
     if (outage_) transfer->handle_disconnected(TransferFailure::kPeerUnreachable, now);
   }
+}
+
+bool PeerSender::preempt_idle_stream(TimePoint now) {
+  const auto oldest = std::ranges::min_element(active_, {}, [&](const auto& transfer) {
+    return transfer->is_preemptible(now) ? transfer->get_activity_time() : kNever;
+  });
+  if (oldest == active_.end() || !(*oldest)->is_preemptible(now)) return false;
+  (*oldest)->end_attempt(now);
+  preempted_streams_.push_back(std::move(*oldest));
+  active_.erase(oldest);
+  return true;
+}
+
+void PeerSender::resume_busy_streams(TimePoint now) {
+  for (std::size_t index = 0; index < preempted_streams_.size();) {
+    if (preempted_streams_[index]->is_idle_stream()) {
+      ++index;
+      continue;
+    }
+    if (active_.size() >= kMaxActiveTransfersPerPeer && !preempt_idle_stream(now)) return;
+    active_.push_back(std::move(preempted_streams_[index]));
+    preempted_streams_.erase(preempted_streams_.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+}
+
+bool PeerSender::obtain_slot(TimePoint now) {
+  const auto is_stream = [](const auto& transfer) {
+    return transfer->get_record().kind == TransferKind::kStream;
+  };
+  return active_.size() < kMaxActiveTransfersPerPeer ||
+         (std::ranges::all_of(active_, is_stream) && preempt_idle_stream(now));
 }
 
 void PeerSender::notify_queue(TimePoint now) {

@@ -54,6 +54,14 @@ class PeerSender {
   };
 
   void advance_queues(TimePoint now);
+  /// Moves the longest idle stream from `active_` to `preempted_streams_`. Returns false if none is
+  /// preemptible. The queries of idle streams ensure another `advance`.
+  bool preempt_idle_stream(TimePoint now);
+  /// Activates the preempted streams that are no longer idle, as far as slots are available.
+  void resume_busy_streams(TimePoint now);
+  /// Returns whether `active_` can take a queued transfer. Preempts a stream only if
+  /// streams hold every slot.
+  bool obtain_slot(TimePoint now);
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;
@@ -73,6 +81,8 @@ class PeerSender {
   TimePoint step_time_ = kNever;  ///< When the next step of bulk work on `queue_` is due.
   bool has_connected_ = false;
   std::vector<std::shared_ptr<OutgoingTransfer>> active_;
+  /// They left `active_` while idle, and take precedence over `queue_` once they are not.
+  std::vector<std::shared_ptr<OutgoingTransfer>> preempted_streams_;
   std::size_t next_active_index_ = 0;
   std::deque<Abort> aborts_;
   std::deque<std::pair<TimePoint, std::weak_ptr<OutgoingTransfer>>> abort_deadlines_;

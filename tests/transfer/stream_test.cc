@@ -136,6 +136,88 @@ TEST(StreamTest, IdleSenderLearnsOfACancellationDuringAnOutage) {
   }
 }
 
+class IdleStreamsTest : public TransferFixture {
+ protected:
+  /// Opens `count` streams, and writes one byte to each.
+  void open_streams(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      ids_.push_back(
+          alice.get_manager().open_stream("bob", std::to_string(index), get_time()).value());
+      write_byte(ids_.back(), 0);
+    }
+  }
+
+  void write_byte(TransferId id, std::uint64_t offset) {
+    EXPECT_EQ(alice.get_manager().write_stream(id, offset, Bytes{1}, get_time()), 1);
+  }
+
+  void expect_received_size(std::uint64_t size) {
+    for (const TransferId id : ids_) {
+      const auto status = bob.get_manager().get_transfer_status(id, get_time());
+      ASSERT_THAT(status, IsOk());
+      EXPECT_EQ(status->acknowledged_bytes, size);
+    }
+  }
+
+  std::vector<TransferId> ids_;
+};
+
+TEST_F(IdleStreamsTest, BlockNoFileBeforeOrAfterARestart) {
+  open_streams(kMaxActiveTransfersPerPeer);
+  create_and_send("map", 1000);
+  network.run_for(10s);
+  EXPECT_TRUE(has_received("map", 1000));
+  restart_device(alice);
+  create_and_send("photo", 2000);
+  network.run_for(10s);
+  EXPECT_TRUE(has_received("photo", 2000));
+}
+
+TEST_F(IdleStreamsTest, ContinueAtTheirNextWrite) {
+  open_streams(100);
+  network.run_for(30s);
+  expect_received_size(1);
+  const std::size_t start_count = alice.count_events<TransferStartedEvent>();
+  network.run_for(20min);
+  EXPECT_EQ(alice.count_events<TransferStartedEvent>(), start_count);
+  for (const TransferId id : ids_) write_byte(id, 1);
+  network.run_for(30s);
+  expect_received_size(2);
+  bob.kill();
+  ASSERT_TRUE(wait_for_events<TransferInterruptedEvent>(alice, ids_.size()));
+  for (const TransferId id : ids_) ASSERT_TRUE(alice.get_manager().finish_stream(id, get_time()));
+  bob.start();
+  EXPECT_TRUE(wait_for_completion(ids_.size()));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  EXPECT_THAT(list_failures(bob), IsEmpty());
+}
+
+TEST_F(IdleStreamsTest, ResumeBeforeQueuedFiles) {
+  open_streams(kMaxActiveTransfersPerPeer);
+  for (int index = 0; index < 300; ++index) create_and_send(std::to_string(index), 1000);
+  ASSERT_TRUE(wait_for_completion());
+  for (const TransferId id : ids_) write_byte(id, 1);
+  network.run_for(2s);
+  expect_received_size(2);
+  EXPECT_LT(alice.count_events<TransferCompletedEvent>(), 300);
+  EXPECT_TRUE(wait_for_completion(300));
+}
+
+TEST_F(IdleStreamsTest, CanBeCancelledAtEitherEnd) {
+  for (TestDevice* device : {&alice, &bob}) {
+    ids_.clear();
+    open_streams(40);
+    network.run_for(30s);
+    for (const TransferId id : ids_) {
+      ASSERT_THAT(device->get_manager().cancel_transfer(id, get_time()), IsOk());
+    }
+    network.run_for(30s);
+    EXPECT_THAT(alice.get_manager().list_transfers(get_time()), IsEmpty());
+    EXPECT_THAT(bob.get_manager().list_transfers(get_time()), IsEmpty());
+    EXPECT_FALSE(alice.is_retaining_peer());
+  }
+}
+
 class ChangedSpoolTest : public TransferFixture {
  protected:
   /// Starts with 1,000 bytes written to an open stream.
