@@ -2,6 +2,8 @@
 
 - **Found by:** The tester of the transfer fixes (a model).
 - **Symptom:** After their sender resumed or cancelled 20 such files, the receiver did not send a 4-byte file.
-- **Cause:** By the code, `PartialFile::open` and `PartialFile::abandon` each block one of the 16 storage threads.
-- **Status:** Open, and not attempted. The move must leave the storage threads but stay ordered with its transfer's tasks.
-- **Test:** `tests/known_issues/test_files_slow_mounts.py`, expected to fail.
+- **Cause:** `PartialFile::open` and `PartialFile::abandon` each blocked one of the 16 storage threads.
+- **Fix:** The unfinished files of one former directory share one task queue, and so one thread, until they are moved. After
+  the sender's abort, a detached task deletes the partial file, and no sync waits for that abort.
+- **Cost:** Those files move one at a time. While the directory does not answer, they count toward their sender's 32 transfers.
+- **Test:** `test_up_sends_beside_unfinished_files_in_former_directory` in `tests/known_issues/test_files_slow_mounts.py`.

@@ -55,6 +55,10 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
       file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))),
       is_stored_(true) {
   update_usage();
+  // With one queue, a former directory that does not answer blocks only one storage worker.
+  if (!is_finished() && is_in_former_directory()) {
+    tasks_.set_queue_id(TransferId{std::hash<std::string>()(record_.path)});
+  }
   if (record_.phase == RecordPhase::kPublishing) {
     run_file_task(std::mem_fn(&PartialFile::finish_publishing), kIgnoreResult, now);
   }
@@ -189,6 +193,10 @@ void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
   run_file_task([directory](PartialFile& file,
                             FileSystem& file_system) { return file.open(file_system, directory); },
                 [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
+                  // An unfinished file has no task outside `task_count_` during an attempt.
+                  if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
+                    tasks_.set_queue_id(record_.id);
+                  }
                   if (!is_done) return fail_attempt(is_done.error());
                   if (!*is_done) return open_file(directory, time);
                   if (!is_finished()) accept_attempt(time);
@@ -366,15 +374,18 @@ bool IncomingTransfer::handle_abort(TransferFailure failure, TimePoint now) {
 void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePoint now) {
   if (attempt_) attempt_->buffer.reset();
   requested_failure_ = failure;
-  // `delete_obsolete_bytes` follows, without occupying a storage worker.
-  keeps_bytes |= failure == TransferFailure::kExpired && is_in_former_directory();
+  // Only a local cancellation waits for a former directory. Otherwise no sync awaits this task, and
+  // `delete_obsolete_bytes` follows without occupying a storage worker.
+  const bool is_background_task =
+      failure != TransferFailure::kCancelled && !context_.settings.is_temporary && is_in_former_directory();
+  keeps_bytes |= is_background_task;
   ++task_count_;
   tasks_.run_task(
       [file = file_, failure, keeps_bytes](FileSystem& file_system) {
         Result<void> result = file->abandon(file_system, failure, keeps_bytes);
         return std::pair(file->get_record(), std::move(result));
       },
-      [this, token = context_.sync_token](auto outcome, TimePoint time) {
+      [this, token = is_background_task ? nullptr : context_.sync_token](auto outcome, TimePoint time) {
         if (--task_count_ == 0) has_final_write_ = false;
         adopt_record(std::move(outcome.first), time);
         if (!handle_save_result(outcome.second)) return;

@@ -15,6 +15,10 @@ class TaskScope {
   TaskScope(TransferStorage& storage, TransferId transfer)
       : storage_(&storage), transfer_(transfer) {}
 
+  /// Makes later tasks run in sequence with all others that are submitted under `queue_id`.
+  /// Precondition: `queue_id` is the current one, or no task of this object is queued or running.
+  void set_queue_id(TransferId queue_id) { transfer_ = queue_id; }
+
   /// Runs `work(file_system)` as a task, then `callback(result, now)` on the protocol thread.
   template <typename Work, typename Callback>
   void run_task(Work work, Callback callback, TimePoint now) {

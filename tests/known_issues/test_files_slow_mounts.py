@@ -110,14 +110,7 @@ def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path, expiry_h
         assert poll_until((alice.receive_directory / "note").exists, 5)
 
 
-@pytest.mark.parametrize(
-    "sender_action",
-    [
-        "none",
-        pytest.param("cancel", marks=pytest.mark.xfail(reason="fix16-4")),
-        pytest.param("resume", marks=pytest.mark.xfail(reason="fix16-4")),
-    ],
-)
+@pytest.mark.parametrize("sender_action", ["none", "cancel", "resume"])
 def test_up_sends_beside_unfinished_files_in_former_directory(alice, bob, tmp_path, sender_action):
     carol = bob.pool.add_device("carol")
     carol.start_receiver()
@@ -137,5 +130,6 @@ def test_up_sends_beside_unfinished_files_in_former_directory(alice, bob, tmp_pa
         elif sender_action == "resume":
             alice.start_up()
         time.sleep(7)
-        bob.start_command("send", "carol", note)
+        note_send = bob.start_command("send", "carol", note)
         assert poll_until((carol.receive_directory / "note").exists, 10)
+        assert note_send.wait_for_exit() == 0
