@@ -85,6 +85,9 @@ class FileSystem {
   /// Returns a value that changes whenever `directory` may have lost unsynced changes, as at each
   /// boot and each mount, or 0 if that cannot be determined.
   virtual std::uint64_t get_mount_id(const std::string& /*directory*/) { return 0; }
+  /// Returns the number of path components of the mount point that contains `directory`, which is 0
+  /// for the root file system, or `std::nullopt` if that cannot be determined.
+  virtual std::optional<std::uint16_t> get_mount_depth(const std::string& /*directory*/) { return std::nullopt; }
 };
 
 /// Runs on the protocol thread after its task.

@@ -20,6 +20,8 @@ constexpr std::uint64_t kMaxUnreadStreamSize = 16 << 20;
 constexpr std::size_t kMaxStreamReadSize = 1 << 20;
 /// A stream without a new byte for this long returns its window.
 constexpr Duration kStreamIdleTime = 1s;
+/// After this time, an unmounted file system counts as removed, and its partial file as lost.
+constexpr std::chrono::minutes kMountTimeout = 10min;
 
 constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
@@ -190,18 +192,38 @@ void IncomingTransfer::end_attempt(TimePoint now) {
 }
 
 void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
-  run_file_task([directory](PartialFile& file,
-                            FileSystem& file_system) { return file.open(file_system, directory); },
-                [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
-                  // An unfinished file has no task outside `task_count_` during an attempt.
-                  if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
-                    tasks_.set_queue_id(record_.id);
-                  }
-                  if (!is_done) return fail_attempt(is_done.error());
-                  if (!*is_done) return open_file(directory, time);
-                  if (!is_finished()) accept_attempt(time);
-                },
-                now);
+  run_file_task(
+      [directory, awaits_mount = now < mount_deadline_](
+          PartialFile& file, FileSystem& file_system) -> TransferResult<bool> {
+        if (!awaits_mount || !file.is_mount_missing(file_system, directory)) {
+          return file.open(file_system, directory);
+        }
+        return tl::unexpected(TransferError{
+            .reason = TransferFailure::kReceiverIoError,
+            .detail = fmt::format("{}; the transfer starts from offset 0 in {} minutes", directory,
+                                  kMountTimeout.count()),
+            .is_mount_missing = true});
+      },
+      [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
+        // An unfinished file has no task outside `task_count_` during an attempt.
+        if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
+          tasks_.set_queue_id(record_.id);
+        }
+        if (!is_done && is_done.error().is_mount_missing) return defer_attempt(is_done.error(), time);
+        if (!is_done) return fail_attempt(is_done.error());
+        if (!*is_done) return open_file(directory, time);
+        mount_deadline_ = kNever;
+        if (!is_finished()) accept_attempt(time);
+      },
+      now);
+}
+
+void IncomingTransfer::defer_attempt(const TransferError& error, TimePoint now) {
+  attempt_->failure = TransferFailure::kPeerUnreachable;
+  attempt_->is_progress_due = true;
+  if (mount_deadline_ != kNever) return;
+  mount_deadline_ = now + kMountTimeout;
+  raise_event(make_failed_event(record_, error));
 }
 
 void IncomingTransfer::accept_attempt(TimePoint now) {

@@ -89,6 +89,8 @@ class IncomingTransfer final : public StoredTransfer {
   void run_file_task(Work work, Callback callback, TimePoint now);
   void adopt_record(TransferRecord record, TimePoint now);
   void open_file(const std::string& directory, TimePoint now);
+  /// Makes the sender offer again later. Reports `error` once for each missing mount.
+  void defer_attempt(const TransferError& error, TimePoint now);
   void accept_attempt(TimePoint now);
   void fail_attempt(const TransferError& error);
   void write_buffered_bytes(TimePoint now);
@@ -115,6 +117,7 @@ class IncomingTransfer final : public StoredTransfer {
   std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
   std::optional<std::size_t> requested_read_size_;
   SenderUsage usage_;
+  TimePoint mount_deadline_ = kNever;  ///< Ends the wait for a missing mount.
   std::size_t task_count_ = 0;           ///< Of `run_file_task`.
   bool has_final_write_ = false;         ///< A task of `task_count_` may deliver the transfer.
   TransferFailure requested_failure_{};  ///< Of the latest `abandon`.

@@ -38,6 +38,19 @@ Result<void> remove_partial_file(FileSystem& file_system, const TransferRecord& 
   return was_present.map([](bool /*was_present*/) {});
 }
 
+bool PartialFile::is_mount_missing(FileSystem& file_system, const std::string& directory) const {
+  if (file_ || record_.phase != RecordPhase::kTransferring || record_.path != directory ||
+      record_.mount_depth == 0 || record_.acknowledged.size == 0 ||
+      check_existence(file_system, get_path()).value_or(true)) {
+    return false;
+  }
+  std::string ancestor = directory;
+  while (!file_system.get_info(ancestor) && get_parent_path(ancestor) != ancestor) {
+    ancestor = get_parent_path(ancestor);
+  }
+  return file_system.get_mount_depth(ancestor).value_or(record_.mount_depth) < record_.mount_depth;
+}
+
 void PartialFile::close() {
   file_.reset();
   hasher_.reset();
@@ -116,6 +129,9 @@ Result<void> PartialFile::save_directory(FileSystem& file_system, const std::str
   TransferRecord record = record_;
   record.path = directory;
   record.source_stamp = record.rename_mount_id = 0;
+  if (record.kind == TransferKind::kFile) {
+    record.mount_depth = file_system.get_mount_depth(directory).value_or(0);
+  }
   if (record.phase == RecordPhase::kTransferring) record.stored_name.clear();
   return save_record(file_system, std::move(record));
 }

@@ -28,6 +28,9 @@ class PartialFile {
   [[nodiscard]] const TransferRecord& get_record() const { return record_; }
   [[nodiscard]] bool is_stored() const { return record_file_.is_stored(); }
 
+  /// Returns whether the acknowledged bytes are missing from `directory` because the file system
+  /// that held them is no longer mounted there.
+  [[nodiscard]] bool is_mount_missing(FileSystem& file_system, const std::string& directory) const;
   /// Closes the file, so that the next `open` starts again.
   void close();
   /// Checks the stored bytes against the record, resetting the record if they are lost, and

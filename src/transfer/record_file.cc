@@ -121,6 +121,9 @@ Bytes encode_slot(std::uint64_t sequence, Duration uptime, const TransferRecord&
   } else if (record.phase == RecordPhase::kPublishing) {
     writer.write(record.rename_mount_id);
     writer.write_bytes(compute_content_hash(writer.get_written()));
+  } else if (record.phase == RecordPhase::kTransferring && record.mount_depth != 0) {
+    writer.write(record.mount_depth);
+    writer.write_bytes(compute_content_hash(writer.get_written()));
   }
   slot.resize(writer.get_size());
   return slot;
@@ -156,6 +159,9 @@ Result<Slot> decode_slot(ByteView bytes) {
   } else if (slot.record.phase == RecordPhase::kPublishing) {
     const auto mount_id = reader.read<std::uint64_t>();
     if (verify_checksum(bytes, reader)) slot.record.rename_mount_id = mount_id;
+  } else if (slot.record.phase == RecordPhase::kTransferring) {
+    const auto mount_depth = reader.read<std::uint16_t>();
+    if (verify_checksum(bytes, reader)) slot.record.mount_depth = mount_depth;
   }
   return slot;
 }

@@ -49,6 +49,8 @@ struct TransferRecord {
   /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id under which the rename
   /// succeeded, or zero.
   std::uint64_t rename_mount_id = 0;
+  /// Receiver, in RecordPhase::kTransferring: FileSystem::get_mount_depth of `path`, or zero.
+  std::uint16_t mount_depth = 0;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.

@@ -191,6 +191,11 @@ Result<void> VirtualFileSystem::remove_file(const std::string& path) {
   return begin_operation().map([&] { change_entries({.removed_path = path}); });
 }
 
+std::optional<std::uint16_t> VirtualFileSystem::get_mount_depth(const std::string& directory) {
+  if (mount_prefix_.empty() || !(directory + "/").starts_with(mount_prefix_)) return 0;
+  return static_cast<std::uint16_t>(std::ranges::count(mount_prefix_, '/') - 1);
+}
+
 Result<std::uint64_t> VirtualFileSystem::get_free_bytes(const std::string& /*directory*/) {
   if (!capacity_bytes_) return std::numeric_limits<std::int64_t>::max();
   std::uint64_t used_size = 0;

@@ -38,6 +38,7 @@ class VirtualFileSystem final : public FileSystem {
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
   std::uint64_t get_mount_id(const std::string& /*directory*/) override { return mount_id_; }
+  std::optional<std::uint16_t> get_mount_depth(const std::string& directory) override;
 
   /// Returns the paths of all files and directories, sorted.
   [[nodiscard]] std::vector<std::string> list_paths() const;

@@ -1,13 +1,12 @@
-"""A file starts from 0 if its receiver starts before the receive directory is mounted."""
+"""A file resumes if its receiver starts before the receive directory is mounted."""
 
 import subprocess
 
-import pytest
 from files_support import wait_for_progress
 
 from tests.transfer.loop_disk import mount_file_system, requires_root
 
-pytestmark = [requires_root, pytest.mark.xfail(reason="files8-1")]
+pytestmark = requires_root
 
 
 def test_file_does_not_restart_below_the_mount_point(alice, bob, tmp_path):
@@ -19,6 +18,9 @@ def test_file_does_not_restart_below_the_mount_point(alice, bob, tmp_path):
         send = alice.start_command("send", "bob", source, "--timeout=30")
         wait_for_progress(send)
         up.kill()
-    bob.start_receiver()
-    send.wait_for_exit(60)
+    bob.start_receiver().wait_for_event("transfer_failed")
+    assert not any(bob.receive_directory.iterdir())
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        assert send.wait_for_exit(60) == 0
+    assert [path.name for path in card.iterdir()] == ["video"]
     assert send.get_events("receiver_data_lost") == []

@@ -135,6 +135,48 @@ TEST_F(ReceiverStorageTest, UnreadableFormerDirectoryLosesNoBytes) {
   EXPECT_THAT(list_inbox(), IsEmpty());
 }
 
+class MissingMountTest : public ReceiverStorageTest {
+ protected:
+  /// Leaves Bob stopped, with a partial file on a file system that is no longer mounted.
+  void SetUp() override {
+    bob.get_disk().set_mount_point(kReceiveDirectory);
+    partial_path_ = get_partial_path(kReceiveDirectory, interrupt_transfer());
+    bob.get_disk().set_mount_point("");
+    ASSERT_THAT(bob.get_disk().rename_file(partial_path_, "/unmounted"), IsOk());
+  }
+
+  void expect_delivery(std::size_t expected_loss_count) {
+    ASSERT_TRUE(wait_for_events<TransferCompletedEvent>(alice, 1, 20s));
+    EXPECT_TRUE(has_received("map", kFileSize));
+    EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), expected_loss_count);
+    EXPECT_THAT(list_failures(alice), IsEmpty());
+  }
+
+  std::string partial_path_;
+};
+
+TEST_F(MissingMountTest, FileResumesAfterALateMount) {
+  bob.start();
+  network.run_for(9min);
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kReceiverIoError));
+  ASSERT_THAT(bob.get_disk().rename_file("/unmounted", partial_path_), IsOk());
+  bob.get_disk().set_mount_point(kReceiveDirectory);
+  expect_delivery(/*expected_loss_count=*/0);
+}
+
+TEST_F(MissingMountTest, FileStartsAgainAfterTheTimeout) {
+  bob.start();
+  network.run_for(10min);
+  expect_delivery(/*expected_loss_count=*/1);
+}
+
+TEST_F(MissingMountTest, FileStartsAgainAtOnceOnAReplacedDisk) {
+  bob.get_disk().set_mount_point(kReceiveDirectory);
+  bob.start();
+  expect_delivery(/*expected_loss_count=*/1);
+}
+
 TEST_F(ReceiverStorageTest, RefusedFileLeavesNothingStored) {
   restart_device(bob, [](auto& settings) { settings.max_transfers_per_sender = 1; });
   bob.get_disk().set_capacity(kFileSize / 2);

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 #include <fstream>
 #include <utility>
 
@@ -274,6 +275,21 @@ std::uint64_t PosixFileSystem::get_mount_id(const std::string& directory) {
     return 0;
   }
   return std::hash<std::string>()(boot_id) ^ status.stx_mnt_id;
+}
+
+std::optional<std::uint16_t> PosixFileSystem::get_mount_depth(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::canonical(directory, error);
+  if (error) return std::nullopt;
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    struct statx status {};
+    if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0 ||
+        (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) == 0) {
+      return std::nullopt;
+    }
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) break;
+  }
+  return static_cast<std::uint16_t>(std::distance(path.begin(), path.end()) - 1);
 }
 
 }  // namespace roamlink

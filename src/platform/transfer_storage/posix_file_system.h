@@ -19,6 +19,7 @@ class PosixFileSystem final : public FileSystem {
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
   std::uint64_t get_mount_id(const std::string& directory) override;
+  std::optional<std::uint16_t> get_mount_depth(const std::string& directory) override;
 
  private:
   /// Each file that keeps its descriptor has a copy.
