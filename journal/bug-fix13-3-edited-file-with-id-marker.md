@@ -5,5 +5,5 @@
   `send` delivers them.
 - **Cause:** An id marker does not store the source's version, so the new version is offered under the id of the delivered one.
 - **Fix:** The undo log, which has the versions, stays while its records do not fit (fix10-5).
-- **Remains:** Confirming some of its files on the full disk deletes the log, which leaves only markers for the others.
-- **Test:** `tests/known_issues/test_files_undo_log_on_full_disk.py`; the remaining case is expected to fail.
+  If a confirmation must delete the log, the name of a second empty file keeps each version, and another version gets a new id.
+- **Test:** `SenderStorageTest.OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog`, and `tests/known_issues/test_files_undo_log_on_full_disk.py`.

@@ -32,4 +32,14 @@ std::optional<IdMarkers::value_type> parse_marker_name(std::string_view name) {
   return IdMarkers::value_type(name.substr(separator + 1), *id);
 }
 
+std::string make_version_marker_name(std::string_view marker_name, std::uint64_t size, std::uint64_t modification_stamp) {
+  return fmt::format("{}.{}-{}", marker_name, size, modification_stamp);
+}
+
+std::optional<std::string> parse_version_marker_name(std::string_view name) {
+  const std::string_view marker_name = name.substr(0, name.rfind('.'));
+  if (!parse_marker_name(marker_name)) return std::nullopt;
+  return std::string(marker_name);
+}
+
 }  // namespace roamlink

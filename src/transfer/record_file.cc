@@ -52,6 +52,15 @@ std::string make_marker_path(const TransferStore& store, const TransferRecord& r
   return fmt::format("{}/{}", store.get_record_directory(), make_marker_name(record));
 }
 
+TransferStore::RecordMarkers make_marker_paths(const TransferStore& store, const TransferRecord& record) {
+  TransferStore::RecordMarkers markers{.id_path = make_marker_path(store, record)};
+  if (record.kind == TransferKind::kFile && record.phase == RecordPhase::kCompleted &&
+      record.is_self_confirming) {
+    markers.version_path = make_version_marker_name(markers.id_path, record.size, record.source_stamp);
+  }
+  return markers;
+}
+
 /// Reads a checksum, and returns whether it is that of the part of `bytes` before it.
 bool verify_checksum(ByteView bytes, ByteReader& reader) {
   const ContentHash checksum =
@@ -279,7 +288,7 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
     if (!slot) return tl::unexpected(slot.error());
     offset += entry.size();
     const std::string marker_path = make_marker_path(*store, slot->record);
-    if (marker_paths != nullptr) marker_paths->emplace(slot->record.id, marker_path);
+    if (marker_paths != nullptr) { marker_paths->emplace(slot->record.id, make_marker_paths(*store, slot->record)); }
     const auto info =
         file_system.get_info(make_store_path(*store, slot->record.id, kRecordExtension));
     if (info) continue;
@@ -317,15 +326,22 @@ Result<bool> release_undo_log(FileSystem& file_system, const TransferStore& stor
   }
   const std::string& directory = store.get_record_directory();
   const std::set<TransferId> exempt_ids(removed_ids.begin(), removed_ids.end());
-  for (const auto& [id, marker_path] : marker_paths) {
-    if (exempt_ids.contains(id) || marker_path.empty() || file_system.get_info(marker_path) ||
+  std::vector<std::string> version_paths;
+  for (const auto& [id, markers] : marker_paths) {
+    if (exempt_ids.contains(id) || markers.id_path.empty() ||
         file_system.get_info(make_store_path(store, id, kRecordExtension))) {
       continue;
     }
+    if (!markers.version_path.empty()) version_paths.push_back(markers.version_path);
+    if (file_system.get_info(markers.id_path)) continue;
     return make_error(ErrorCode::kIo,
                       fmt::format("{} has no space for the record of transfer {}; free space and "
                                   "inodes there",
                                   directory, to_string(id)));
+  }
+  // Without its version marker, an edited file only fails once.
+  for (const std::string& version_path : version_paths) {
+    std::ignore = file_system.open_file(version_path, OpenMode::kWrite);
   }
   return file_system.sync_directory(directory)
       .and_then([&] { return remove_existing_file(file_system, path); })
@@ -679,6 +695,12 @@ std::vector<LoadedRecord> load_records(FileSystem& file_system,
     if (const auto marker = parse_marker_name(name)) {
       if (!file_system.get_info(make_store_path(*store, marker->second, kRecordExtension))) {
         unread.markers.insert(*marker);
+      }
+    } else if (const auto marker_name = parse_version_marker_name(name)) {
+      if (is_absent(file_system, fmt::format("{}/{}", directory, *marker_name))) {
+        std::ignore = file_system.remove_file(fmt::format("{}/{}", directory, name));
+      } else {
+        unread.version_markers.emplace(*marker_name, name);
       }
     }
   }

@@ -160,6 +160,8 @@ struct UnreadRecords {
   std::set<std::string> names;
   std::set<std::string> newer_names;  ///< The records of an unknown version.
   IdMarkers markers;                  ///< Of the outgoing transfers that have no record.
+  /// The names of the version markers, by the name of their id marker.
+  std::map<std::string, std::string> version_markers;
 
   [[nodiscard]] bool may_contain(TransferId id) const;
 };

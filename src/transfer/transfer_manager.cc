@@ -97,11 +97,7 @@ class TransferManager::Implementation {
                           fmt::format("{} transfers are stored; confirm or cancel some",
                                       kMaxStoredTransferCount));
       }
-      IdMarkers& markers = context_.unread_records.markers;
-      if (auto marker = markers.extract(compute_submission_key(record))) {
-        record.id = marker.mapped();
-        record.is_offered = record.may_be_delivered = true;
-      }
+      apply_id_marker(record, version);
       record.submission_index = ++latest_submission_index_;
       transfer = std::make_shared<OutgoingTransfer>(context_, record, now);
       table_.insert_transfer(transfer);
@@ -237,6 +233,25 @@ class TransferManager::Implementation {
     std::unique_ptr<PeerSession> session;
     TimePoint timeout = kNever;
   };
+
+  /// Gives a new `record` the id of its marker, if any, unless `version` supersedes that transfer.
+  void apply_id_marker(TransferRecord& record, std::optional<SourceVersion> version) {
+    UnreadRecords& unread = context_.unread_records;
+    const auto marker = unread.markers.extract(compute_submission_key(record));
+    if (!marker) return;
+    TransferRecord marked_record = record;
+    marked_record.id = marker.mapped();
+    marked_record.is_offered = marked_record.may_be_delivered = true;
+    const auto delivered = unread.version_markers.extract(make_marker_name(marked_record));
+    if (version && delivered &&
+        delivered.mapped() != make_version_marker_name(delivered.key(), version->size, version->modification_stamp)) {
+      const auto file = std::make_shared<RecordFile>(context_.store, marked_record.id);
+      file->adopt_marker(marked_record);
+      enqueue_removal(context_, {file}, context_.sync_token);
+    } else {
+      record = std::move(marked_record);
+    }
+  }
 
   [[nodiscard]] bool is_sync_finished() const {
     return !pending_syncs_.empty() && pending_syncs_.front().first.expired();

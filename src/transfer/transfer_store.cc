@@ -114,7 +114,7 @@ void TransferStore::mark_records_obsolete(std::span<const TransferId> ids) {
   for (auto& [path, marker_paths] : undo_logs_) {
     for (const TransferId id : ids) {
       if (const auto entry = marker_paths.find(id); entry != marker_paths.end()) {
-        entry->second.clear();
+        entry->second = {};
       }
     }
   }

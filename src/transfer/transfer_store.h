@@ -49,9 +49,12 @@ class TransferStore {
   /// Keeps this process from clearing the flag.
   void retain_delivery_flag();
 
-  /// The paths of the id markers of an undo log's records, by id. The path of an obsolete record is
-  /// empty.
-  using MarkerPaths = std::map<TransferId, std::string>;
+  struct RecordMarkers {
+    std::string id_path;  ///< Empty for an obsolete record.
+    std::string version_path;  ///< Empty unless the record needs a version marker.
+  };
+  /// The paths of the markers of an undo log's records, by id.
+  using MarkerPaths = std::map<TransferId, RecordMarkers>;
   /// Remembers an undo log that is still on the disk after an error. `marker_paths` is empty unless
   /// a start has loaded its records and could not store all of them.
   void add_undo_log(std::string path, MarkerPaths marker_paths = {});

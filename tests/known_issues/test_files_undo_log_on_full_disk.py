@@ -48,9 +48,7 @@ def test_sender_with_an_undo_log_and_no_free_inode_sends(alice, bob, record_dire
     assert not list(record_directory.glob("*.undo"))
 
 
-@pytest.mark.parametrize(
-    "name", ["map.pdf", pytest.param("photos/0.jpg", marks=pytest.mark.xfail(reason="fix13-3"))]
-)
+@pytest.mark.parametrize("name", ["map.pdf", "photos/0.jpg"])
 def test_edited_files_that_were_restored_as_id_markers_are_sent(
     alice, record_directory, tmp_path, name
 ):

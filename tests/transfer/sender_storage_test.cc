@@ -823,6 +823,39 @@ TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
   }
 }
 
+TEST_F(SenderStorageTest, OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog) {
+  VirtualFileSystem& disk = alice.get_disk();
+  const auto queue_file = [&](const std::string& name) {
+    const std::string path = "/outbox/" + name;
+    const FileInfo info = disk.get_info(path).value();
+    return alice.get_manager().queue_file("bob", path, {}, {info.size, info.modification_stamp}, get_time()).value();
+  };
+  for (const char* name : {"confirmed", "edited", "unchanged"}) create_source(name, 10);
+  const std::array ids{queue_file("edited"), queue_file("unchanged"), queue_file("confirmed")};
+  ASSERT_TRUE(wait_for_completion(3));
+  disk.set_operation_limit(disk.get_operation_count() + 9);
+  alice.get_manager().try_confirm_files(ids, [](const Result<void>& /*result*/) {});
+  ASSERT_TRUE(network.run_until([&] { return disk.is_halted(); }, 1s));
+  alice.kill();
+  disk.set_operation_limit(std::nullopt);
+  ASSERT_EQ(disk.list_directory("/state/transfers")->size(), 2);  // The undo log and one record.
+  disk.set_capacity(0);
+  alice.start();
+  network.run_for(1s);
+  ASSERT_THAT(try_confirm_files(std::array{ids[2]}), IsOk());
+  disk.set_capacity(kFileSize);
+  restart_after_power_loss();
+
+  create_source("edited", 20);
+  const std::array new_ids{queue_file("edited"), queue_file("unchanged")};
+  network.run_for(10s);
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  EXPECT_THAT(list_inbox(), ElementsAre("confirmed", "edited", "edited (1)", "unchanged"));
+  ASSERT_THAT(try_confirm_files(new_ids), IsOk());
+  restart_after_power_loss();
+  EXPECT_THAT(disk.list_directory("/state/transfers").value(), IsEmpty());
+}
+
 TEST_F(SenderStorageTest, FailedConfirmationAttemptUndoesNoLaterOne) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
                        create_and_send("2", 10)};
