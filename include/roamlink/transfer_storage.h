@@ -87,7 +87,9 @@ class FileSystem {
   virtual std::uint64_t get_mount_id(const std::string& /*directory*/) { return 0; }
   /// Returns the number of path components of the mount point that contains `directory`, which is 0
   /// for the root file system, or `std::nullopt` if that cannot be determined.
-  virtual std::optional<std::uint16_t> get_mount_depth(const std::string& /*directory*/) { return std::nullopt; }
+  virtual std::optional<std::uint16_t> get_mount_depth(const std::string& /*directory*/) {
+    return std::nullopt;
+  }
 };
 
 /// Runs on the protocol thread after its task.

@@ -32,7 +32,8 @@ std::optional<IdMarkers::value_type> parse_marker_name(std::string_view name) {
   return IdMarkers::value_type(name.substr(separator + 1), *id);
 }
 
-std::string make_version_marker_name(std::string_view marker_name, std::uint64_t size, std::uint64_t modification_stamp) {
+std::string make_version_marker_name(std::string_view marker_name, std::uint64_t size,
+                                     std::uint64_t modification_stamp) {
   return fmt::format("{}.{}-{}", marker_name, size, modification_stamp);
 }
 

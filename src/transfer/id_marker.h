@@ -26,8 +26,10 @@ using IdMarkers = std::map<std::string, TransferId>;
 /// Returns `std::nullopt` unless `name` is a result of `make_marker_name`.
 [[nodiscard]] std::optional<IdMarkers::value_type> parse_marker_name(std::string_view name);
 
-/// Returns the name of a version marker: `marker_name`, extended by `size` and `modification_stamp`.
-[[nodiscard]] std::string make_version_marker_name(std::string_view marker_name, std::uint64_t size, std::uint64_t modification_stamp);
+/// Returns the name of a version marker: `marker_name`, extended by `size` and
+/// `modification_stamp`.
+[[nodiscard]] std::string make_version_marker_name(std::string_view marker_name, std::uint64_t size,
+                                                   std::uint64_t modification_stamp);
 /// Returns the name of the id marker, or `std::nullopt` unless `name` is that of a version marker.
 [[nodiscard]] std::optional<std::string> parse_version_marker_name(std::string_view name);
 

@@ -209,7 +209,8 @@ void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
         if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
           tasks_.set_queue_id(record_.id);
         }
-        if (!is_done && is_done.error().is_mount_missing) return defer_attempt(is_done.error(), time);
+        if (!is_done && is_done.error().is_mount_missing)
+          return defer_attempt(is_done.error(), time);
         if (!is_done) return fail_attempt(is_done.error());
         if (!*is_done) return open_file(directory, time);
         mount_deadline_ = kNever;
@@ -398,8 +399,8 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
   requested_failure_ = failure;
   // Only a local cancellation waits for a former directory. Otherwise no sync awaits this task, and
   // `delete_obsolete_bytes` follows without occupying a storage worker.
-  const bool is_background_task =
-      failure != TransferFailure::kCancelled && !context_.settings.is_temporary && is_in_former_directory();
+  const bool is_background_task = failure != TransferFailure::kCancelled &&
+                                  !context_.settings.is_temporary && is_in_former_directory();
   keeps_bytes |= is_background_task;
   ++task_count_;
   tasks_.run_task(
@@ -407,7 +408,8 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         Result<void> result = file->abandon(file_system, failure, keeps_bytes);
         return std::pair(file->get_record(), std::move(result));
       },
-      [this, token = is_background_task ? nullptr : context_.sync_token](auto outcome, TimePoint time) {
+      [this, token = is_background_task ? nullptr : context_.sync_token](auto outcome,
+                                                                         TimePoint time) {
         if (--task_count_ == 0) has_final_write_ = false;
         adopt_record(std::move(outcome.first), time);
         if (!handle_save_result(outcome.second)) return;

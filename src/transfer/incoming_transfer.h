@@ -117,7 +117,7 @@ class IncomingTransfer final : public StoredTransfer {
   std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
   std::optional<std::size_t> requested_read_size_;
   SenderUsage usage_;
-  TimePoint mount_deadline_ = kNever;  ///< Ends the wait for a missing mount.
+  TimePoint mount_deadline_ = kNever;    ///< Ends the wait for a missing mount.
   std::size_t task_count_ = 0;           ///< Of `run_file_task`.
   bool has_final_write_ = false;         ///< A task of `task_count_` may deliver the transfer.
   TransferFailure requested_failure_{};  ///< Of the latest `abandon`.

@@ -52,11 +52,13 @@ std::string make_marker_path(const TransferStore& store, const TransferRecord& r
   return fmt::format("{}/{}", store.get_record_directory(), make_marker_name(record));
 }
 
-TransferStore::RecordMarkers make_marker_paths(const TransferStore& store, const TransferRecord& record) {
+TransferStore::RecordMarkers make_marker_paths(const TransferStore& store,
+                                               const TransferRecord& record) {
   TransferStore::RecordMarkers markers{.id_path = make_marker_path(store, record)};
   if (record.kind == TransferKind::kFile && record.phase == RecordPhase::kCompleted &&
       record.is_self_confirming) {
-    markers.version_path = make_version_marker_name(markers.id_path, record.size, record.source_stamp);
+    markers.version_path =
+        make_version_marker_name(markers.id_path, record.size, record.source_stamp);
   }
   return markers;
 }
@@ -288,7 +290,9 @@ Result<void> apply_undo_log(FileSystem& file_system, const std::shared_ptr<Trans
     if (!slot) return tl::unexpected(slot.error());
     offset += entry.size();
     const std::string marker_path = make_marker_path(*store, slot->record);
-    if (marker_paths != nullptr) { marker_paths->emplace(slot->record.id, make_marker_paths(*store, slot->record)); }
+    if (marker_paths != nullptr) {
+      marker_paths->emplace(slot->record.id, make_marker_paths(*store, slot->record));
+    }
     const auto info =
         file_system.get_info(make_store_path(*store, slot->record.id, kRecordExtension));
     if (info) continue;

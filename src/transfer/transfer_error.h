@@ -15,7 +15,7 @@ struct TransferError {
   bool is_record_unwritable = false;
   /// The receiver may have delivered the transfer, so only its record prevents a second copy.
   bool is_result_unknown = false;
-  bool is_open_failure = false;  ///< An attempt could not open the source.
+  bool is_open_failure = false;   ///< An attempt could not open the source.
   bool is_mount_missing = false;  ///< The file system of the partial file is not mounted.
 };
 

@@ -244,7 +244,8 @@ class TransferManager::Implementation {
     marked_record.is_offered = marked_record.may_be_delivered = true;
     const auto delivered = unread.version_markers.extract(make_marker_name(marked_record));
     if (version && delivered &&
-        delivered.mapped() != make_version_marker_name(delivered.key(), version->size, version->modification_stamp)) {
+        delivered.mapped() !=
+            make_version_marker_name(delivered.key(), version->size, version->modification_stamp)) {
       const auto file = std::make_shared<RecordFile>(context_.store, marked_record.id);
       file->adopt_marker(marked_record);
       enqueue_removal(context_, {file}, context_.sync_token);

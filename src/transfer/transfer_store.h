@@ -50,7 +50,7 @@ class TransferStore {
   void retain_delivery_flag();
 
   struct RecordMarkers {
-    std::string id_path;  ///< Empty for an obsolete record.
+    std::string id_path;       ///< Empty for an obsolete record.
     std::string version_path;  ///< Empty unless the record needs a version marker.
   };
   /// The paths of the markers of an undo log's records, by id.

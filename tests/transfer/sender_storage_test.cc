@@ -828,7 +828,9 @@ TEST_F(SenderStorageTest, OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog) {
   const auto queue_file = [&](const std::string& name) {
     const std::string path = "/outbox/" + name;
     const FileInfo info = disk.get_info(path).value();
-    return alice.get_manager().queue_file("bob", path, {}, {info.size, info.modification_stamp}, get_time()).value();
+    return alice.get_manager()
+        .queue_file("bob", path, {}, {info.size, info.modification_stamp}, get_time())
+        .value();
   };
   for (const char* name : {"confirmed", "edited", "unchanged"}) create_source(name, 10);
   const std::array ids{queue_file("edited"), queue_file("unchanged"), queue_file("confirmed")};
