@@ -38,6 +38,7 @@ class VoiceProbe:
         payload_path: Path | None = None,
         padding_size: int = 0,
         stream_id: int | None = None,
+        is_stdout_file: bool = False,
     ) -> None:
         self.host = host
         self.stream_id = stream_id or next(_stream_ids)
@@ -49,6 +50,7 @@ class VoiceProbe:
             f"--stream-id={self.stream_id}",
             f"--padding={padding_size}",
             *([f"--payloads={payload_path}"] if payload_path else []),
+            is_stdout_file=is_stdout_file,
         )
         self.process.wait_for_event("ready")
 

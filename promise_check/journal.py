@@ -9,6 +9,7 @@ import itertools
 import json
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -42,6 +43,39 @@ def _read_json_lines(path: Path) -> Iterator[Record]:
 
 def read_journal(recording_directory: Path) -> Iterator[Record]:
     return _read_json_lines(recording_directory / JOURNAL_FILE_NAME)
+
+
+def create_frame_record(probe: Record, event: Record) -> Record:
+    """`probe` has the `id`, `call` and `phone` of the voice probe that printed `event`."""
+    # The payload is zeros, so this short form still identifies every frame.
+    data = f"{len(event['frame'])}:{event['frame'].rstrip('0')}"
+    fields = {key: probe[key] for key in ("id", "call", "phone")}
+    return {"type": event["event"], "time": event["time"], "data": data, **fields}
+
+
+def recover_timed_events(output_directory: Path, records: Sequence[Record]) -> list[Record]:
+    """Return the records that a killed recorder had yet to add to its journal, `records`.
+
+    The recorder reads each program's output with an unbounded delay. Only events that have their
+    own `time`, such as frames, are recovered.
+    """
+    recorded_counts = Counter(
+        record["id"]
+        for record in records
+        if record["type"] in ("sent", "received")
+        or (record["type"] == "event" and "time" in record["event"])
+    )
+    recovered: list[Record] = []
+    for source in (record for record in records if record["type"] in ("command", "probe")):
+        if (path := output_directory / source["stdout_path"]).exists():
+            events = [event for event in _read_json_lines(path) if "time" in event]
+            recovered += (
+                create_frame_record(source, event)
+                if source["type"] == "probe"
+                else {"type": "event", "time": event["time"], "id": source["id"], "event": event}
+                for event in events[recorded_counts[source["id"]] :]
+            )
+    return recovered
 
 
 def recover_deliveries(recording_directories: Sequence[Path]) -> list[Record]:

@@ -27,7 +27,7 @@ from promise_check.history import (
     StreamRecord,
     TransferRecord,
 )
-from promise_check.journal import Record, find_recordings, read_journal
+from promise_check.journal import Record, find_recordings, read_journal, recover_timed_events
 from promise_check.plan import (
     APPLICATION_PHONES,
     CALL_PAIRS,
@@ -44,7 +44,7 @@ PLAINTEXT_PATTERN = re.compile(rb"\x80\x6f.{10}\x00{8}", re.DOTALL)
 """A voice probe's frame: an RTP header and a payload of 8 or more zeros."""
 ELASTIC_CALL_INDEX = len(CALL_PAIRS)
 JOURNAL_LAG_S = 0.2
-"""A recorder that loses its power may not have written the events of this last interval."""
+"""A program that loses its power may not have written the events of this last interval."""
 
 
 def merge_recordings(output_directory: Path) -> History:
@@ -118,6 +118,8 @@ class _Merger:
         is_finished = False
         for recording in recordings:
             records = list(read_journal(recording))
+            if not (is_finished := records[-1]["type"] == "finished"):
+                records += recover_timed_events(recording.parent, records)
             samples = [record for record in records if record["type"] == "clock_sample"]
             if machine_index > 0 and not samples:
                 raise ValueError(f"{recording} has no sample of machine 0's clock")
@@ -128,7 +130,7 @@ class _Merger:
                 record["time"] = clock.convert_time(record["time"])
                 self._add_record(record, machine_index)
             self._add_capture(recording / f"{BYSTANDER}-eth0.pcap", clock)
-            if not (is_finished := records[-1]["type"] == "finished"):
+            if not is_finished:
                 last_time = max(record["time"] for record in records)
                 self._add_power_loss(devices, last_time - JOURNAL_LAG_S)
         if not is_finished:

@@ -10,6 +10,7 @@ from lab import VoiceProbe
 from lab.fleet import ANSWER_BRIDGE_PORT
 from lab.process import Event
 from promise_check.deployment import Deployment
+from promise_check.journal import Record, create_frame_record
 from promise_check.plan import APPLICATION_PHONES, CALL_PAIRS, PHONES, ROAMER, choose_skewed
 
 Task = Callable[[random.Random], None]
@@ -47,18 +48,23 @@ class Workload:
             probe.process.wait_for_success()
 
     def _add_probe(self, call_index: int, phone: str, bridge_port: int) -> None:
-        def record_frame(event: Event) -> None:
-            if frame := event.get("frame"):
-                # The payload is zeros, so this short form still identifies every frame.
-                data = f"{len(frame)}:{frame.rstrip('0')}"
-                self._deployment.journal.write_record(
-                    event["event"], time=event["time"], call=call_index, phone=phone, data=data
-                )
-
         # The id must differ between machines, and between the starts of one machine.
         stream_id = secrets.randbits(STREAM_ID_BITS)
         host = self._deployment.phones[phone]
-        probe = VoiceProbe(host, bridge_port + 1, bridge_port, stream_id=stream_id)
+        probe = VoiceProbe(
+            host, bridge_port + 1, bridge_port, stream_id=stream_id, is_stdout_file=True
+        )
+        journal = self._deployment.journal
+        source: Record = {"call": call_index, "phone": phone}
+        source["id"] = journal.write_start_record(
+            "probe", stdout_path=journal.get_relative_path(probe.process.stdout_path), **source
+        )
+
+        def record_frame(event: Event) -> None:
+            if "frame" in event:
+                record = create_frame_record(source, event)
+                journal.write_record(record.pop("type"), **record)
+
         probe.process.forward_events(record_frame)
         self._probes.append(probe)
         # Half of the calls have silences, in which a path can fail unnoticed.

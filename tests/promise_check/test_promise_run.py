@@ -1,5 +1,6 @@
 """Short seeded runs of the real programs under faults."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 from promise_check.checker import check_history
 from promise_check.deployment import Machine
 from promise_check.history import FaultKind
+from promise_check.journal import JOURNAL_FILE_NAME, read_journal
 from promise_check.merge import merge_recordings
 from promise_check.plan import Plan
 from promise_check.recorder import record_machine
@@ -52,6 +54,21 @@ def assert_promises_kept(history):
     assert [finding for finding in verdict.violations if not finding.is_time_bound] == []
 
 
+def remove_last_timed_records(recording, duration_s):
+    """Emulate a recorder that was killed while it lagged `duration_s` behind its programs."""
+    records = list(read_journal(recording))
+    start_time = max(record["time"] for record in records) - duration_s
+    lines, lagging_ids = [], set()
+    for record in records:
+        if record["type"] in ("sent", "received") or "time" in record.get("event", {}):
+            if record["time"] >= start_time:
+                lagging_ids.add(record["id"])
+            if record["id"] in lagging_ids:
+                continue
+        lines.append(json.dumps(record) + "\n")
+    (recording / JOURNAL_FILE_NAME).write_text("".join(lines))
+
+
 def test_short_run_keeps_every_promise(tmp_path):
     plan = Plan(seed=1, duration_s=25, fault_interval_s=2)
     plan.create_fleet(tmp_path / "fleet")
@@ -77,3 +94,6 @@ def test_run_on_two_machines_continues_after_one_restarts(tmp_path):
     power_losses = [fault for fault in history.faults if fault.kind is FaultKind.POWER_LOSS]
     assert [fault.target for fault in power_losses] == plan.get_devices(1)
     assert_promises_kept(history)
+
+    remove_last_timed_records(tmp_path / "machine1-start0", duration_s=1)
+    assert_promises_kept(merge_recordings(tmp_path))
