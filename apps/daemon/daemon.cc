@@ -9,6 +9,7 @@
 
 #include "base/overloaded.h"
 #include "platform/control/control_socket.h"
+#include "platform/driver/endpoint_driver.h"
 #include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
 
@@ -132,6 +133,18 @@ void Daemon::close() {
   calls_.disconnect_groups();
   clients_.clear();
   endpoint_.close();
+}
+
+void Daemon::flush_failures() {
+  std::promise<void> is_flushed;
+  loop_.post([&] {
+    EndpointDriver::get_driver(endpoint_).get_core().update_core(
+        [](EndpointCore& core, TimePoint /*now*/) { core.get_transfers().defer_all_failures(); });
+    while (handle_events()) {
+    }
+    is_flushed.set_value();
+  });
+  is_flushed.get_future().wait();
 }
 
 bool Daemon::stop_if_unused() {

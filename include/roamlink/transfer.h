@@ -23,6 +23,7 @@ class Transfer {
   /// TransferFailedEvent follows when that is durable. A sender gets a TransferCompletedEvent
   /// instead if the receiver answers within 3 s that it has delivered the transfer, and the reason
   /// kPeerUnreachable if that is unknown. At the receiver, fails with kClosed during the delivery.
+  /// Take that event before Endpoint::close; the next `open` does not repeat a failure.
   Result<void> cancel() const;
   /// Records that the application has handled a TransferCompletedEvent, a FileReceivedEvent or the
   /// end of an incoming stream. Until then, the event repeats after each restart.

@@ -63,6 +63,8 @@ class TransferManager {
   /// Reports that nobody takes the events of the files `ids` until they are submitted or cancelled.
   /// A failure then only stops such a file, so that the next start tries again and reports it.
   void defer_failures(std::span<const TransferId> ids);
+  /// As `defer_failures`, for all outgoing files. Call it before taking the last events.
+  void defer_all_failures();
 
   /// Opens an outgoing stream, or returns the stored one with the same peer and name. A
   /// StreamWritableEvent follows.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "transfer/file_names.h"
+#include "transfer/file_operations.h"
 
 namespace roamlink {
 namespace {
@@ -12,9 +13,13 @@ namespace {
 constexpr unsigned kMaxCollisionCount = 100'000;
 
 /// Calls `claim_path` with each stored name of `component`, and returns the path that it accepts.
-Result<std::string> try_stored_names(const std::string& directory, std::string_view component,
-                                     const EntryCreator& claim_path) {
+Result<std::string> try_stored_names(FileSystem& file_system, const std::string& directory,
+                                     std::string_view component, const EntryCreator& claim_path) {
   std::size_t form_index = 0;
+  const auto read_directory_inode = [&] {
+    return file_system.get_info(directory).value_or(FileInfo()).inode;
+  };
+  const std::uint64_t inode = read_directory_inode();
   for (unsigned collision_count = 0; collision_count < kMaxCollisionCount;) {
     std::string path =
         fmt::format("{}/{}", directory,
@@ -23,6 +28,11 @@ Result<std::string> try_stored_names(const std::string& directory, std::string_v
     if (result) return path;
     if (result.error().code == ErrorCode::kAlreadyExists) {
       ++collision_count;
+    } else if (result.error().code == ErrorCode::kInvalidArgument &&
+               (read_directory_inode() != inode ||
+                !check_existence(file_system, directory).value_or(true))) {
+      // A missing directory gives the same error as a name that is not permitted.
+      return make_error(ErrorCode::kNotFound, fmt::format("{} was moved or removed", directory));
     } else if (result.error().code == ErrorCode::kInvalidArgument &&
                ++form_index < kNameForms.size()) {
       collision_count = 0;
@@ -50,7 +60,7 @@ Result<std::string> create_stored_directories(FileSystem& file_system, std::stri
   const std::vector<std::string> components =
       absl::StrSplit(std::string(name), '/', absl::SkipEmpty());
   for (const std::string& component : components) {
-    auto path = try_stored_names(root, component,
+    auto path = try_stored_names(file_system, root, component,
                                  std::bind_front(create_or_find_directory, std::ref(file_system)));
     if (!path) return path;
     // An existing directory is synced too, because its creator may not have done so yet.
@@ -63,7 +73,7 @@ Result<std::string> create_stored_directories(FileSystem& file_system, std::stri
 
 Result<void> create_stored_file(FileSystem& file_system, const std::string& directory,
                                 std::string_view component, const EntryCreator& create_entry) {
-  return try_stored_names(directory, component,
+  return try_stored_names(file_system, directory, component,
                           [&](const std::string& path) -> Result<void> {
                             const Result<FileInfo> info = file_system.get_info(path);
                             if (info) return make_error(ErrorCode::kAlreadyExists, path);

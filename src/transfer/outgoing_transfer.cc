@@ -847,6 +847,10 @@ void OutgoingTransfer::handle_abort_timeout(TimePoint now) {
 }
 
 void OutgoingTransfer::mark_ended() {
+  // One caller of `queue_file` can confirm or supersede a delivery whose event another awaits.
+  if (context_.settings.uses_queue_file && std::exchange(is_completion_due_, false)) {
+    raise_completed_event();
+  }
   has_ended_ = true;
   is_running_ = false;
   context_.save_errors.erase(record_.id);

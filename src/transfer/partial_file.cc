@@ -19,6 +19,19 @@ TransferError to_receiver_error(const Error& error) {
   return {is_full ? TransferFailure::kDiskFull : TransferFailure::kReceiverIoError, error.message};
 }
 
+/// Repeats `create_entry` if another program has moved or removed a directory that it created.
+template <typename Function>
+auto retry_if_not_found(const Function& create_entry) {
+  constexpr unsigned kMaxAttemptCount = 100;
+  for (unsigned attempt_count = 1;; ++attempt_count) {
+    auto result = create_entry();
+    if (result || result.error().code != ErrorCode::kNotFound ||
+        attempt_count == kMaxAttemptCount) {
+      return result;
+    }
+  }
+}
+
 /// Follows a symbolic link.
 Result<std::uint64_t> read_inode(FileSystem& file_system, const std::string& path) {
   return file_system.open_file(path, OpenMode::kRead)
@@ -305,7 +318,8 @@ Result<bool> PartialFile::complete_delivery(FileSystem& file_system, const Deliv
 Result<void> PartialFile::publish_directory(FileSystem& file_system, TransferRecord record) {
   std::ignore = file_system.remove_file(get_path());
   // This also syncs the removal.
-  return create_stored_directories(file_system, record.path, record.name)
+  return retry_if_not_found(
+             [&] { return create_stored_directories(file_system, record.path, record.name); })
       .and_then([&](const std::string& path) {
         record.stored_name = path.substr(record.path.size() + 1);
         record.phase = RecordPhase::kCompleted;
@@ -320,9 +334,7 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
   record.rename_mount_id = 0;
   const std::uint64_t mount_id = file_system.get_mount_id(record.path);
   const std::string_view base_name = get_base_name(record.name);
-  const Result<std::string> parent = create_stored_directories(
-      file_system, record.path, record.name.substr(0, record.name.size() - base_name.size()));
-  if (!parent) return tl::unexpected(parent.error());
+  const std::string parent_name = record.name.substr(0, record.name.size() - base_name.size());
   bool is_unchanged = false;
   const auto rename_partial_file = [&](const std::string& path) {
     record.stored_name = path.substr(record.path.size() + 1);
@@ -331,11 +343,19 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
       return is_unchanged ? file_system.rename_file(get_path(), path) : Result<void>();
     });
   };
-  return create_stored_file(file_system, *parent, base_name, rename_partial_file)
-      .and_then([&]() -> Result<void> {
+  const auto create_file = [&](const std::string& parent) {
+    return create_stored_file(file_system, parent, base_name, rename_partial_file).map([&] {
+      return parent;
+    });
+  };
+  return retry_if_not_found([&] {
+           return create_stored_directories(file_system, record.path, parent_name)
+               .and_then(create_file);
+         })
+      .and_then([&](const std::string& parent) -> Result<void> {
         if (!is_unchanged) return {};
         save_rename_mount_id(file_system, mount_id);
-        return finish_rename(file_system, *parent);
+        return finish_rename(file_system, parent);
       })
       .map([&] { return is_unchanged; });
 }
@@ -346,13 +366,27 @@ void PartialFile::save_rename_mount_id(FileSystem& file_system, std::uint64_t mo
   std::ignore = record_file_.save(file_system, record_, SyncMode::kDeferred);
 }
 
+Result<void> PartialFile::sync_rename(FileSystem& file_system,
+                                      const std::string& final_directory) const {
+  Result<void> synced = file_system.sync_directory(final_directory);
+  if (final_directory == record_.path || (!synced && synced.error().code != ErrorCode::kNotFound)) {
+    return synced;
+  }
+  if (synced && file_system.get_info(fmt::format("{}/{}", record_.path, record_.stored_name))) {
+    return file_system.sync_directory(record_.path);
+  }
+  // Another program has moved the file or its directory, unless the file system was unmounted.
+  return file_system.sync_file_system(record_.path).and_then([&]() -> Result<void> {
+    if (record_.rename_mount_id == file_system.get_mount_id(record_.path)) {
+      return check_directory(file_system);
+    }
+    return make_error(ErrorCode::kIo, fmt::format("the mount of {} has changed", record_.path));
+  });
+}
+
 Result<void> PartialFile::finish_rename(FileSystem& file_system,
                                         const std::string& final_directory) {
-  return file_system.sync_directory(final_directory)
-      .and_then([&] {
-        return final_directory == record_.path ? Result<void>()
-                                               : file_system.sync_directory(record_.path);
-      })
+  return sync_rename(file_system, final_directory)
       // A failed sync may have discarded the rename.
       .or_else([&](const Error& /*error*/) { save_rename_mount_id(file_system, 0); })
       .and_then([&] { return save_phase(file_system, RecordPhase::kCompleted); });

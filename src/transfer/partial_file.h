@@ -88,6 +88,7 @@ class PartialFile {
   Result<bool> continue_delivery(FileSystem& file_system);
   /// Returns false if the file changed after it was read.
   Result<bool> complete_delivery(FileSystem& file_system, const Delivery& delivery);
+  Result<void> sync_rename(FileSystem& file_system, const std::string& final_directory) const;
   Result<void> finish_rename(FileSystem& file_system, const std::string& final_directory);
   Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
   Result<bool> move_to_final_path(FileSystem& file_system, const Delivery& delivery);

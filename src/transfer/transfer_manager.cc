@@ -526,6 +526,15 @@ void TransferManager::defer_failures(std::span<const TransferId> ids) {
   }
 }
 
+void TransferManager::defer_all_failures() {
+  for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
+    auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
+    if (outgoing != nullptr && outgoing->get_record().kind != TransferKind::kStream) {
+      outgoing->defer_failure();
+    }
+  }
+}
+
 void TransferManager::request_sync(SyncCallback callback) {
   implementation_->request_sync(std::move(callback));
 }

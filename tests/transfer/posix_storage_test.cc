@@ -23,6 +23,8 @@ namespace {
 bool rejects_rename_flags = false;
 bool rejects_links = false;
 std::function<void()> before_plain_rename;
+std::function<void()> before_rename;
+std::function<void()> after_rename;
 
 }  // namespace
 
@@ -32,8 +34,11 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
                          const char* target, unsigned flags) noexcept {
   if (flags == 0 && before_plain_rename) std::exchange(before_plain_rename, nullptr)();
   if (!rejects_rename_flags || flags == 0) {
-    return static_cast<int>(
-        syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
+    if (before_rename) std::exchange(before_rename, nullptr)();
+    const auto status =
+        syscall(SYS_renameat2, source_directory, source, target_directory, target, flags);
+    if (status == 0 && after_rename) std::exchange(after_rename, nullptr)();
+    return static_cast<int>(status);
   }
   if (std::string_view(target).ends_with("contested")) std::ofstream(target) << "other";
   errno = EINVAL;
@@ -68,7 +73,8 @@ class PosixStorageTest : public testing::Test {
   }
 
   /// Stores a file whose content is its name, and returns its path below the receive directory.
-  std::string receive_file(const std::string& name) {
+  /// `moved_path` is where the file is expected instead, if it is not empty.
+  std::string receive_file(const std::string& name, const fs::path& moved_path = {}) {
     const auto id = static_cast<TransferId>(++transfer_count_);
     PartialFile file({.id = id, .size = name.size(), .name = name, .path = inbox_},
                      RecordFile(store_, id));
@@ -76,7 +82,8 @@ class PosixStorageTest : public testing::Test {
     const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
     EXPECT_TRUE(file.append(file_system_, parts,
                             PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))}));
-    EXPECT_EQ(read_text(inbox_ / file.get_record().stored_name), name);
+    EXPECT_EQ(read_text(moved_path.empty() ? inbox_ / file.get_record().stored_name : moved_path),
+              name);
     return file.get_record().stored_name;
   }
 
@@ -88,6 +95,16 @@ class PosixStorageTest : public testing::Test {
   PosixFileSystem file_system_;
   std::uint64_t transfer_count_ = 0;
 };
+
+TEST_F(PosixStorageTest, DeliversAFileWhoseDirectoryMovesAfterTheRename) {
+  after_rename = [this] { fs::rename(inbox_ / "photos", outside_ / "photos"); };
+  EXPECT_EQ(receive_file("photos/a", outside_ / "photos/a"), "photos/a");
+}
+
+TEST_F(PosixStorageTest, RecreatesADirectoryThatMovesBeforeTheRename) {
+  before_rename = [this] { fs::rename(inbox_ / "photos", outside_ / "photos"); };
+  EXPECT_EQ(receive_file("photos/monday/12:30"), "photos/monday/12:30");
+}
 
 TEST_F(PosixStorageTest, NeverOverwritesExistingEntry) {
   std::ofstream(inbox_ / "map.png") << "old";

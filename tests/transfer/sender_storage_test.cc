@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/result_matchers.h"
 #include "transfer/transfer_fixture.h"
@@ -17,6 +18,14 @@ class SenderStorageTest : public TransferFixture {
 
   void send_files(std::size_t count) {
     for (std::size_t index = 0; index < count; ++index) create_and_send(std::to_string(index), 10);
+  }
+
+  TransferId queue_file(const std::string& name) {
+    const std::string path = "/outbox/" + name;
+    const FileInfo info = alice.get_disk().get_info(path).value();
+    return alice.get_manager()
+        .queue_file("bob", path, {}, {info.size, info.modification_stamp}, get_time())
+        .value();
   }
 
   void restart_after_power_loss() {
@@ -254,6 +263,20 @@ TEST_F(SenderStorageTest, QueuedDeliveryConfirmsItselfAfterTwiceTheExpiry) {
   EXPECT_EQ(count_transfers(), 1);
   EXPECT_EQ(send_file("1"), kept_ids[0]);
   EXPECT_THAT(list_failures(alice), IsEmpty());
+}
+
+TEST_F(SenderStorageTest, DeliveryThatIsSupersededDuringItsSaveStillCompletes) {
+  restart_device(alice, [](TransferSettings& settings) { settings.uses_queue_file = true; });
+  alice.get_storage().set_sync_latency(200ms);
+  create_source("map", 10);
+  const TransferId first_id = queue_file("map");
+  ASSERT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+  network.run_for(100ms);
+  ASSERT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
+  create_source("map", 20);
+  ASSERT_NE(queue_file("map"), first_id);
+  ASSERT_TRUE(wait_for_completion(2));
+  EXPECT_EQ(alice.get_events<TransferCompletedEvent>().front().transfer, first_id);
 }
 
 TEST_F(SenderStorageTest, SubmissionDeliversAgainToAReplacedDevice) {
@@ -825,13 +848,6 @@ TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
 
 TEST_F(SenderStorageTest, OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog) {
   VirtualFileSystem& disk = alice.get_disk();
-  const auto queue_file = [&](const std::string& name) {
-    const std::string path = "/outbox/" + name;
-    const FileInfo info = disk.get_info(path).value();
-    return alice.get_manager()
-        .queue_file("bob", path, {}, {info.size, info.modification_stamp}, get_time())
-        .value();
-  };
   for (const char* name : {"confirmed", "edited", "unchanged"}) create_source(name, 10);
   const std::array ids{queue_file("edited"), queue_file("unchanged"), queue_file("confirmed")};
   ASSERT_TRUE(wait_for_completion(3));
@@ -984,6 +1000,36 @@ TEST_F(SenderStorageTest, CancellationReachesTheReceiverAfterAnOutageAndARestart
     EXPECT_THAT(world.list_inbox(), IsEmpty());
     EXPECT_THAT(world.alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
   }
+}
+
+TEST_F(SenderStorageTest, CancellationJustBeforeACloseTakesEffect) {
+  const TransferId id = create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
+  alice.close();
+  alice.start();
+  network.run_for(1min);
+  EXPECT_EQ(count_transfers(), 0);
+  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kCancelledByPeer));
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  // Expected to fail (files9-2): neither run reports the result.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_failures(alice).size(), 1), "list_failures");
+}
+
+TEST_F(SenderStorageTest, FailureDuringACloseIsReportedAtTheNextStart) {
+  bob.kill();
+  create_and_send("map", 10);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.get_manager().defer_all_failures();
+  bob.get_settings().max_size_bytes = 1;
+  bob.start();
+  network.run_for(1min);
+  ASSERT_THAT(list_failures(bob), ElementsAre(TransferFailure::kSizeLimitExceeded));
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  alice.close();
+  alice.start();
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSizeLimitExceeded));
 }
 
 TEST_F(SenderStorageTest, CancellationIsDurableWhenItIsReported) {

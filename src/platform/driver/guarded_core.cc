@@ -20,6 +20,7 @@ void GuardedCore::close() {
   std::unique_lock lock(mutex_);
   if (!core_) return;
   TimePoint now = read_clock();
+  core_->get_transfers().defer_all_failures();
   core_->close_calls(now);
   advance_core(*core_, now);
   for (const TimePoint end_time = now + kMaxCloseWait;
