@@ -1,7 +1,7 @@
-# fix19-4 (open)
+# fix19-4: a second command's `--output` omitted the first second of a message
 
 - **Found by:** the tester of the call fixes (a model).
-- **Symptom:** While two `call` commands to one peer run, the second one's `--output` can omit the first second of that peer's message.
-- **Cause:** `plays_other_calls` discards frames for `kMaxDeclineDelay` instead of buffering them.
-- **Fix:** None tried.
-- **Test:** `tests/known_issues/test_output_beside_other_calls.py`, expected to fail.
+- **Symptom:** A message of 2 s was recorded as 1 s, and the command exited with 0.
+- **Cause:** Frames of other calls were discarded for as long as a decline could follow.
+- **Fix:** They are mixed at once into the deferred recording of fix19-3.
+- **Test:** `test_second_command_records_the_whole_message`.

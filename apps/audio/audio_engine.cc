@@ -151,6 +151,7 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
     }
     samples.assign(block->sample_count, 0);
     has_audio = mix_calls(*block, samples);
+    sink_.stream->set_deferred(is_recording_deferred_);
     if (Result<void> result = sink_.stream->write_block(samples); !result) {
       return result;
     }

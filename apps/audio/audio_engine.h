@@ -46,6 +46,8 @@ class AudioEngine {
   void start_playback(TimePoint start_time);
   /// Applies from the next frame that is encoded.
   void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
+  /// See AudioSink::set_deferred.
+  void set_recording_deferred(bool is_deferred) { is_recording_deferred_ = is_deferred; }
   /// A frame that one device sends on several calls is played once.
   void add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame);
   /// Returns at once. Frames that were already added are still played; the destructor waits for
@@ -69,6 +71,7 @@ class AudioEngine {
   AudioChannel<AudioSink> sink_;
   Callbacks callbacks_;
   std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
+  std::atomic<bool> is_recording_deferred_ = false;
   std::mutex mutex_;
   std::map<Speaker, PlayoutBuffer> buffers_;   // Guarded by `mutex_`.
   bool is_playing_ = sink_.stream != nullptr;  // Guarded by `mutex_`.

@@ -201,18 +201,23 @@ class FileSink final : public AudioSink {
   FileSink(std::string path, int format) : path_(std::move(path)), format_(format) {
     std::error_code error;
     is_reserved_ = std::filesystem::file_size(path_, error) == 0;
+    replaces_file_ = !error && !is_reserved_;
   }
 
   void set_start_time(TimePoint time) override { clock_.set_start_time(time); }
+  void set_deferred(bool is_deferred) override { is_deferred_ = is_deferred; }
+  [[nodiscard]] bool replaces_file() const override { return replaces_file_; }
 
   Result<PlaybackBlock> wait_for_block() override {
     return PlaybackBlock{clock_.wait_for_frame_end() - kFrameDuration, kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {
-    if (!file_ && !is_reserved_ && to_duration(deferred_sample_count_) < kMaxDeferredSilence &&
-        std::ranges::all_of(samples, [](float sample) { return sample == 0; })) {
-      deferred_sample_count_ += samples.size();
+    has_sound_ = has_sound_ || std::ranges::any_of(samples, [](float sample) { return sample != 0; });
+    const bool awaits_sound = !is_reserved_ && !has_sound_ &&
+                              to_duration(deferred_samples_.size()) < kMaxDeferredSilence;
+    if (!file_ && (is_deferred_ || awaits_sound)) {
+      deferred_samples_.insert(deferred_samples_.end(), samples.begin(), samples.end());
       return {};
     }
     return ensure_file_is_open().and_then([&] { return write_samples(samples); });
@@ -242,10 +247,11 @@ class FileSink final : public AudioSink {
     if (is_wav()) {
       sf_command(file_.get(), SFC_SET_UPDATE_HEADER_AUTO, nullptr, SF_TRUE);
     }
-    const std::vector<float> silence(kFrameSampleCount);
+    const std::vector<float> samples = std::exchange(deferred_samples_, {});
     Result<void> result;
-    while (result && written_sample_count_ < deferred_sample_count_) {
-      result = write_samples(silence);
+    while (result && written_sample_count_ < samples.size()) {
+      const auto rest = std::span(samples).subspan(written_sample_count_);
+      result = write_samples(rest.first(std::min(rest.size(), kFrameSampleCount)));
     }
     return result;
   }
@@ -274,7 +280,10 @@ class FileSink final : public AudioSink {
   std::string path_;
   int format_;
   bool is_reserved_;  ///< The file exists and is empty, so replacing it loses nothing.
-  std::size_t deferred_sample_count_ = 0;
+  bool replaces_file_;
+  bool is_deferred_ = false;
+  bool has_sound_ = false;
+  std::vector<float> deferred_samples_;
   std::size_t written_sample_count_ = 0;
   OutputFile output_;
   SoundFile file_{nullptr, sf_close};

@@ -13,8 +13,8 @@ namespace roamlink {
     const std::filesystem::path& path, bool is_looping);
 
 /// Checks that `path` is writable and ends in .wav, .flac, .ogg or .opus. The file is created or
-/// replaced only at the first sound, after 10 s of silence, or by `finish`. From then on, a WAV
-/// file is valid at all times.
+/// replaced by `finish`, or unless it is deferred, at the first sound or after 10 s of silence.
+/// From then on, a WAV file is valid at all times.
 [[nodiscard]] Result<std::unique_ptr<AudioSink>> open_audio_file_sink(
     const std::filesystem::path& path);
 

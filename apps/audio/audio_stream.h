@@ -50,6 +50,10 @@ class AudioSink {
   virtual ~AudioSink() = default;
   /// Makes a recording begin at `time`, which may be in the past. Call it first.
   virtual void set_start_time(TimePoint /*time*/) {}
+  /// While `is_deferred`, a recording keeps its samples in memory and does not replace its file.
+  virtual void set_deferred(bool /*is_deferred*/) {}
+  /// Returns whether the sink will replace a file that is not empty.
+  [[nodiscard]] virtual bool replaces_file() const { return false; }
   /// Blocks until the sink needs samples. The first call starts the playback.
   [[nodiscard]] virtual Result<PlaybackBlock> wait_for_block() = 0;
   virtual Result<void> write_block(std::span<const float> samples) = 0;

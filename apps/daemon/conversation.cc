@@ -29,11 +29,10 @@ constexpr std::chrono::milliseconds kInputEndMargin{200};
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
 /// How long a group call with no connected member waits for one that it invites again.
 constexpr std::chrono::seconds kEmptyGroupTimeout{25};
-/// An answered group call lasts this long after a media error, because its owner invites again at
-/// once.
-constexpr std::chrono::seconds kMediaRetryInterval{5};
+/// After a media error, the invitations of an answered group call are declined for this long.
+constexpr std::chrono::seconds kMediaRetryInterval{3};
 /// A refusal follows the connection within this time, which includes a write to the peer's disk.
-constexpr std::chrono::seconds kMaxDeclineDelay{1};
+constexpr std::chrono::seconds kMaxDeclineDelay{3};
 /// A group that names no further member within this time of its invitation has none.
 constexpr std::chrono::seconds kMemberListTimeout{5};
 /// 20 s of one speaker.
@@ -125,7 +124,7 @@ Conversation::~Conversation() {
     media_->stop();
   }
   // The callee's refusal follows the connection, and must not replace an earlier recording.
-  const bool has_recording = is_media_started_ && !(is_outgoing() && is_declined_ && !is_answered_);
+  const bool has_recording = is_media_started_ && (!is_outgoing() || is_answered_ || !acceptance_times_.empty());
   context_.tasks.start_task([&loop = context_.loop, media = std::move(media_), options = options_,
                              error = error_, emit = emit_, has_recording]() mutable {
     const Result<void> finished = has_recording ? media->finish() : Result<void>();
@@ -165,6 +164,8 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
     return;
   }
   media_ = std::move(*media);
+  replaces_file_ = media_->replaces_file();
+  media_->set_recording_deferred(is_outgoing() && !is_recording_committed_);
   if (is_ending_) {
     return;
   }
@@ -270,7 +271,11 @@ void Conversation::merge_calls(Conversation& other) {
 }
 
 bool Conversation::can_merge(const std::string& peer, std::string_view label) const {
-  return !is_ending_ && options_.media.udp_bridge.empty() && label == kOpusLabel &&
+  // A bridge does not mix, so it takes only a call that no `up` answers.
+  const bool is_compatible = options_.media.udp_bridge.empty()
+                                 ? label == kOpusLabel
+                                 : label == kBridgeLabel && release_target_.expired();
+  return !is_ending_ && is_compatible &&
          std::ranges::count(options_.peers, peer) > 0;
 }
 
@@ -300,15 +305,44 @@ std::vector<Conversation*> Conversation::list_other_listeners(const Member& memb
   return listeners;
 }
 
-bool Conversation::plays_other_calls(TimePoint now) const {
-  return connection_time_ && (options_.media.output_path.empty() || is_answered_ ||
-                              now - *connection_time_ >= kMaxDeclineDelay);
+bool Conversation::counts_as_answer(CallId call) const {
+  return members_.at(call).is_outgoing || (!replaces_file_ && !is_other_group(call));
 }
 
-void Conversation::release_other_groups() {
-  const auto release_group = [this](const auto& entry) {
+bool Conversation::is_other_call(CallId call) const {
+  return is_other_group(call) ||
+         (is_outgoing() && replaces_file_ && !is_recording_committed_ &&
+          std::ranges::none_of(std::views::values(members_), &Member::is_outgoing));
+}
+
+void Conversation::commit_recording() {
+  is_recording_committed_ = true;
+  if (media_) {
+    media_->set_recording_deferred(false);
+  }
+}
+
+void Conversation::schedule_acceptance(const std::string& peer) {
+  acceptance_times_[peer] = read_clock() + kMaxDeclineDelay;
+  update_acceptance_timer();
+}
+
+void Conversation::update_acceptance_timer() {
+  if (acceptance_times_.empty()) {
+    acceptance_timer_.reset();
+    return;
+  }
+  acceptance_timer_.emplace(context_.loop, [this] {
+    empty_group_deadline_.reset();
+    commit_recording();
+  });
+  acceptance_timer_->set_deadline(std::ranges::min(std::views::values(acceptance_times_)));
+}
+
+void Conversation::release_other_calls() {
+  const auto release_call = [this](const auto& entry) {
     const auto& [id, member] = entry;
-    if (!is_other_group(id) && (!is_outgoing() || read_clock() >= member.member_list_deadline)) {
+    if (!is_other_call(id) && (!is_outgoing() || read_clock() >= member.member_list_deadline)) {
       return false;
     }
     if (const std::vector<Conversation*> listeners = list_other_listeners(member);
@@ -316,31 +350,35 @@ void Conversation::release_other_groups() {
       listeners.front()->adopt_call(id, member);
     } else if (const auto target = release_target_.lock()) {
       target->adopt_call(id, member);
-    } else {
+    } else if (member.is_group) {
       (void)context_.endpoint.get_group_call(id).disconnect();  // A later `up` joins.
+    } else {
+      (void)context_.endpoint.get_call(id).decline();  // Its audio is discarded.
     }
     return true;
   };
-  if (std::erase_if(members_, release_group) > 0) {
+  if (std::erase_if(members_, release_call) > 0) {
     context_.loop.post(on_released_);
   }
 }
 
 void Conversation::hang_up() {
   if (!std::exchange(is_ending_, true)) {
-    release_other_groups();
+    release_other_calls();
   }
   for (const auto& [id, member] : members_) {
     const Call call = context_.endpoint.get_call(id);
-    if (member.is_group && !member.is_outgoing && error_) {
+    if (error_ && !is_outgoing()) {
+      // A hang-up would tell the caller that it was heard.
+      (void)(member.is_group
+                 ? context_.endpoint.get_group_call(id).decline_for(kMediaRetryInterval)
+                 : call.decline());
+    } else if (member.is_group && !member.is_outgoing && error_) {
       // The user has not hung up, so the owner's next invitation is answered.
       disconnect_timer_.emplace(context_.loop, [this] { disconnect_groups(); });
-      disconnect_timer_->set_deadline(read_clock() +
-                                      (is_outgoing() ? Duration() : kMediaRetryInterval));
+      disconnect_timer_->set_deadline(read_clock());
     } else if (member.is_group && !member.is_outgoing) {
       context_.tasks.start_task([call] { call.close(); });  // Leaving a group waits for the disk.
-    } else if (error_ && !is_outgoing() && !media_) {
-      (void)call.decline();  // The Media never opened, so the caller was not heard.
     } else {
       call.close();
     }
@@ -364,7 +402,8 @@ void Conversation::schedule_empty_group_close(CallId call) {
       context_.endpoint.get_call(call).close();
     }
   });
-  empty_group_timer_->set_deadline(read_clock() + kEmptyGroupTimeout);
+  empty_group_deadline_ = empty_group_deadline_.value_or(read_clock() + kEmptyGroupTimeout);
+  empty_group_timer_->set_deadline(*empty_group_deadline_);
 }
 
 void Conversation::schedule_hang_up(Duration delay) {
@@ -393,6 +432,7 @@ void Conversation::reset_connection() {
     return;
   }
   is_input_started_ = false;
+  is_recording_committed_ = false;
   media_->stop();
   context_.tasks.start_task([media = std::move(media_)] {});
   load_media(on_loaded_);
@@ -401,6 +441,7 @@ void Conversation::reset_connection() {
 void Conversation::handle_event(const FrameReadyEvent& event) {
   const Call call = context_.endpoint.get_call(event.call);
   const bool is_own_call = !is_other_group(event.call);
+  const bool is_answer = !is_answered_ && counts_as_answer(event.call);
   const std::vector<Conversation*> listeners = list_other_listeners(members_.at(event.call));
   for (TimePoint take_time = read_clock(); std::optional<Frame> frame = call.receive_frame();
        take_time = read_clock()) {
@@ -410,14 +451,17 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     }
     // The caller sends to this device only on its own call, however many commands call it.
     for (const Conversation* listener : listeners) {
-      if (listener->plays_other_calls(take_time)) {
+      if (listener->connection_time_) {
         listener->media_->deliver_frame(event.call, *frame);
       }
     }
-    if (!is_own_call && !plays_other_calls(take_time)) {
+    if (!is_own_call && !connection_time_) {
       continue;
     }
-    is_answered_ |= is_own_call;
+    if (is_answer) {
+      is_answered_ = true;
+      commit_recording();
+    }
     const Member& member = members_.at(event.call);
     if (!member.is_group) {
       frame->speaker = member.peer;
@@ -444,6 +488,9 @@ void Conversation::handle_event(const CallConnectedEvent& event) {
   members_.at(event.call).is_connected = true;
   if (!members_.at(event.call).is_group) {
     report_event(make_call_event("call_connected", event.call, "Connected to {}"));
+    if (members_.at(event.call).is_outgoing) {
+      schedule_acceptance(members_.at(event.call).peer);
+    }
   }
   handle_connection();
 }
@@ -499,17 +546,17 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
   if (reason) {
     copy_filter_.remove_speaker(event.call, peer);
   }
-  if (!group.is_outgoing && peer != group.peer && state == MemberState::kLeft &&
-      reason == CloseReason::kDeclined) {
-    report_event(make_call_event("call_declined", event.call, kExcludedMemberMessage, peer));
-    return;
-  }
   if (!group.is_outgoing && peer != group.peer) {
+    if (state == MemberState::kLeft && reason == CloseReason::kDeclined) {
+      group.excluded_peers.insert(peer);
+      report_event(make_call_event("call_declined", event.call, kExcludedMemberMessage, peer));
+    } else {
     Json record = make_call_event("group_member", event.call,
                                   fmt::format("Member {{}}: {}", to_string(state)), peer);
     record["state"] = to_string(state);
     record["can_hear"] = can_hear;
     report_event(record);
+    }
     group.member_list_deadline = {};
     // The members follow the invitation, which has counted as a connection.
     if (!is_ending_ && is_other_group(event.call)) {
@@ -557,6 +604,9 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
   const MemberState previous = std::exchange(group.group_states[peer], state);
   if (previous == MemberState::kConnecting) {
     report_event(make_call_event("call_connected", event.call, "Connected to {}", peer));
+    if (group.is_outgoing) {
+      schedule_acceptance(peer);
+    }
     handle_connection();
   } else if (state != previous) {
     report_event(state == MemberState::kHeld
@@ -590,16 +640,21 @@ void Conversation::handle_event(const CallClosedEvent& event) {
 void Conversation::hang_up_without_own_call() {
   if (has_opened_calls_ && !members_.empty() &&
       std::ranges::all_of(members_,
-                          [this](const auto& entry) { return is_other_group(entry.first); })) {
+                          [this](const auto& entry) { return is_other_call(entry.first); })) {
     hang_up();
   }
 }
 
 void Conversation::report_closure(CallId call, const std::string& peer, CloseReason reason,
                                   bool is_last) {
-  is_declined_ |= reason == CloseReason::kDeclined;
-  is_answered_ |= reason != CloseReason::kDeclined && reason != CloseReason::kUnknownPeer &&
-                  reason != CloseReason::kPeerUnreachable;
+  const bool is_outgoing_call = members_.at(call).is_outgoing;
+  const bool was_connected = !is_outgoing_call || acceptance_times_.erase(peer) > 0;
+  update_acceptance_timer();
+  if (was_connected && reason != CloseReason::kDeclined && counts_as_answer(call)) {
+    is_answered_ = true;
+    empty_group_deadline_.reset();
+    commit_recording();
+  }
   Json record = make_call_event("call_closed", call, describe_close_reason(reason), peer);
   record["reason"] = to_string(reason);
   record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;
@@ -640,9 +695,14 @@ bool Conversation::sends_to(CallId call, const Member& member) const {
 }
 
 Result<bool> Conversation::has_unlisted_member(CallId call) const {
-  const auto is_listed = [this](const MemberStatus& status) {
-    return status.state == MemberState::kLeft ||
-           std::ranges::count(options_.peers, status.name) > 0;
+  const auto is_peer = [this](const std::string& name) {
+    return std::ranges::count(options_.peers, name) > 0;
+  };
+  if (!std::ranges::all_of(members_.at(call).excluded_peers, is_peer)) {
+    return true;
+  }
+  const auto is_listed = [&](const MemberStatus& status) {
+    return status.state == MemberState::kLeft || is_peer(status.name);
   };
   return context_.endpoint.get_group_call(call).list_members().map(
       [&](const auto& all) { return !std::ranges::all_of(all, is_listed); });

@@ -94,6 +94,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     std::map<std::string, MemberState> group_states;
     /// Of an outgoing group call: the devices that have answered, and that it invites again.
     std::set<std::string> lost_peers;
+    /// Of an answered group call: the members that are not allowed, which `list_members` omits.
+    std::set<std::string> excluded_peers;
     /// Of an answered group call: until then, its list of members may still be on its way.
     TimePoint member_list_deadline;
   };
@@ -117,11 +119,18 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool is_other_group(CallId call) const;
   /// Returns the other commands that would have merged the call `member`.
   [[nodiscard]] std::vector<Conversation*> list_other_listeners(const Member& member) const;
-  /// Returns false while another call's audio could replace the output of a call that then fails.
-  [[nodiscard]] bool plays_other_calls(TimePoint now) const;
+  /// Returns whether the output is written if only `call` succeeds. A merged call replaces no file.
+  [[nodiscard]] bool counts_as_answer(CallId call) const;
+  /// Returns whether `call` is a merged call that does not keep this conversation open.
+  [[nodiscard]] bool is_other_call(CallId call) const;
+  /// Lets the Media write its recording.
+  void commit_recording();
+  /// Commits the recording unless `peer` declines the outgoing call within `kMaxDeclineDelay`.
+  void schedule_acceptance(const std::string& peer);
+  void update_acceptance_timer();
   void adopt_call(CallId call, const Member& member);
-  void release_other_groups();
-  /// Hangs up if only groups remain for which `is_other_group` is true.
+  void release_other_calls();
+  /// Hangs up if only calls remain for which `is_other_call` is true.
   void hang_up_without_own_call();
   /// Gives the Media the lowest target bitrate of the calls, because they share one encoder.
   void update_bitrate();
@@ -156,7 +165,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   bool has_opened_calls_ = false;
   bool is_media_started_ = false;
   bool is_input_started_ = false;
-  bool is_declined_ = false;  ///< By some peer.
+  bool replaces_file_ = false;  ///< See Media::replaces_file.
+  bool is_recording_committed_ = false;
   bool is_answered_ = false;  ///< Some peer sent a frame, or left without declining.
   std::optional<TimePoint> connection_time_;  ///< Of the first peer.
   /// Received before the Media was open, with the time of that.
@@ -165,6 +175,11 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   bool has_timed_out_ = false;  ///< The input or the duration has ended.
   bool is_ending_ = false;
   std::optional<Error> error_;
+  /// For each connected peer of the outgoing call, the time from which it counts as accepted.
+  std::map<std::string, TimePoint> acceptance_times_;
+  std::optional<Timer> acceptance_timer_;
+  /// Empty unless the outgoing group has lost all members, and none has accepted since.
+  std::optional<TimePoint> empty_group_deadline_;
   std::optional<Timer> empty_group_timer_;
   std::optional<Timer> disconnect_timer_;
   std::optional<Timer> input_timer_;

@@ -22,6 +22,7 @@ class AudioMedia final : public Media {
   explicit AudioMedia(AudioStreams streams)
       : warnings_(std::move(streams.warnings)),
         has_microphone_(streams.source.reopen),
+        replaces_file_(streams.sink.stream && streams.sink.stream->replaces_file()),
         engine_(std::move(streams.source), std::move(streams.sink),
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
@@ -44,6 +45,12 @@ class AudioMedia final : public Media {
       engine_.start_capture();
     }
   }
+
+  void set_recording_deferred(bool is_deferred) override {
+    engine_.set_recording_deferred(is_deferred);
+  }
+
+  [[nodiscard]] bool replaces_file() const override { return replaces_file_; }
 
   Result<void> finish() override { return engine_.finish(); }
 
@@ -93,6 +100,7 @@ class AudioMedia final : public Media {
 
   std::vector<std::string> warnings_;
   bool has_microphone_;
+  bool replaces_file_;
   EventLoop* loop_ = nullptr;
   /// Shared with posted tasks, which may run after `stop`.
   std::shared_ptr<MediaObserver*> observer_ = std::make_shared<MediaObserver*>(nullptr);

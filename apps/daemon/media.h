@@ -30,6 +30,10 @@ class Media {
   virtual void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) = 0;
   /// Starts to play the input file, if there is one. Precondition: called once, after `start`.
   virtual void start_input() {}
+  /// While `is_deferred`, a recording stays in memory.
+  virtual void set_recording_deferred(bool /*is_deferred*/) {}
+  /// Returns whether the recording replaces a file that is not empty.
+  [[nodiscard]] virtual bool replaces_file() const { return false; }
   /// Ends all use of the loop and the observer.
   virtual void stop() = 0;
   /// Completes the recording. Blocks. Precondition: called after `stop`.

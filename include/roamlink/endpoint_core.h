@@ -97,7 +97,9 @@ class EndpointCore {
                                                const CallOptions& options, TimePoint now);
   Result<void> add_member(CallId call, std::string_view peer, TimePoint now);
   Result<void> remove_member(CallId call, std::string_view peer, TimePoint now);
-  Result<void> disconnect_call(CallId call, TimePoint now);
+  /// With `decline_duration`, see GroupCall::decline_for.
+  Result<void> disconnect_call(CallId call, TimePoint now,
+                               std::optional<Duration> decline_duration = {});
   [[nodiscard]] Result<std::vector<MemberStatus>> list_members(CallId call) const;
 
   [[nodiscard]] Result<LookupId> start_lookup(std::string_view peer, TimePoint now);

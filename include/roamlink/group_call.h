@@ -26,6 +26,8 @@ class GroupCall : public Call {
   /// Closes an incoming call without leaving the group, so the owner invites this device again.
   /// Fails with kInvalidArgument at the owner.
   Result<void> disconnect() const;
+  /// Like `disconnect`, but the owner gets kDeclined, also for its invitations within `duration`.
+  Result<void> decline_for(Duration duration) const;
   /// Returns the other members in the order of their names.
   [[nodiscard]] Result<std::vector<MemberStatus>> list_members() const;
 

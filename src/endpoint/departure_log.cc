@@ -44,6 +44,11 @@ void DepartureLog::add_departure(const Departure& departure) {
   cache_.store_value(kCacheKey, writer.get_written());
 }
 
+void DepartureLog::erase_expired_departures(TimePoint now) {
+  std::erase_if(departures_,
+                [now](const Departure& each) { return each.expiry_time.value_or(kNever) <= now; });
+}
+
 const Departure* DepartureLog::find_departure(const GroupFields& invitation) const {
   const auto departure = std::ranges::find_if(departures_, [&](const Departure& each) {
     const bool follows_addition =

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string_view>
 
 #include "roamlink/environment.h"
@@ -16,10 +17,11 @@ struct Departure {
   bool is_declined = false;
   bool is_temporary = false;              ///< It applies only until this Endpoint closes.
   std::chrono::milliseconds owner_age{};  ///< Of the owner's session, at the departure.
+  std::optional<TimePoint> expiry_time;   ///< Only of a temporary departure.
 };
 
 /// The group calls that this device has left. The owner may not have learned of a departure, and
-/// redials until it gets an answer, so they are kept across restarts and do not expire.
+/// redials until it gets an answer, so all but temporary ones are kept across restarts.
 class DepartureLog {
  public:
   static constexpr std::string_view kCacheKey = "left-groups";
@@ -27,6 +29,7 @@ class DepartureLog {
   explicit DepartureLog(StateCache& cache);
 
   void add_departure(const Departure& departure);
+  void erase_expired_departures(TimePoint now);
   /// Returns null unless this device has left the group after the addition in `invitation`.
   [[nodiscard]] const Departure* find_departure(const GroupFields& invitation) const;
 

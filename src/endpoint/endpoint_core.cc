@@ -170,14 +170,18 @@ Result<void> EndpointCore::remove_member(CallId call, std::string_view peer, Tim
   });
 }
 
-Result<void> EndpointCore::disconnect_call(CallId call, TimePoint now) {
+Result<void> EndpointCore::disconnect_call(CallId call, TimePoint now, std::optional<Duration> decline_duration) {
   return find_open_group(*implementation_, call).and_then([&](GroupSession* group) -> Result<void> {
     if (!group->get_definition().owner) {
       return make_error(ErrorCode::kInvalidArgument,
                         fmt::format("this device is the owner of group call {}; close it instead",
                                     to_underlying(call)));
     }
-    group->close(CloseReason::kLocalClose, now, /*is_temporary=*/true);
+    if (decline_duration) {
+      group->decline_for(*decline_duration, now);
+    } else {
+      group->close(CloseReason::kLocalClose, now, /*is_temporary=*/true);
+    }
     return {};
   });
 }

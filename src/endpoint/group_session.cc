@@ -228,6 +228,11 @@ void GroupSession::close(CloseReason reason, TimePoint now, bool is_temporary) {
   timeout_ = kDistantPast;
 }
 
+void GroupSession::decline_for(Duration duration, TimePoint now) {
+  close(CloseReason::kDeclined, now, /*is_temporary=*/true);
+  if (departure_) departure_->expiry_time = now + std::clamp(duration, Duration(), kNever - now);
+}
+
 void GroupSession::check_revocation(TimePoint now) {
   const DirectoryClient& directory = context_.connections.paths.directory;
   if (directory.is_revoked() ||

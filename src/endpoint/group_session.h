@@ -65,6 +65,7 @@ class GroupSession {
   /// With `is_temporary`, a member does not leave the group, and the owner invites it again.
   void close(CloseReason reason, TimePoint now, bool is_temporary = false);
   void decline(TimePoint now) { close(CloseReason::kDeclined, now, context_.keeps_invitations); }
+  void decline_for(Duration duration, TimePoint now);
 
   /// Closes the call if its owner or this device is revoked.
   void check_revocation(TimePoint now);

@@ -96,6 +96,7 @@ bool GroupTable::assign_call(const IncomingCallEvent& incoming, TimePoint now) {
       return true;
   }
   if (fields.kind != GroupCallKind::kInvitation) return false;
+  departures_.erase_expired_departures(now);
   const Departure* departure = departures_.find_departure(fields);
   if (departure != nullptr || is_closing_) {
     reject_call(*open, departure != nullptr ? *departure

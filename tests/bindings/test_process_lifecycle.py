@@ -1,5 +1,7 @@
 """An Endpoint in a process that forks, takes signals, collects garbage or closed its stdio."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
 import select
 import sys
 import textwrap
@@ -282,3 +284,16 @@ def test_interrupted_list_raises_or_is_complete(stopped_pool):
         """,
     )
     assert application.wait_for_exit() == 0
+
+
+@pytest.mark.parametrize("link_count", [1, 4])
+def test_threads_add_and_remove_links_on_fixed_ports(endpoint, link_count):
+    def replace_link(thread_index):
+        index = thread_index % link_count
+        for _ in range(300):
+            link = endpoint.add_link(f"link{index}", "wired", addresses=[f"127.0.9.{index + 1}:9999"])
+            with contextlib.suppress(roamlink.RoamlinkError):  # Another thread has removed it.
+                endpoint.remove_link(link)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(replace_link, range(4)))

@@ -270,3 +270,62 @@ def test_failed_group_call_beside_another_group_keeps_the_output(
     loopback_pool.add_device("dave").start_up().terminate()
     assert bob.start_command("call", "alice", "dave", "--output", output).wait_for_exit(60) == 1
     assert output.read_bytes() == b"an earlier recording"
+
+
+def test_private_call_does_not_leave_a_group_of_excluded_members(alice, bob, carol):
+    alice.start_up()
+    carol.start_up()
+    up = bob.start_up("--allow-caller=alice")
+    group_call = alice.start_call("bob", "carol", "--silent")
+    up.wait_for_event("call_declined")
+    # Longer than the 5 s for which a group waits for its member list.
+    bob.run_command("call", "alice", "--silent", "--duration=7")
+    time.sleep(1)
+    group_id = group_call.get_events("call_connected")[0]["call"]
+    assert group_id not in {event["call"] for event in group_call.get_events("call_closed")}
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_declined_call_beside_a_two_party_call_keeps_the_output(
+    alice, bob, tone, tmp_path, is_silent
+):
+    alice.start_up("--allow-caller=carol")
+    up = bob.start_up()
+    call = alice.start_call("bob", *(["--silent"] if is_silent else ["--input", tone, "--loop"]))
+    up.wait_for_event("incoming_call")
+    output = tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    bob.run_command("call", "alice", "--output", output, "--duration=3", expected_status=1)
+    assert output.read_bytes() == b"an earlier recording"
+    assert call.terminate() == 0
+    assert up.wait_for_event("call_closed")["reason"] == "peer_close"
+
+
+def test_declined_call_records_a_two_party_call_to_a_new_file(alice, bob, tone, tmp_path):
+    alice.start_up("--allow-caller=carol")
+    up = bob.start_up()
+    alice.start_call("bob", "--input", tone, "--loop")
+    up.wait_for_event("incoming_call")
+    output = tmp_path / "answer.wav"
+    bob.run_command("call", "alice", "--output", output, "--duration=3", expected_status=1)
+    assert measure_tone_duration_s(output, 400) > 1
+
+
+@pytest.mark.parametrize("other_members", [[], ["carol"]], ids=["two_party", "group"])
+def test_second_command_records_the_whole_message(alice, bob, carol, tone, tmp_path, other_members):
+    for device in (alice, bob, carol):
+        device.start_up()
+    bob.start_call("alice", "--silent")
+    output = tmp_path / "heard.wav"
+    call = bob.start_call("alice", *other_members, "--output", output)
+    alice.run_command("call", "bob", *other_members, "--input", tone, "--deadline=1000")
+    call.terminate()
+    assert measure_tone_duration_s(output, 400) > 1.7
+
+
+def test_bridge_without_up_answers_its_peer(loopback_pool, alice, bob):
+    at_alice, at_bob = loopback_pool.create_bridge(), loopback_pool.create_bridge()
+    alice.start_up()
+    bob.start_call("alice", at_bob.option)
+    alice.start_call("bob", at_alice.option)
+    at_alice.wait_for_delivery(at_bob, b"from alice")

@@ -1,5 +1,7 @@
 """A member whose Endpoint belongs to another command declines a group call only until its `up`."""
 
+import resource
+import signal
 import sys
 import time
 import wave
@@ -118,3 +120,41 @@ def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
     assert len(up.get_events("warning")) == 1
     directory.mkdir()
     wait_until((directory / "alice-1.wav").exists, "the recording")
+
+
+def start_up_without_record_directory(device, tmp_path):
+    directory = tmp_path / f"{device.name}-recordings"
+    up = device.start_up("--record-dir", directory)
+    directory.rmdir()
+    return up
+
+
+def test_group_call_fails_if_no_member_can_record(alice, bob, carol, tmp_path):
+    for device in (bob, carol):
+        start_up_without_record_directory(device, tmp_path)
+    message, output = write_tone(tmp_path / "message.wav", 400, 3), tmp_path / "answer.wav"
+    output.write_text("an earlier recording")
+    call = alice.start_command("call", "bob", "carol", "--input", message, "--output", output)
+    assert call.wait_for_exit(90) == 1
+    assert output.read_bytes() == b"an earlier recording"
+
+
+def test_member_hears_the_whole_message_after_a_media_error(alice, bob, carol, tmp_path):
+    up, _ = (start_up_without_record_directory(device, tmp_path) for device in (bob, carol))
+    message = write_tone(tmp_path / "message.wav", 400, 2)
+    call = alice.start_command("call", "bob", "carol", "--input", message, "--deadline=1000")
+    wait_until(lambda: len(call.get_events("call_closed")) >= 2, "both declines")
+    (tmp_path / "bob-recordings").mkdir()
+    assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 1.7
+
+
+def test_call_fails_if_the_recording_of_the_callee_fails(alice, bob, tmp_path):
+    # With the inherited mask, a write beyond RLIMIT_FSIZE fails with EFBIG.
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGXFSZ})
+    try:
+        up = bob.start_up("--record-dir", tmp_path)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+    up.get_system_process().rlimit(resource.RLIMIT_FSIZE, (50_000, 50_000))
+    call = alice.run_command("call", "bob", "--silent", expected_status=1)
+    assert call.get_events("call_closed")[0]["reason"] == "declined"

@@ -358,6 +358,18 @@ TEST_F(GroupOutageTest, MemberThatDisconnectsHasNotDeclined) {
   EXPECT_EQ(status.reason, CloseReason::kPeerClose);
 }
 
+TEST_F(GroupOutageTest, MemberRingsAgainAfterItsDeclineExpires) {
+  ASSERT_TRUE(carol.core->disconnect_call(get_group_call(carol), network.now, 3s));
+  network.run_for(2900ms);
+  const MemberStatus status = alice.core->list_members(call)->back();
+  EXPECT_EQ(status.state, MemberState::kDisconnected);
+  EXPECT_EQ(status.reason, CloseReason::kDeclined);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(1));
+  network.run_for(3s);
+  EXPECT_THAT(carol.get_events<IncomingCallEvent>(), SizeIs(2));
+  EXPECT_EQ(count_heard_frames(bob, carol), 10);
+}
+
 TEST_F(GroupOutageTest, MemberThatIsNotAllowedExchangesNoFrame) {
   for (const auto& [phone, other] : {std::pair(&bob, &carol), std::pair(&carol, &bob)}) {
     other->settings.is_allowed_member = nullptr;

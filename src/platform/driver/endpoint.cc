@@ -136,6 +136,7 @@ int Endpoint::get_event_descriptor() const {
 
 Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int> sockets) {
   LinkManager& links = driver_->get_link_manager();
+  const std::scoped_lock lock(links.get_addition_mutex());
   const auto open_link = [&] {
     return open_application_link(config, sockets, driver_->get_log(),
                                  links.find_application_link(config.name));

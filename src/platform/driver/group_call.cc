@@ -19,6 +19,12 @@ Result<void> GroupCall::disconnect() const {
       [&](EndpointCore& core, TimePoint now) { return core.disconnect_call(get_id(), now); });
 }
 
+Result<void> GroupCall::decline_for(Duration duration) const {
+  return get_driver().get_core().update_core([&](EndpointCore& core, TimePoint now) {
+    return core.disconnect_call(get_id(), now, duration);
+  });
+}
+
 Result<std::vector<MemberStatus>> GroupCall::list_members() const {
   return get_driver().get_core().read_core(
       [&](EndpointCore& core, TimePoint /*now*/) { return core.list_members(get_id()); });

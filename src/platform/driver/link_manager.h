@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "platform/driver/guarded_core.h"
@@ -32,6 +33,8 @@ class LinkManager {
   /// Adds the link, or replaces the one with the same name and interface index. A rejected link
   /// of the application replaces nothing.
   Result<LinkId> set_link(OpenLink link);
+  /// Held from `find_application_link` to `set_link`, so that two threads never bind one address.
+  [[nodiscard]] std::mutex& get_addition_mutex() { return addition_mutex_; }
   [[nodiscard]] std::optional<OpenLink> find_application_link(std::string_view name);
   /// Fails unless the link exists and `is_removable` accepts it.
   Result<void> remove_link(LinkId id, const std::function<bool(const OpenLink&)>& is_removable);
@@ -70,6 +73,7 @@ class LinkManager {
   EventLoop& network_loop_;
   Observer& observer_;
   LogFunction log_;
+  std::mutex addition_mutex_;
 
   // Used only on the media thread.
   AddressTranslator translator_;
