@@ -213,9 +213,10 @@ class FileSink final : public AudioSink {
   }
 
   Result<void> write_block(std::span<const float> samples) override {
-    has_sound_ = has_sound_ || std::ranges::any_of(samples, [](float sample) { return sample != 0; });
-    const bool awaits_sound = !is_reserved_ && !has_sound_ &&
-                              to_duration(deferred_samples_.size()) < kMaxDeferredSilence;
+    has_sound_ =
+        has_sound_ || std::ranges::any_of(samples, [](float sample) { return sample != 0; });
+    const bool awaits_sound =
+        !is_reserved_ && !has_sound_ && to_duration(deferred_samples_.size()) < kMaxDeferredSilence;
     if (!file_ && (is_deferred_ || awaits_sound)) {
       deferred_samples_.insert(deferred_samples_.end(), samples.begin(), samples.end());
       return {};

@@ -124,7 +124,8 @@ Conversation::~Conversation() {
     media_->stop();
   }
   // The callee's refusal follows the connection, and must not replace an earlier recording.
-  const bool has_recording = is_media_started_ && (!is_outgoing() || is_answered_ || !acceptance_times_.empty());
+  const bool has_recording =
+      is_media_started_ && (!is_outgoing() || is_answered_ || !acceptance_times_.empty());
   context_.tasks.start_task([&loop = context_.loop, media = std::move(media_), options = options_,
                              error = error_, emit = emit_, has_recording]() mutable {
     const Result<void> finished = has_recording ? media->finish() : Result<void>();
@@ -275,8 +276,7 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
   const bool is_compatible = options_.media.udp_bridge.empty()
                                  ? label == kOpusLabel
                                  : label == kBridgeLabel && release_target_.expired();
-  return !is_ending_ && is_compatible &&
-         std::ranges::count(options_.peers, peer) > 0;
+  return !is_ending_ && is_compatible && std::ranges::count(options_.peers, peer) > 0;
 }
 
 void Conversation::adopt_call(CallId call, const Member& member) {
@@ -370,9 +370,8 @@ void Conversation::hang_up() {
     const Call call = context_.endpoint.get_call(id);
     if (error_ && !is_outgoing()) {
       // A hang-up would tell the caller that it was heard.
-      (void)(member.is_group
-                 ? context_.endpoint.get_group_call(id).decline_for(kMediaRetryInterval)
-                 : call.decline());
+      (void)(member.is_group ? context_.endpoint.get_group_call(id).decline_for(kMediaRetryInterval)
+                             : call.decline());
     } else if (member.is_group && !member.is_outgoing && error_) {
       // The user has not hung up, so the owner's next invitation is answered.
       disconnect_timer_.emplace(context_.loop, [this] { disconnect_groups(); });
@@ -551,11 +550,11 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
       group.excluded_peers.insert(peer);
       report_event(make_call_event("call_declined", event.call, kExcludedMemberMessage, peer));
     } else {
-    Json record = make_call_event("group_member", event.call,
-                                  fmt::format("Member {{}}: {}", to_string(state)), peer);
-    record["state"] = to_string(state);
-    record["can_hear"] = can_hear;
-    report_event(record);
+      Json record = make_call_event("group_member", event.call,
+                                    fmt::format("Member {{}}: {}", to_string(state)), peer);
+      record["state"] = to_string(state);
+      record["can_hear"] = can_hear;
+      report_event(record);
     }
     group.member_list_deadline = {};
     // The members follow the invitation, which has counted as a connection.

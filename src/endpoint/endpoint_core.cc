@@ -170,7 +170,8 @@ Result<void> EndpointCore::remove_member(CallId call, std::string_view peer, Tim
   });
 }
 
-Result<void> EndpointCore::disconnect_call(CallId call, TimePoint now, std::optional<Duration> decline_duration) {
+Result<void> EndpointCore::disconnect_call(CallId call, TimePoint now,
+                                           std::optional<Duration> decline_duration) {
   return find_open_group(*implementation_, call).and_then([&](GroupSession* group) -> Result<void> {
     if (!group->get_definition().owner) {
       return make_error(ErrorCode::kInvalidArgument,

@@ -1,7 +1,6 @@
 """An Endpoint in a process that forks, takes signals, collects garbage or closed its stdio."""
 
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
 import select
 import sys
 import textwrap
@@ -291,7 +290,9 @@ def test_threads_add_and_remove_links_on_fixed_ports(endpoint, link_count):
     def replace_link(thread_index):
         index = thread_index % link_count
         for _ in range(300):
-            link = endpoint.add_link(f"link{index}", "wired", addresses=[f"127.0.9.{index + 1}:9999"])
+            link = endpoint.add_link(
+                f"link{index}", "wired", addresses=[f"127.0.9.{index + 1}:9999"]
+            )
             with contextlib.suppress(roamlink.RoamlinkError):  # Another thread has removed it.
                 endpoint.remove_link(link)
 
