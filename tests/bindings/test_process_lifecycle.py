@@ -291,7 +291,7 @@ def test_threads_add_and_remove_links_on_fixed_ports(endpoint, link_count):
         index = thread_index % link_count
         for _ in range(300):
             link = endpoint.add_link(
-                f"link{index}", "wired", addresses=[f"127.0.9.{index + 1}:9999"]
+                f"link{index}", "wired", addresses=[f"127.9.{link_count}.{index + 1}:9876"]
             )
             with contextlib.suppress(roamlink.RoamlinkError):  # Another thread has removed it.
                 endpoint.remove_link(link)
