@@ -5,4 +5,4 @@
 - **Cause:** The files that were written before the failure stayed.
 - **Fix:** The command removes them. The documents require three zones.
 - **Test:** `test_failed_init_can_be_repeated`.
-- **Cost:** None measured. A killed `fleet init` still leaves a directory that must be deleted.
+- **Cost:** None measured.

@@ -147,7 +147,7 @@ int run_program(const CommandHelp& help, int argument_count, char** arguments,
         mark_literal_arguments(std::span(arguments, static_cast<std::size_t>(argument_count))));
     if (const OutputStatus output = get_output_status(); output.has_write_error()) {
       throw std::system_error(output.error_number, std::generic_category(),
-                              "cannot write to stdout");
+                              "the command otherwise succeeded, but cannot write to stdout");
     }
     return 0;
   } catch (const CLI::Success& success) {

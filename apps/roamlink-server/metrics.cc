@@ -116,6 +116,7 @@ void add_relay_metrics(MetricList& metrics, const RelayStats& stats) {
 }  // namespace
 
 std::string_view get_health_name(const ServerSnapshot& snapshot) {
+  if (snapshot.is_removed) return "removed";
   if (!snapshot.registry.storage_error.empty()) return "storage_failed";
   if (snapshot.registry.is_recovering()) return "recovering";
   if (snapshot.registry.is_partitioned) return "partitioned";

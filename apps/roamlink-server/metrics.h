@@ -16,6 +16,7 @@ struct ServerSnapshot {
   std::shared_ptr<const PoolMap> pool_map;
   bool is_registry_port_blocked = false;
   bool is_relay_port_blocked = false;
+  bool is_removed = false;  ///< `pool_map` lacks this server, or declares it lost.
 };
 
 /// Returns "ok", or the most serious reason for which devices should not rely on this server.

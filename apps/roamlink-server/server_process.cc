@@ -119,6 +119,9 @@ void log_status_until_termination(const std::function<ServerSnapshot()>& take_sn
     ServerSnapshot current = take_snapshot();
     log_status_change(previous.registry, current.registry);
     log_reachability_change(previous, current);
+    if (current.is_removed && !previous.is_removed) {
+      spdlog::warn("event=server_removed epoch={}", current.pool_map->get_epoch());
+    }
     if (current.pool_map->get_servers().size() < previous.pool_map->get_servers().size()) {
       log_small_pool(*current.pool_map);
     }
@@ -195,6 +198,8 @@ Result<void> run_server(const ServerOptions& options) {
     ServerSnapshot snapshot = read_services();
     snapshot.is_registry_port_blocked = ports.is_registry_port_blocked();
     snapshot.is_relay_port_blocked = ports.is_relay_port_blocked();
+    const ServerInfo* member = snapshot.pool_map->find_server(identity->server_id);
+    snapshot.is_removed = member == nullptr || member->state == ServerState::kLost;
     return snapshot;
   };
   const auto monitoring = MonitoringServer::start(*metrics_address, take_snapshot);

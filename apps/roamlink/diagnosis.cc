@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "directory/lookup_queue.h"
 #include "platform/traversal/stream_fallback.h"
 #include "roamlink/call_types.h"
 #include "text_format.h"
@@ -168,6 +169,12 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
                {"name", name},    {"reachable", !paths.empty()},
                {"paths", paths},  {"message", fmt::format("peer {} does not answer", name)}};
   if (paths.empty()) {
+    if (record.value("error", "").ends_with(kPeerRevokedMessage)) {
+      finding["message"] = fmt::format("peer {} was revoked", name);
+      return add_problem(
+          finding, "fault",
+          fmt::format("Give it a new identity with 'roamlink fleet enroll --replace {}'.", name));
+    }
     const std::string error = version_error.is_string() ? version_error.get<std::string>() : "";
     if (error.starts_with(fmt::format("device '{}' ", name))) {
       return add_problem(
@@ -177,8 +184,8 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
     }
     return add_problem(finding, "fault",
                        record.value("is_unknown", false)
-                           ? "The name is unknown to the pool. Check its spelling, and run "
-                             "'roamlink up' on that device."
+                           ? "The name is unknown to the pool. Check its spelling and that it is "
+                             "not revoked, and run 'roamlink up' on that device."
                            : "Run 'roamlink up' and then 'roamlink doctor' on that device.");
   }
   const Json& best_path = *std::min_element(

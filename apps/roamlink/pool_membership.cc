@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/time_util.h"
@@ -335,7 +336,56 @@ Result<std::vector<Bytes>> download_current_maps(const FleetAuthority& authority
       });
 }
 
-/// Signs a map with the servers of the pool's newest map and with every known revocation.
+using PoolMaps = std::vector<std::shared_ptr<const PoolMap>>;
+
+Result<void> append_decoded_maps(const std::vector<Bytes>& encoded_maps,
+                                 const FleetAuthority& authority, PoolMaps& maps) {
+  for (const Bytes& encoded : encoded_maps) {
+    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
+    if (!map) return tl::unexpected(map.error());
+    maps.push_back(*map);
+  }
+  return {};
+}
+
+std::size_t count_continued_maps(const PoolMap& map, const PoolMaps& maps) {
+  return std::ranges::count_if(maps,
+                               [&](const auto& other) { return map.continues_servers_of(*other); });
+}
+
+/// Returns the map whose server list the most servers would accept, given the map of each server in
+/// `maps`. Among equals it prefers `own_map` if a server has it, so that a repeated selection does
+/// not alternate, and otherwise the highest epoch in `maps`.
+const PoolMap* select_base_map(const PoolMap& own_map, const PoolMaps& maps) {
+  const PoolMap* selected = &own_map;
+  std::tuple selected_rank(count_continued_maps(own_map, maps), false, std::uint64_t{0});
+  std::set<std::uint64_t> fingerprints;
+  for (const auto& map : maps) {
+    if (!fingerprints.insert(map->get_fingerprint()).second || own_map.is_successor_of(*map)) {
+      continue;
+    }
+    const std::tuple rank(count_continued_maps(*map, maps),
+                          map->get_fingerprint() == own_map.get_fingerprint(), map->get_epoch());
+    if (rank <= selected_rank) continue;
+    selected = map.get();
+    selected_rank = rank;
+  }
+  return selected;
+}
+
+/// Returns the servers of all `maps`, each once.
+std::vector<ServerInfo> list_distinct_servers(const PoolMaps& maps) {
+  std::vector<ServerInfo> servers;
+  std::set<std::pair<ServerId, std::string>> keys;
+  for (const auto& map : maps) {
+    for (const ServerInfo& server : map->get_servers()) {
+      if (keys.emplace(server.id, server.name).second) servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
+/// Signs a map with the servers that `select_base_map` selects and with every known revocation.
 Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions& membership) {
   Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
@@ -349,54 +399,88 @@ Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions
         "all were replaced since the backup, name a current one with --server HOST:PORT");
   }
   const PoolMap& own_map = *authority.get_pool_map();
-  std::optional<PoolMapContents> newest;
-  std::set<std::uint32_t> serials(own_map.get_contents().revoked_serials.begin(),
-                                  own_map.get_contents().revoked_serials.end());
-  bool is_own_map_in_use = false;
-  bool continues_all_servers = true;
-  for (const Bytes& encoded : *encoded_maps) {
-    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
-    if (!map) return tl::unexpected(map.error());
-    const bool is_own_map = (*map)->get_fingerprint() == own_map.get_fingerprint();
-    is_own_map_in_use |= is_own_map;
-    if (is_own_map || own_map.is_successor_of(**map)) continue;
-    continues_all_servers &= own_map.continues_servers_of(**map);
-    const PoolMapContents& contents = (*map)->get_contents();
-    serials.insert(contents.revoked_serials.begin(), contents.revoked_serials.end());
-    if (!newest || contents.epoch > newest->epoch) newest = contents;
+  const ServerIdentity identity = get_operator_identity(authority);
+  PoolMaps maps;
+  const auto append_maps = [&](const std::vector<Bytes>& encoded) {
+    return append_decoded_maps(encoded, authority, maps);
+  };
+  if (Result<void> result = append_maps(*encoded_maps); !result) return result;
+  const PoolMap* base_map = select_base_map(own_map, maps);
+  if (count_continued_maps(*base_map, maps) < maps.size()) {
+    // The server lists conflict, so the servers that `own_map` lacks count too.
+    PoolMaps all_maps;
+    const Result<void> result =
+        download_pool_maps(identity, list_distinct_servers(maps), kDownloadTimeout)
+            .and_then([&](const auto& encoded) {
+              return append_decoded_maps(encoded, authority, all_maps);
+            });
+    if (!result) return result;
+    if (!all_maps.empty()) base_map = select_base_map(own_map, all_maps);
+    maps.insert(maps.end(), all_maps.begin(), all_maps.end());
   }
+  PoolMapContents contents = base_map->get_contents();
+  for (const auto& map : maps) contents.epoch = std::max(contents.epoch, map->get_epoch());
+  const bool is_own_map_accepted = std::ranges::all_of(maps, [&](const auto& map) {
+    return map->get_fingerprint() == own_map.get_fingerprint() || own_map.is_successor_of(*map);
+  });
   // The servers that adopted a conflicting map may be gone, but their peers keep it.
-  const auto other_maps = download_pool_maps(get_operator_identity(authority),
-                                             newest ? newest->servers : own_map.get_servers(),
-                                             kDownloadTimeout, /*selects_other_maps=*/true);
-  if (!other_maps) return tl::unexpected(other_maps.error());
-  for (const Bytes& encoded : *other_maps) {
-    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
-    if (!map) return tl::unexpected(map.error());
-    serials.insert((*map)->get_revoked_serials().begin(), (*map)->get_revoked_serials().end());
+  const Result<void> downloaded =
+      download_pool_maps(identity, contents.servers, kDownloadTimeout, /*selects_other_maps=*/true)
+          .and_then(append_maps);
+  if (!downloaded) return downloaded;
+  std::set serials(own_map.get_revoked_serials().begin(), own_map.get_revoked_serials().end());
+  for (const auto& map : maps) {
+    serials.insert(map->get_revoked_serials().begin(), map->get_revoked_serials().end());
   }
-  if (!newest && serials.size() > own_map.get_revoked_serials().size()) {
-    newest = own_map.get_contents();
+  if (is_own_map_accepted && serials.size() == own_map.get_revoked_serials().size()) {
+    return fleet->restore_server_directories();
   }
-  if (!newest) return fleet->restore_server_directories();
-  // The other maps then differ only in revocations, and the servers that have the own map would
-  // refuse their server lists.
-  if (is_own_map_in_use && continues_all_servers) {
-    const std::uint64_t epoch = newest->epoch;
-    newest = own_map.get_contents();
-    newest->epoch = epoch;
-  }
-  newest->revoked_serials.assign(serials.begin(), serials.end());
-  return fleet->publish_pool_map(*std::move(newest)).and_then([&] {
+  contents.revoked_serials.assign(serials.begin(), serials.end());
+  return fleet->publish_pool_map(std::move(contents)).and_then([&] {
     return fleet->restore_server_directories();
   });
+}
+
+/// Fails if a server refuses the directory's map for its server list, which no merge can resolve.
+Result<void> check_server_lists_agree(const PoolOptions& options) {
+  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
+  if (!authority) return tl::unexpected(authority.error());
+  const Result<PoolSnapshot> pool = distribute_map(*authority, kSlowQueryTimeout);
+  if (!pool) return tl::unexpected(pool.error());
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < pool->statuses.size(); ++index) {
+    if (!pool->statuses[index] || pool->is_map_stored(index)) continue;
+    const ServerInfo& server = pool->map->get_servers()[index];
+    PoolMaps maps;
+    const Result<void> result =
+        download_pool_maps(get_operator_identity(*authority), {&server, 1}, kDownloadTimeout)
+            .and_then(
+                [&](const auto& encoded) { return append_decoded_maps(encoded, *authority, maps); });
+    if (!result) return result;
+    if (!maps.empty() && !pool->map->continues_servers_of(*maps.front()) &&
+        !maps.front()->continues_servers_of(*pool->map)) {
+      names.push_back(server.name);
+    }
+  }
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      fmt::format("{} adopted a conflicting change of servers from another copy of the fleet "
+                  "directory, and cannot adopt pool map epoch {}; stop each, replace its state "
+                  "directory with '{}', start it, and run 'roamlink pool sync' again",
+                  fmt::join(names, ", "), pool->map->get_epoch(),
+                  get_server_directory(options.fleet_directory, "NAME").string()));
 }
 
 Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {
   return sign_merged_map(options, membership).and_then([&] {
     // The merged map is published even if a server did not list its certificates.
     const Result<void> imported = import_pool_certificates(options.fleet_directory);
-    return run_pool_publish(options).and_then([&] { return imported; });
+    const Result<void> published = run_pool_publish(options);
+    if (!published && published.error().code == ErrorCode::kAlreadyExists) {
+      if (Result<void> result = check_server_lists_agree(options); !result) return result;
+    }
+    return published.and_then([&] { return imported; });
   });
 }
 

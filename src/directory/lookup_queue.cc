@@ -89,7 +89,7 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
   const bool is_peer_revoked = reply.status == kPeerRevoked;
   finish_waiters(lookup, answered_waiters.size(),
                  make_error(ErrorCode::kNotFound,
-                            is_peer_revoked ? "the peer was revoked"
+                            is_peer_revoked ? kPeerRevokedMessage
                                             : "the peer has never registered, or it was revoked"),
                  is_peer_revoked);
 }

@@ -8,6 +8,9 @@
 
 namespace roamlink {
 
+/// The message of the kNotFound error for a peer that last registered a revoked key.
+inline constexpr const char* kPeerRevokedMessage = "the peer was revoked";
+
 /// Reads a limited number of peers at a time. Lookups of one peer share their requests, and
 /// complete in order of start.
 class LookupQueue {

@@ -1,6 +1,7 @@
 """Tests `roamlink fleet` as an operator runs it."""
 
 import json
+import os
 import resource
 import shutil
 import signal
@@ -83,10 +84,76 @@ def test_failed_init_can_be_repeated(tmp_path, run_roamlink):
     assert len(list(tmp_path.glob("servers/*/identity"))) == len(servers)
 
 
+def kill_at_large_write():
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+
+
+def test_init_that_was_killed_before_its_commit_can_be_repeated(tmp_path, run_roamlink):
+    servers = [f"--server=s{index}=127.0.0.{index}:7400" for index in range(1, 21)]
+    command = ("fleet", "init", f"--fleet-dir={tmp_path}", *servers)
+    run_roamlink(*command, expected_status=-signal.SIGXFSZ, preexec_fn=kill_at_large_write)
+    assert (tmp_path / "authority").exists()
+    run_roamlink(*command)
+    assert len(list(tmp_path.glob("servers/*/identity"))) == len(servers)
+
+
+def test_init_that_was_killed_after_its_commit_is_completed(tmp_path, run_roamlink):
+    command = ("fleet", "init", f"--fleet-dir={tmp_path}")
+    run_roamlink(*command, "--server=a=127.0.0.1:7400")
+    files = read_tree(tmp_path)
+    (tmp_path / "servers").rename(tmp_path / "staging")
+    (tmp_path / "staging/.init").mkdir()
+    result = run_roamlink(*command, "--server=a=127.0.0.1:7500", expected_status=1)
+    assert "already holds a fleet" in result.stderr
+    run_roamlink(*command, "--server=a=127.0.0.1:7400")
+    assert read_tree(tmp_path) == files
+
+
+@pytest.mark.parametrize("name", ["authority", "staging/notes.txt", "staging"])
+def test_init_keeps_files_that_it_did_not_create(tmp_path, run_roamlink, name):
+    path = tmp_path / name
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("contents")
+    options = (f"--fleet-dir={tmp_path}", "--server=a=127.0.0.1:7400")
+    assert "not changed" in run_roamlink("fleet", "init", *options, expected_status=1).stderr
+    assert path.read_text() == "contents"
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["fleet", "revoke", "--no-publish", "alice"],
+        ["fleet", "enroll", "--no-publish", "--replace", "alice"],
+        ["pool", "remove", "--no-wait", "server0"],
+    ],
+    ids=" ".join,
+)
+def test_error_after_the_commit_reports_the_commit(loopback_pool, alice, run_roamlink, arguments):
+    directory = loopback_pool.fleet_directory
+    pool_map = (directory / "pool-map").read_bytes()
+    (directory / "servers/server1/pool-map").unlink()
+    (directory / "servers/server1/pool-map").mkdir()
+    result = run_roamlink(*arguments, f"--fleet-dir={directory}", expected_status=1)
+    assert (directory / "pool-map").read_bytes() != pool_map
+    assert result.stderr.count("is committed") == 1
+
+
+def test_output_error_reports_that_the_command_succeeded(fleet_directory, run_fleet):
+    with open("/dev/full", "wb") as output:
+        result = run_fleet(
+            "enroll", "alice", expected_status=1, preexec_fn=lambda: os.dup2(output.fileno(), 1)
+        )
+    assert list_devices(fleet_directory) == ["alice"]
+    assert "otherwise succeeded" in result.stderr
+
+
 def test_failed_write_enrolls_nothing(fleet_directory, run_fleet):
     names = [f"phone{index}" for index in range(20)]
     result = run_fleet("enroll", *names, expected_status=1, preexec_fn=limit_file_size)
     assert "cannot write" in result.stderr
+    assert "is committed" not in result.stderr
     assert list_devices(fleet_directory) == []
     run_fleet("enroll", *names)
     assert list_devices(fleet_directory) == sorted(names)

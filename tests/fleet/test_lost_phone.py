@@ -77,3 +77,11 @@ def test_later_calls_from_and_to_a_revoked_phone_say_revoked(alice, bob, run_ope
     for caller, callee in ((alice, "bob"), (bob, "alice")):
         call = caller.run_command("call", callee, "--silent", expected_status=1)
         assert call.get_events("call_closed")[0]["reason"] == "revoked"
+
+
+def test_doctor_reports_a_revoked_peer(alice, bob, run_operator):
+    bob.start_up().terminate()
+    run_operator("fleet", "revoke", "bob")
+    (finding,) = alice.run_command("doctor", "bob", expected_status=1).get_events("peer")
+    assert finding["message"] == "peer bob was revoked"
+    assert "--replace bob" in finding["remedy"]

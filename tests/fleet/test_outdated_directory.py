@@ -247,30 +247,74 @@ def test_revocation_covers_a_phone_whose_record_was_overwritten(
     expect_revoked(carol)
 
 
+def start_named_server(pool, directory, name):
+    program = find_program("roamlink-server")
+    server = pool.start_process(program, "--state-dir", directory / "servers" / name, "--json")
+    server.wait_for_event("ready")
+    return server
+
+
 def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(
     loopback_pool, backup, run_operator
 ):
-    def start_server(directory, name):
-        program = find_program("roamlink-server")
-        server = loopback_pool.start_process(
-            program, "--state-dir", directory / "servers" / name, "--json"
-        )
-        server.wait_for_event("ready")
-
     for server in loopback_pool.servers[:2]:
         server.terminate()
     run_operator(loopback_pool.fleet_directory, "fleet", "revoke", "spare1")
     loopback_pool.servers[2].terminate()
     for name in ("server0", "server1"):
-        start_server(backup, name)
+        start_named_server(loopback_pool, backup, name)
     port = find_free_ports(SERVER_PORT_COUNT)
     run_operator(backup, "pool", "add", "--no-wait", f"new=127.0.0.1:{port}")
-    start_server(backup, "new")
-    start_server(loopback_pool.fleet_directory, "server2")
+    start_named_server(loopback_pool, backup, "new")
+    start_named_server(loopback_pool, loopback_pool.fleet_directory, "server2")
 
     run_operator(backup, "pool", "sync")
     status = json.loads(run_operator(backup, "pool", "status", "--json").stdout)
     assert status["server_count"] == 4
+
+
+def diverge_servers(pool, backup, run_operator, minority_commands, majority_commands):
+    """Gives server2 changes of the fleet directory and the others changes of `backup`."""
+    for server in pool.servers[:2]:
+        server.terminate()
+    for arguments in minority_commands:
+        run_operator(pool.fleet_directory, *arguments)
+    expected_map = (pool.fleet_directory / "pool-map").read_bytes()
+    path = pool.fleet_directory / "servers/server2/newest-pool-map"
+    wait_until(lambda: path.exists() and path.read_bytes() == expected_map, "the stored map")
+    pool.servers[2].terminate()
+    for name in ("server0", "server1"):
+        start_named_server(pool, backup, name)
+    for arguments in majority_commands:
+        run_operator(backup, *arguments)
+    return start_named_server(pool, pool.fleet_directory, "server2")
+
+
+def make_add_command(name):
+    return "pool", "add", "--no-wait", f"{name}=127.0.0.1:{find_free_ports(SERVER_PORT_COUNT)}"
+
+
+def test_sync_keeps_the_majority_of_conflicting_server_lists(loopback_pool, backup, run_operator):
+    minority_server = diverge_servers(
+        loopback_pool,
+        backup,
+        run_operator,
+        minority_commands=[("fleet", "revoke", "--no-publish", "spare1"), make_add_command("minority")],
+        majority_commands=[("fleet", "revoke", "--no-publish", "spare2"), make_add_command("majority")],
+    )
+    directory = loopback_pool.fleet_directory
+    start_named_server(loopback_pool, backup, "majority")
+    for _ in range(2):
+        result = run_operator(directory, "pool", "sync", expected_status=1)
+        assert b"majority" in (directory / "pool-map").read_bytes()
+    assert "server2 adopted a conflicting change of servers" in result.stderr
+
+    minority_server.terminate()
+    shutil.rmtree(directory / "servers/server2/data")
+    (directory / "servers/server2/newest-pool-map").unlink()
+    start_named_server(loopback_pool, directory, "server2")
+    run_operator(directory, "pool", "sync")
+    assert run_operator(directory, "fleet", "list").stdout.count("(revoked)") == 2
 
 
 def test_replacement_that_never_registered_is_revoked_after_a_restore(

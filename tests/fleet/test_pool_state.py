@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import time
+import urllib.error
 import urllib.request
 
 import pytest
@@ -111,6 +112,22 @@ def metrics_address(loopback_pool, run_operator):
     wait_until(lambda: get_pool_status(run_operator)["tolerates_crash"], "the recovery")
     host, port = get_pool_status(run_operator)["servers"][0]["address"].split(":")
     return host, int(port) + 3
+
+
+def fetch_health(metrics_address):
+    try:
+        response = urllib.request.urlopen("http://{}:{}/healthz".format(*metrics_address))
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        return response.status, response.read()
+
+
+@pytest.mark.parametrize("options", [[], ["--lost"]], ids=["leaving", "lost"])
+def test_removed_server_is_not_healthy(loopback_pool, metrics_address, run_operator, options):
+    run_operator("pool", "remove", *options, "server0")
+    wait_until(lambda: fetch_health(metrics_address) == (503, b"removed\n"), "the state", 30)
+    wait_until(lambda: "event=server_removed" in loopback_pool.servers[0].read_stderr(), "the log")
 
 
 def test_monitoring_port_closes_a_request_that_never_ends(metrics_address):

@@ -29,10 +29,15 @@ constexpr std::string_view kDevicesDirectoryName = "devices";
 constexpr std::string_view kStagingDirectoryName = "staging";
 // Within staging/. No device or server has this name.
 constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
+// Within staging/, from before `create` stores the root secret until the servers are installed.
+constexpr std::string_view kInitMarkerDirectoryName = ".init";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
 constexpr std::array kFleetEntryNames{kAuthorityFileName, kCertificatesFileName, kPoolMapFileName,
                                       kServersDirectoryName, kDevicesDirectoryName};
+// Those that exist only once `create` has committed the fleet.
+constexpr std::array kCommittedEntryNames{kServersDirectoryName, kDevicesDirectoryName,
+                                          kPoolMapFileName};
 
 // Each enrollment numbers its devices from a random serial. A counter would repeat the serials that
 // were issued after a backup, and revoking one of two such devices would revoke both. Lower serials
@@ -92,6 +97,40 @@ Result<void> check_holds_no_fleet(const fs::path& directory) {
                                   directory.string(), name));
   }
   return {};
+}
+
+// Every change deletes staging/.
+Result<void> check_staging_is_unused(const fs::path& directory) {
+  const fs::path path = directory / kStagingDirectoryName;
+  std::error_code ignored;
+  if (!path_exists(path) || (fs::is_directory(path, ignored) && fs::is_empty(path, ignored))) {
+    return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists,
+                    fmt::format("'{}' exists and was not changed; a fleet needs that name for "
+                                "temporary files, so move it or choose another directory",
+                                path.string()));
+}
+
+// Deletes what `create` has written. The marker is last, so that a crash leaves it or nothing.
+void discard_incomplete_fleet(const fs::path& directory) {
+  std::error_code ignored;
+  for (const std::string_view name : kCommittedEntryNames) fs::remove_all(directory / name, ignored);
+  for (const std::string_view name : kFleetEntryNames) fs::remove_all(directory / name, ignored);
+  const fs::path staging_directory = directory / kStagingDirectoryName;
+  for (const auto& entry : fs::directory_iterator(staging_directory, ignored)) {
+    if (entry.path().filename() != kInitMarkerDirectoryName) fs::remove_all(entry, ignored);
+  }
+  fs::remove_all(staging_directory, ignored);
+}
+
+// Compares all but the keys, which each authority derives from its own root secret.
+bool has_same_servers(const PoolMap& first, const PoolMap& second) {
+  return std::ranges::equal(first.get_servers(), second.get_servers(),
+                            [](ServerInfo left, const ServerInfo& right) {
+                              left.public_key = right.public_key;
+                              return left == right;
+                            });
 }
 
 std::uint32_t select_first_serial(std::span<const Enrollment> enrollments,
@@ -160,19 +199,29 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
   Result<FileDescriptor> lock = create_private_directories(directory).and_then(
       [&] { return lock_file(directory / kLockFileName, LockMode::kWait); });
   if (!lock) return tl::unexpected(lock.error());
+  const fs::path marker_path = directory / kStagingDirectoryName / kInitMarkerDirectoryName;
+  if (path_exists(marker_path)) {
+    const Result<FleetAuthority> stored = load_fleet_authority(directory);
+    if (stored && has_same_servers(*stored->get_pool_map(), *authority->get_pool_map())) {
+      *lock = FileDescriptor();
+      return open(directory);
+    }
+    if (std::ranges::none_of(kCommittedEntryNames,
+                             [&](std::string_view name) { return path_exists(directory / name); })) {
+      discard_incomplete_fleet(directory);
+    }
+  }
+  const Result<void> checked =
+      check_holds_no_fleet(directory).and_then([&] { return check_staging_is_unused(directory); });
+  if (!checked) return tl::unexpected(checked.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, {});
-  if (auto result = check_holds_no_fleet(directory); !result) return tl::unexpected(result.error());
-  return store_root_secret(directory, authority->get_root_secret())
+  return create_private_directories(marker_path)
+      .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
       .and_then([&] { return store_certificates(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
       .map_error([&](Error error) {
-        // An incomplete fleet is unusable, and would make a second attempt fail.
-        std::error_code ignored;
-        for (const std::string_view name : kFleetEntryNames)
-          fs::remove_all(directory / name, ignored);
-        for (const ServerSpec& server : servers) {
-          fs::remove_all(directory / kStagingDirectoryName / server.name, ignored);
-        }
+        // An incomplete fleet is unusable.
+        discard_incomplete_fleet(directory);
         return error;
       })
       .map([&] { return std::move(fleet); });
@@ -226,14 +275,19 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
   }
   if (selected.empty()) return names;
   const bool is_replacement = policy == ExistingNamePolicy::kReplace;
-  const Result<void> committed =
+  const Result<void> staged =
       validate_enrollments(selected, policy)
           .and_then([&] { return is_replacement ? sign_revocations(names) : Result<void>(); })
           .and_then([&] { return stage_devices(selected, random); })
-          .and_then([&] { return is_replacement ? stage_revocations(names) : Result<void>(); })
-          .and_then([&] { return store_certificates(directory_, certificates_); });
-  if (!committed) return tl::unexpected(committed.error());
-  return install_staged_directories()
+          .and_then([&] { return is_replacement ? stage_revocations(names) : Result<void>(); });
+  if (!staged) return tl::unexpected(staged.error());
+  const Result<void> committed = store_certificates(directory_, certificates_);
+  if (!committed) {
+    // The synchronization of the directory can fail after the file was replaced.
+    const Result<IssuedCertificates> stored = load_certificates(directory_);
+    if (!stored || stored->newest != certificates_.newest) return tl::unexpected(committed.error());
+  }
+  return committed.and_then([&] { return install_staged_directories(); })
       .and_then([&] {
         return is_replacement ? commit_pool_map(authority_.get_pool_map().get()) : Result<void>();
       })
@@ -320,7 +374,7 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) 
   // With nothing to revoke, the commit still completes one that a crash interrupted.
   return import_device_directories(names)
       .and_then([&] { return sign_revocations(names); })
-      .and_then([&] { return commit_pool_map(authority_.get_pool_map().get()); });
+      .and_then([&] { return commit_map_change(*authority_.get_pool_map()); });
 }
 
 Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
@@ -392,7 +446,7 @@ Result<void> FleetDirectory::publish_pool_map(PoolMapContents contents) {
                                   path.string()));
   }
   return authority_.publish_pool_map(std::move(contents)).and_then([&] {
-    return commit_pool_map(previous_map.get());
+    return commit_map_change(*previous_map);
   });
 }
 
@@ -527,6 +581,19 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
     if (result && path_exists(path)) result = store_pool_map(path, pool_map);
   }
   return result.and_then([&] { return install_staged_directories(); });
+}
+
+Result<void> FleetDirectory::commit_map_change(const PoolMap& previous_map) {
+  return commit_pool_map(&previous_map).map_error([&](Error error) {
+    const auto stored = load_pool_map(directory_, authority_.get_authority_key());
+    if (stored && (*stored)->get_fingerprint() == authority_.get_pool_map()->get_fingerprint()) {
+      error.message += fmt::format(
+          "; the change is committed in pool map epoch {}, and takes effect with the next command "
+          "that contacts the servers, such as 'roamlink pool finish'",
+          (*stored)->get_epoch());
+    }
+    return error;
+  });
 }
 
 Result<void> FleetDirectory::install_staged_directories() const try {

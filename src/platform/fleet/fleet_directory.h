@@ -37,7 +37,8 @@ enum class ExistingNamePolicy {
 /// Each change is durable when its method returns. After an I/O error, open the directory again.
 class FleetDirectory {
  public:
-  /// Creates a fleet. Refuses a directory that holds any part of one.
+  /// Creates a fleet. Refuses a directory that holds any part of one, unless a crash interrupted
+  /// its creation: that fleet is discarded if uncommitted, and completed if it has `servers`.
   [[nodiscard]] static Result<FleetDirectory> create(const std::filesystem::path& directory,
                                                      std::span<const ServerSpec> servers,
                                                      RandomSource& random);
@@ -94,6 +95,8 @@ class FleetDirectory {
   [[nodiscard]] Result<void> stage_server(const ServerInfo& server) const;
   /// Stages the servers that are not in `previous_map`, and commits the authority's current map.
   [[nodiscard]] Result<void> commit_pool_map(const PoolMap* previous_map);
+  /// As `commit_pool_map`, with an error that says whether the map was committed before it.
+  [[nodiscard]] Result<void> commit_map_change(const PoolMap& previous_map);
   /// Moves each staged state directory whose certificate is committed, and deletes the others.
   /// The staged revocations follow the directories of their replacements.
   [[nodiscard]] Result<void> install_staged_directories() const;
