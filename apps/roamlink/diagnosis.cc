@@ -169,7 +169,7 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
                {"name", name},    {"reachable", !paths.empty()},
                {"paths", paths},  {"message", fmt::format("peer {} does not answer", name)}};
   if (paths.empty()) {
-    if (record.value("error", "").ends_with(kPeerRevokedMessage)) {
+    if (record.value("error", "").find(kPeerRevokedMessage) != std::string::npos) {
       finding["message"] = fmt::format("peer {} was revoked", name);
       return add_problem(
           finding, "fault",
