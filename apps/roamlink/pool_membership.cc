@@ -454,8 +454,9 @@ Result<void> check_server_lists_agree(const PoolOptions& options) {
     PoolMaps maps;
     const Result<void> result =
         download_pool_maps(get_operator_identity(*authority), {&server, 1}, kDownloadTimeout)
-            .and_then(
-                [&](const auto& encoded) { return append_decoded_maps(encoded, *authority, maps); });
+            .and_then([&](const auto& encoded) {
+              return append_decoded_maps(encoded, *authority, maps);
+            });
     if (!result) return result;
     if (!maps.empty() && !pool->map->continues_servers_of(*maps.front()) &&
         !maps.front()->continues_servers_of(*pool->map)) {

@@ -9,6 +9,7 @@ import stat
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -141,7 +142,7 @@ def test_error_after_the_commit_reports_the_commit(loopback_pool, alice, run_roa
 
 
 def test_output_error_reports_that_the_command_succeeded(fleet_directory, run_fleet):
-    with open("/dev/full", "wb") as output:
+    with Path("/dev/full").open("wb") as output:
         result = run_fleet(
             "enroll", "alice", expected_status=1, preexec_fn=lambda: os.dup2(output.fileno(), 1)
         )

@@ -299,8 +299,14 @@ def test_sync_keeps_the_majority_of_conflicting_server_lists(loopback_pool, back
         loopback_pool,
         backup,
         run_operator,
-        minority_commands=[("fleet", "revoke", "--no-publish", "spare1"), make_add_command("minority")],
-        majority_commands=[("fleet", "revoke", "--no-publish", "spare2"), make_add_command("majority")],
+        minority_commands=[
+            ("fleet", "revoke", "--no-publish", "spare1"),
+            make_add_command("minority"),
+        ],
+        majority_commands=[
+            ("fleet", "revoke", "--no-publish", "spare2"),
+            make_add_command("majority"),
+        ],
     )
     directory = loopback_pool.fleet_directory
     start_named_server(loopback_pool, backup, "majority")
@@ -312,7 +318,8 @@ def test_sync_keeps_the_majority_of_conflicting_server_lists(loopback_pool, back
     minority_server.terminate()
     shutil.rmtree(directory / "servers/server2/data")
     (directory / "servers/server2/newest-pool-map").unlink()
-    start_named_server(loopback_pool, directory, "server2")
+    server = start_named_server(loopback_pool, directory, "server2")
+    wait_until(lambda: "recovery_completed" in server.read_stderr(), "the recovery", 60)
     run_operator(directory, "pool", "sync")
     assert run_operator(directory, "fleet", "list").stdout.count("(revoked)") == 2
 

@@ -115,7 +115,8 @@ Result<void> check_staging_is_unused(const fs::path& directory) {
 // Deletes what `create` has written. The marker is last, so that a crash leaves it or nothing.
 void discard_incomplete_fleet(const fs::path& directory) {
   std::error_code ignored;
-  for (const std::string_view name : kCommittedEntryNames) fs::remove_all(directory / name, ignored);
+  for (const std::string_view name : kCommittedEntryNames)
+    fs::remove_all(directory / name, ignored);
   for (const std::string_view name : kFleetEntryNames) fs::remove_all(directory / name, ignored);
   const fs::path staging_directory = directory / kStagingDirectoryName;
   for (const auto& entry : fs::directory_iterator(staging_directory, ignored)) {
@@ -206,8 +207,9 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
       *lock = FileDescriptor();
       return open(directory);
     }
-    if (std::ranges::none_of(kCommittedEntryNames,
-                             [&](std::string_view name) { return path_exists(directory / name); })) {
+    if (std::ranges::none_of(kCommittedEntryNames, [&](std::string_view name) {
+          return path_exists(directory / name);
+        })) {
       discard_incomplete_fleet(directory);
     }
   }
