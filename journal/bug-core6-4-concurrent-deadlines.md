@@ -9,4 +9,5 @@
 - **Test:** `DeadlineChangeTest.ShorterOfConcurrentChangesAppliesUntilTheNextChange`, `EchoOfAnEarlierChangeIsNotAConcurrentChange`,
   `UnacknowledgedChangeSurvivesAHigherRevision`, `LaterChangeAppliesAfterALostAcknowledgement`.
 - **Cost:** One more call list after concurrent changes.
-- **Limit:** If the end with the longer deadline made more changes, the other uses it between the acknowledgement and that list.
+- **Limit:** If the end with the longer deadline has the higher revision, the other uses it between the acknowledgement and that list.
+  One packet carries both, unless it lacks the room or answers a reply in a silent call.

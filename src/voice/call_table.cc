@@ -152,6 +152,8 @@ void CallTable::set_deadline(CallState& call, Duration deadline) {
   if (call.own_deadlines.size() == kMaxOwnDeadlineCount)
     call.own_deadlines.erase(call.own_deadlines.begin());
   call.entry.revision = std::max(call.entry.revision, call.peer_revision) + 1;
+  // Each end has its own parity, so that a concurrent change never equals the peer's echo.
+  if ((call.entry.revision % 2 == 0) != opens_even_numbers_) ++call.entry.revision;
   call.own_deadlines.emplace_back(call.entry.revision, deadline);
   call.has_unacknowledged_deadline = true;
   call.infeasible_frame_count = 0;
@@ -174,14 +176,12 @@ void CallTable::merge_deadline(CallState& call, std::uint32_t revision, Duration
   if (revision <= std::exchange(call.peer_revision, revision)) return;
   call.peer_deadline = deadline;
   if (revision > call.entry.revision) {
-    // This end's shorter deadline stays in its lists until the peer has seen it.
-    if (!call.has_unacknowledged_deadline || deadline <= call.entry.options.deadline)
-      adopt_peer_deadline(call);
-    return;
+    if (!call.has_unacknowledged_deadline) return adopt_peer_deadline(call);
+    return apply_deadline(call, std::min(deadline, call.own_deadlines.back().second));
   }
   if (std::ranges::count(call.own_deadlines, std::pair(revision, deadline)) > 0) return;
   // The changes are concurrent. A new revision gives both ends the shorter deadline. With equal
-  // revisions, only the end that has the shorter deadline issues it.
+  // revisions, from a peer that ignores the parity, only the end with that deadline issues it.
   const Duration own_deadline = call.entry.options.deadline;
   if (revision == call.entry.revision ? own_deadline < deadline : deadline < own_deadline)
     set_deadline(call, std::min(own_deadline, deadline));
@@ -343,6 +343,9 @@ std::optional<CallList> CallTable::poll_changed_list() {
     if (call.is_closing()) continue;
     list.calls.push_back(call.entry);
     list.calls.back().is_offer = !call.is_accepted;
+    // This end's change stays in its lists until the peer has seen it.
+    if (call.has_unacknowledged_deadline)
+      list.calls.back().options.deadline = call.own_deadlines.back().second;
   }
   trim_list(list);
   return list;

@@ -113,6 +113,8 @@ TEST(DeadlineChangeTest, ShorterOfConcurrentChangesAppliesUntilTheNextChange) {
   for (const Case& each : std::vector<Case>{{{400ms}, {40ms}},
                                             {{40ms}, {400ms}},
                                             {{50ms, 300ms, 400ms}, {40ms}},
+                                            {{40ms, 400ms}, {40ms}},
+                                            {{40ms}, {40ms, 400ms}},
                                             {{400ms, 40ms}, {300ms}}}) {
     TimingFixture fixture({{LinkKind::kWifi, 10ms}});
     LocalNetwork& network = fixture.network;
@@ -150,6 +152,24 @@ TEST(DeadlineChangeTest, UnacknowledgedChangeSurvivesAHigherRevision) {
   network.run_for(5s);
   EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
   EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+}
+
+TEST(DeadlineChangeTest, UnacknowledgedChangeSurvivesAShorterDeadline) {
+  for (const Duration first_deadline : {40ms, 50ms}) {
+    TimingFixture fixture({{LinkKind::kWifi, 10ms}});
+    LocalNetwork& network = fixture.network;
+    const CallId bob_call = fixture.bob.get_events<IncomingCallEvent>().at(0).call;
+    fixture.bob.can_send = false;
+    ASSERT_TRUE(fixture.bob.core->set_call_deadline(bob_call, 50ms, network.now));
+    for (const Duration deadline : std::vector<Duration>{300ms, first_deadline, 400ms}) {
+      ASSERT_TRUE(fixture.alice.core->set_call_deadline(fixture.call, deadline, network.now));
+      network.run_for(50ms);
+    }
+    fixture.bob.can_send = true;
+    network.run_for(5s);
+    EXPECT_EQ(fixture.count_deliveries(10, {.ends_talkspurt = true}), 10);
+    EXPECT_EQ(fixture.count_deliveries(10, {.age = 60ms}), 0);
+  }
 }
 
 TEST(DeadlineChangeTest, LaterChangeAppliesAfterALostAcknowledgement) {

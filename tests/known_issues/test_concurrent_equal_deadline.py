@@ -1,4 +1,4 @@
-"""A deadline change is undone if it equals a change that the peer made earlier in the outage."""
+"""A deadline change applies also if it equals a change that the peer made earlier in the outage."""
 
 import time
 
@@ -6,10 +6,7 @@ import pytest
 from groups_support import add_application
 
 
-@pytest.mark.parametrize(
-    "first_deadline_s",
-    [pytest.param(0.04, marks=pytest.mark.xfail(reason="fix19-1", raises=AssertionError)), 0.041],
-)
+@pytest.mark.parametrize("first_deadline_s", [0.04, 0.041])
 def test_shorter_concurrent_deadline_applies(lab, fleet, first_deadline_s):
     alice, bob = (add_application(fleet, name, lte=lab.add_lte()) for name in ("alice", "bob"))
     alice_call = alice.run_request("open_call", peer="bob")
