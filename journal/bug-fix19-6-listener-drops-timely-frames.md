@@ -1,7 +1,13 @@
-# fix19-6 (open)
+# fix19-6: a listener dropped timely frames for 35 s or more
 
 - **Found by:** the tester of the call fixes (a model).
-- **Symptom:** In a group of 20 whose speaker has an uplink of about 600 kbit/s, a listener can drop nearly every frame for 35 s or more.
-- **Cause:** Not traced. The listener's clock offset may come from round trips behind the speaker's bursts.
-- **Fix:** None tried.
-- **Test:** `tests/known_issues/test_listener_drops_timely_frames.py`, expected to fail.
+- **Symptom:** In a group of 21 whose owner had 500 kbit/s, one or two listeners took nearly every frame for late.
+- **Cause:** While the group opened, both directions of that link had queues at different times. If the reported inbound queue
+  equalled the excess width of the clock's bounds by chance, `remove_link_excess` subtracted it from a packet that had not met it.
+  Frames then looked up to 55 ms older, and only drift or a long plateau raised that bound again.
+- **Fix:** The measured bound is kept, and returns with the first round trip over those links that meets no queue.
+- **Tried:** Accepting a round trip over any links made fuzz seed 3000075 lose six frames, and says nothing of that queue.
+- **Test:** `ClockOffsetTest.RoundTripWithoutAQueueRefutesASubtractedInboundQueue`, and `LastingInboundQueueStaysSubtracted` for the
+  opposite case. The tester's case fails in 0 of 18 runs, against 5 of 12.
+- **Cost:** None measured. The same 203 of 6,500 fresh fuzz seeds fail.
+- **Limit:** If those links go away before such a round trip, the bound recovers as slowly as before.

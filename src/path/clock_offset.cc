@@ -78,6 +78,7 @@ PeerTime ClockOffset::record_inbound(std::uint32_t timestamp, TimePoint now,
   inbound_bound_ = bound;
   route_key_ = route_key;
   direct_limit_.select_links(get_links_key());
+  if (measured_upper_bound_) measured_upper_bound_ = std::min(*measured_upper_bound_, bound);
   if (inbound_bound_ < upper_bound_) lower_upper_bound(time);
   floor_ = std::max(floor_, upper_bound_);
   if (is_at_floor()) {
@@ -186,6 +187,7 @@ void ClockOffset::apply_drift(Duration drift) {
   const Duration rise =
       is_estimate_low_ || get_supported_offset() > get_estimate() ? 3 * drift : drift;
   upper_bound_ += rise;
+  if (measured_upper_bound_) *measured_upper_bound_ += drift;
   floor_ -= drift;
   lower_bound_ -= drift;
   trusted_offset_ -= drift;
@@ -240,6 +242,7 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
   }
   reduce_assumed_step(trip, baseline);
   apply_direct_limit(trip, baseline);
+  restore_upper_bound(trip, baseline);
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
   // Without any baseline, a round trip that misses the bounds may just have met a queue.
   suspects_step_ &= bound + kJitter < lower_bound_ && !baseline.pool_delay && !baseline.lowest_rtt;
@@ -419,12 +422,24 @@ void ClockOffset::remove_link_excess() {
   const LinkExcess& excess = direct_limit_.get_excess();
   const Duration inbound_queue = excess.forward_delay - excess.reverse_delay;
   if (inbound_queue > 2 * kAsymmetryMargin && is_at_floor() &&
-      is_explained(upper_bound_ - lower_bound_, excess))
+      is_explained(upper_bound_ - lower_bound_, excess)) {
+    if (!measured_upper_bound_) measured_upper_bound_ = upper_bound_;
+    queue_links_key_ = get_links_key();
     upper_bound_ = floor_ = upper_bound_ - inbound_queue;
+  }
   const Duration outbound_queue = get_outbound_excess() - link_excess_.forward_delay;
   if (outbound_queue > 2 * kAsymmetryMargin && has_plateau_excess() &&
       is_explained(trip.get_rtt(), link_excess_))
     lower_bound_ = std::clamp(trip.lower_bound + outbound_queue, lower_bound_, upper_bound_);
+}
+
+void ClockOffset::restore_upper_bound(const RoundTrip& trip, const PathBaseline& baseline) {
+  if (baseline.is_mixed || !baseline.pool_delay || trip.has_queue()) return;
+  if (trip.links_key != queue_links_key_) return;  // Those links may still have their queue.
+  const std::optional<Duration> bound = std::exchange(measured_upper_bound_, std::nullopt);
+  if (!bound || *bound <= upper_bound_ + kRttJitter) return;
+  upper_bound_ = floor_ = *bound;
+  floor_duration_ = {};
 }
 
 void ClockOffset::update_trusted_offset() {

@@ -171,6 +171,9 @@ class ClockOffset {
   void record_last_trip(RoundTrip trip, const PathBaseline& baseline);
   /// Removes a one-way queue from the bounds if the links' measurements add up to the round trip.
   void remove_link_excess();
+  /// Undoes the removal of an inbound queue if `trip` met none, and no packet has reached the
+  /// lowered bound. The links' measurements had then matched the width of the bounds by chance.
+  void restore_upper_bound(const RoundTrip& trip, const PathBaseline& baseline);
   void update_trusted_offset();
 
   TimePoint handshake_time_;
@@ -182,6 +185,8 @@ class ClockOffset {
   TimePoint floor_time_;  ///< When a packet last confirmed `floor_`.
   Duration lower_bound_{};
   Duration upper_bound_{};
+  /// The lowest bound of any packet, while `upper_bound_` excludes a queue that the links measured.
+  std::optional<Duration> measured_upper_bound_;
   Duration inbound_bound_{};  ///< Of the last packet.
   /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
   Duration trusted_offset_{};
@@ -203,6 +208,7 @@ class ClockOffset {
   /// The links of the last packet at the floor, and of `link_excess_`.
   std::uint8_t floor_links_key_ = 0;
   std::uint8_t plateau_links_key_ = 0;
+  std::uint8_t queue_links_key_ = 0;  ///< The links whose queue `upper_bound_` excludes.
   /// The links and the upper bound of the last round trip without a queue that confirmed
   /// `lower_bound_`, and when a packet over those links last repeated that bound.
   std::optional<std::uint8_t> verified_links_key_;

@@ -87,6 +87,28 @@ TEST(ClockOffsetTest, QueueInOneDirectionDoesNotMoveOffset) {
   }
 }
 
+TEST(ClockOffsetTest, RoundTripWithoutAQueueRefutesASubtractedInboundQueue) {
+  ClockPair pair;
+  const PathBaseline baseline{.pool_delay = 55ms};
+  // The outbound packet meets a queue as long as the inbound one that the peer reports later.
+  pair.exchange_packets(155ms, 55ms, baseline);
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  pair.measure_max_age(55ms);
+  pair.now += 4s;
+  pair.exchange_packets(55ms, 55ms, baseline);
+  EXPECT_GE(pair.measure_max_age(55ms), 55ms);
+  EXPECT_LE(pair.measure_max_age(55ms), 73ms);
+}
+
+TEST(ClockOffsetTest, LastingInboundQueueStaysSubtracted) {
+  ClockPair pair;
+  const PathBaseline baseline{.pool_delay = 55ms};
+  pair.exchange_packets(55ms, 155ms, baseline);
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  for (int round = 0; round < 20; ++round)
+    EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 155ms, baseline)), 2ms) << round;
+}
+
 TEST(ClockOffsetTest, KeepsBoundsOfFastPathWhenOnlyQueuedPathRemains) {
   ClockPair pair;
   pair.exchange_packets(5ms, 5ms);
