@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kQueryDelay = 8s;
 // The nonce has 24 bits. The rest is for the packets that are still to be sent under the old key.
 constexpr std::uint32_t kMaxPacketCountPerKey = 1 << 23;
+// After a departure, every member sends its new key to every other. Silent members spread those
+// updates over this time for each, so that they do not fill a link that the group shares.
+constexpr Duration kKeyUpdateSpacing = 10ms;
 
 }  // namespace
 
@@ -247,7 +250,6 @@ void GroupSession::attach_call(Slot& slot, CallId call, bool awaits_join) {
 }
 
 void GroupSession::detach_call(Slot& slot, MemberState state, std::optional<CloseReason> reason) {
-  // If every member replaced its key now, those packets would fill a link that the group shares.
   is_key_obsolete_ |= slot.member.may_have_key(cipher_->key.epoch);
   slot.member.detach_call(state, reason);
   slot.dial_time = slot.connect_timeout = kNever;
@@ -415,6 +417,7 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
 
 void GroupSession::replace_key() {
   is_key_obsolete_ = false;
+  key_replacement_time_ = kNever;
   const SenderKey key{
       cipher_ ? cipher_->key.epoch + 1 : 1,
       generate_random<decltype(SenderKey::secret)>(context_.connections.paths.random)};
@@ -424,6 +427,13 @@ void GroupSession::replace_key() {
       open->call.member->cipher = nullptr;
   }
   timeout_ = kDistantPast;
+}
+
+void GroupSession::schedule_key_replacement(TimePoint now) {
+  if (!is_key_obsolete_ || key_replacement_time_ != kNever) return;
+  const std::int64_t update_count = std::ssize(slots_) * (std::ssize(slots_) + 1);
+  key_replacement_time_ =
+      now + generate_jitter(context_.connections.paths.random, update_count * kKeyUpdateSpacing);
 }
 
 void GroupSession::send_updates(TimePoint now) {
@@ -479,9 +489,11 @@ void GroupSession::advance(TimePoint now) {
       slot.addition_age = {};
     }
   }
+  schedule_key_replacement(now);
+  if (now >= key_replacement_time_) replace_key();
   send_updates(now);
   if (now >= query_time_) query_owner(now);
-  timeout_ = query_time_;
+  timeout_ = std::min(query_time_, key_replacement_time_);
   for (const auto& [name, slot] : slots_)
     timeout_ = std::min({timeout_, slot.dial_time, slot.connect_timeout});
   report_call_state(now);

@@ -107,6 +107,8 @@ class GroupSession {
   void handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary = false);
   void apply_member_list(const GroupUpdate& update);
   void replace_key();
+  /// Sets `key_replacement_time_` to a random time if the key has become obsolete.
+  void schedule_key_replacement(TimePoint now);
   void send_updates(TimePoint now);
   void report_status(GroupMember& member);
   void report_call_state(TimePoint now);
@@ -126,6 +128,7 @@ class GroupSession {
   std::optional<Departure> departure_;
   std::shared_ptr<GroupCipher> cipher_;
   bool is_key_obsolete_ = false;  ///< A former member may have the key of `cipher_`.
+  TimePoint key_replacement_time_ = kNever;  ///< Of an obsolete key, unless a frame comes first.
   CallRate rate_;
   CallStats stats_;  ///< Of this device's frames, and of the members that were removed.
   std::uint64_t rank_seed_;

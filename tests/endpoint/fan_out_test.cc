@@ -129,7 +129,7 @@ TEST_F(FanOutTest, SilentMemberReplacesItsKeyWithItsNextFrame) {
   network.run_for(1s);
   const std::vector<SymmetricKey> earlier_keys = network.get_generated_keys();
   ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
-  network.run_for(2s);
+  network.run_for(1ms);
   EXPECT_EQ(network.get_generated_keys().size(), earlier_keys.size());
 
   bob.deliveries.clear();
@@ -137,6 +137,29 @@ TEST_F(FanOutTest, SilentMemberReplacesItsKeyWithItsNextFrame) {
   EXPECT_EQ(bob.deliveries.size(), 20);
   ASSERT_THAT(bodies, Not(IsEmpty()));
   for (const Bytes& body : bodies) EXPECT_FALSE(find_key(earlier_keys, body));
+}
+
+TEST_F(FanOutTest, SilentMembersSpreadTheirKeyReplacements) {
+  constexpr std::size_t kRemainingMemberCount = 16;
+  for (std::size_t index = 3; index < kRemainingMemberCount; ++index) {
+    const std::string name = "member" + std::to_string(index);
+    network.add_phone(name);
+    network.run_for(1s);
+    ASSERT_TRUE(alice.core->add_member(call, name, network.now));
+  }
+  network.run_for(10s);
+  const auto count_keys = [this] { return network.get_generated_keys().size(); };
+  const std::size_t expected_count = count_keys() + kRemainingMemberCount;
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  for (int step = 0; step < 30; ++step) {
+    const std::size_t previous_count = count_keys();
+    network.run_for(100ms);
+    EXPECT_LE(count_keys() - previous_count, kRemainingMemberCount / 3) << step;
+  }
+  EXPECT_EQ(count_keys(), expected_count);
+  speak(20);
+  EXPECT_EQ(count_keys(), expected_count);
+  EXPECT_EQ(bob.deliveries.size(), 20);
 }
 
 TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
