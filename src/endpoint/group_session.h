@@ -127,7 +127,7 @@ class GroupSession {
   std::uint32_t invitation_number_ = 0;
   std::optional<Departure> departure_;
   std::shared_ptr<GroupCipher> cipher_;
-  bool is_key_obsolete_ = false;  ///< A former member may have the key of `cipher_`.
+  bool is_key_obsolete_ = false;             ///< A former member may have the key of `cipher_`.
   TimePoint key_replacement_time_ = kNever;  ///< Of an obsolete key, unless a frame comes first.
   CallRate rate_;
   CallStats stats_;  ///< Of this device's frames, and of the members that were removed.
