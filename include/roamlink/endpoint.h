@@ -19,9 +19,10 @@ namespace roamlink {
 /// One device: its sockets, its timers and the background threads that serve them.
 ///
 /// Every method of Endpoint, Call and Transfer may be called from any thread at any time, except
-/// during the destruction or assignment of that same object. Only `open`, `close`, `wait_event` and
-/// Call::receive_frame with a timeout block. The library calls nothing of the application but the
-/// log function, and installs no signal handler. A child of fork() must not use the Endpoint.
+/// during the destruction or assignment of that same object. Only `open`, `close`,
+/// `sync_transfers`, leaving a GroupCall, and `wait_event` and Call::receive_frame with a timeout
+/// block. The library calls nothing of the application but the log function, and installs no signal
+/// handler. A child of fork() must not use the Endpoint.
 class Endpoint {
  public:
   /// Loads the device's identity, locks the state directory, opens the links and starts to
