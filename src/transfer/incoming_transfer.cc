@@ -25,6 +25,12 @@ constexpr std::chrono::minutes kMountTimeout = 10min;
 
 constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
+bool is_cancelled(const TransferRecord& record) {
+  return record.phase == RecordPhase::kFailed &&
+         (record.failure == TransferFailure::kCancelled ||
+          record.failure == TransferFailure::kCancelledByPeer);
+}
+
 }  // namespace
 
 template <typename Work, typename Callback>
@@ -113,7 +119,11 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
   if (has_new_phase && record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (has_new_phase && record_.phase == RecordPhase::kFailed) {
     update_usage();
-    if (record_.failure != TransferFailure::kCancelled) raise_failed_event();
+    if (is_cancelled(record_)) {
+      is_cancellation_unreported_ = true;
+    } else {
+      raise_failed_event();
+    }
   }
   if (attempt_ && is_finished()) attempt_->buffer.reset();
   serve_stream_read(now);
@@ -415,9 +425,7 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         if (!handle_save_result(outcome.second)) return;
         delete_obsolete_bytes(time);
         // A cancellation is reported only once it is durable.
-        if (std::exchange(is_cancellation_unreported_, false) &&
-            record_.phase == RecordPhase::kFailed &&
-            record_.failure == TransferFailure::kCancelled) {
+        if (std::exchange(is_cancellation_unreported_, false) && is_cancelled(record_)) {
           raise_failed_event();
         }
       },

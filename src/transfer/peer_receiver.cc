@@ -60,9 +60,10 @@ void PeerReceiver::handle_message(const TransferMessage& message, const Transfer
   const auto record_route = [&] {
     latest_route_ = {packet.arrival_link, std::nullopt, packet.reverse_path};
   };
+  const bool precedes_abort = packet.packet_number < unrecorded_abort_number_;
   std::visit(Overloaded{[&](const TransferOffer& offer) {
                           record_route();
-                          handle_offer(offer, now);
+                          if (!precedes_abort) handle_offer(offer, now);
                         },
                         [&](const TransferQuery& query) {
                           record_route();
@@ -72,11 +73,11 @@ void PeerReceiver::handle_message(const TransferMessage& message, const Transfer
                         },
                         [&](const TransferAbort& abort) {
                           record_route();
-                          handle_abort(abort, now);
+                          handle_abort(abort, packet.packet_number, now);
                         },
                         [&](const OfferPart& part) {
                           record_route();
-                          handle_offer_part(part, now);
+                          if (!precedes_abort) handle_offer_part(part, now);
                         },
                         [&](const RecordQuery& query) {
                           record_route();
@@ -228,9 +229,13 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
   context_.events.emplace_back(make_failed_event(make_record(offer), error));
 }
 
-void PeerReceiver::handle_abort(const TransferAbort& abort, TimePoint now) {
+void PeerReceiver::handle_abort(const TransferAbort& abort, std::uint64_t packet_number,
+                                TimePoint now) {
   const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
   if (!transfer && context_.unread_records.may_contain(abort.id)) return;
+  if (!transfer || transfer->has_ended()) {
+    unrecorded_abort_number_ = std::max(unrecorded_abort_number_, packet_number);
+  }
   if (transfer && !transfer->has_ended() &&
       transfer->get_record().peer == channel_.get_peer_name()) {
     if (std::ranges::find(aborted_transfers_, transfer) != aborted_transfers_.end()) return;

@@ -53,7 +53,7 @@ class PeerReceiver {
   void handle_offer(const TransferOffer& offer, TimePoint now);
   void drop_stalest_attempt(TimePoint now);
   void handle_offer_part(const OfferPart& part, TimePoint now);
-  void handle_abort(const TransferAbort& abort, TimePoint now);
+  void handle_abort(const TransferAbort& abort, std::uint64_t packet_number, TimePoint now);
   [[nodiscard]] std::optional<TransferError> check_offer(const TransferOffer& offer,
                                                          const StoredTransfer* stored) const;
   [[nodiscard]] std::optional<TransferError> check_quota(const TransferOffer& offer) const;
@@ -72,6 +72,9 @@ class PeerReceiver {
   std::map<TransferHandle, std::array<std::string, kMaxNamePartCount>> name_parts_;
   /// Their aborts are confirmed once they are durable.
   std::vector<std::shared_ptr<IncomingTransfer>> aborted_transfers_;
+  /// The largest packet number of an abort whose id was unknown. An offer with a smaller number is
+  /// dropped, because it may be of an aborted transfer. The sender repeats any other.
+  std::uint64_t unrecorded_abort_number_ = 0;
   /// The latest refused offers, so that a repeated one raises no second event.
   std::vector<TransferHandle> refused_handles_;
 };

@@ -112,6 +112,12 @@ void PeerSender::advance_queues(TimePoint now) {
     if (!transfer->is_running()) transfer->mark_dequeued();
     return !transfer->is_running();
   };
+  for (const auto& transfer : active_) {
+    if (transfer->needs_abort()) reserved_slots_.push_back({transfer, now + kAbortTimeout});
+  }
+  std::erase_if(reserved_slots_, [&](const ReservedSlot& slot) {
+    return !slot.transfer->needs_abort() || now >= slot.deadline;
+  });
   std::erase_if(active_, dequeue_if_stopped);
   std::erase_if(preempted_streams_, dequeue_if_stopped);
   resume_busy_streams(now);
@@ -190,8 +196,10 @@ bool PeerSender::obtain_slot(TimePoint now) {
   const auto is_stream = [](const auto& transfer) {
     return transfer->get_record().kind == TransferKind::kStream;
   };
-  return active_.size() < kMaxActiveTransfersPerPeer ||
-         (std::ranges::all_of(active_, is_stream) && preempt_idle_stream(now));
+  if (active_.size() < kMaxActiveTransfersPerPeer) {
+    return active_.size() + reserved_slots_.size() < kMaxActiveTransfersPerPeer;
+  }
+  return std::ranges::all_of(active_, is_stream) && preempt_idle_stream(now);
 }
 
 void PeerSender::notify_queue(TimePoint now) {
@@ -287,6 +295,7 @@ bool PeerSender::send_next_segment(PathSender& path, TimePoint now) {
 TimePoint PeerSender::get_next_timeout() const {
   TimePoint timeout = paths_ && !active_.empty() ? paths_->get_next_timeout() : kNever;
   timeout = std::min(timeout, step_time_);
+  if (!reserved_slots_.empty()) timeout = std::min(timeout, reserved_slots_.front().deadline);
   for (const auto& transfer : active_) timeout = std::min(timeout, transfer->get_next_timeout());
   for (std::size_t index = 0; paths_ && index < get_sendable_abort_count(); ++index) {
     timeout = std::min(timeout, aborts_[index].send_time);

@@ -53,6 +53,13 @@ class PeerSender {
     TimePoint deadline;
   };
 
+  /// The slot of a transfer that left `active_` and still occupies the receiver's storage. It is
+  /// free once the abort is confirmed, or at `deadline`.
+  struct ReservedSlot {
+    std::shared_ptr<OutgoingTransfer> transfer;
+    TimePoint deadline;
+  };
+
   void advance_queues(TimePoint now);
   /// Moves the longest idle stream from `active_` to `preempted_streams_`. Returns false if none is
   /// preemptible. The queries of idle streams ensure another `advance`.
@@ -81,6 +88,7 @@ class PeerSender {
   TimePoint step_time_ = kNever;  ///< When the next step of bulk work on `queue_` is due.
   bool has_connected_ = false;
   std::vector<std::shared_ptr<OutgoingTransfer>> active_;
+  std::vector<ReservedSlot> reserved_slots_;  ///< Ordered by deadline.
   /// They left `active_` while idle, and take precedence over `queue_` once they are not.
   std::vector<std::shared_ptr<OutgoingTransfer>> preempted_streams_;
   std::size_t next_active_index_ = 0;
