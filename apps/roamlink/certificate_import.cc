@@ -155,6 +155,26 @@ void store_pending_tombstones(const std::string& fleet_directory, const PoolSnap
   });
 }
 
+Result<void> restore_tombstones(const std::string& fleet_directory) {
+  const Result<FleetSnapshot> fleet = read_fleet_files(fleet_directory);
+  if (!fleet) return tl::unexpected(fleet.error());
+  UnverifiedRevocations verified = list_revocations(fleet->issued, *fleet->authority.get_pool_map());
+  for (const std::string& name : std::views::keys(fleet->revocations)) verified.erase(name);
+  if (verified.empty()) return {};
+  const Result<std::vector<std::string>> unstored_names =
+      distribute_map(fleet->authority, kReplyTimeout).and_then([&](const PoolSnapshot& pool) {
+        return store_tombstones(get_operator_identity(fleet->authority), pool.statuses,
+                                select_certificates(verified, fleet->issued, {}), kReplyTimeout);
+      });
+  if (!unstored_names) return tl::unexpected(unstored_names.error());
+  if (unstored_names->empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    fmt::format("the pool map is in effect, but the servers did not confirm {} "
+                                "revoked or replacement certificates, which a restored fleet "
+                                "directory needs; run 'roamlink pool publish' when they answer",
+                                unstored_names->size()));
+}
+
 Result<void> verify_revocations(const std::string& fleet_directory) {
   const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());

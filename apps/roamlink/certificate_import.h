@@ -22,5 +22,8 @@ namespace roamlink {
 /// accepts it. A revocation that fails stays unverified, so that `verify_revocations` reports it.
 /// The caller must not hold the directory's lock.
 void store_pending_tombstones(const std::string& fleet_directory, const PoolSnapshot& pool);
+/// Gives the pool the certificates of the verified revocations and their replacements again, in
+/// case it has lost all copies of some. Fails if no majority of a name's homes stores them.
+[[nodiscard]] Result<void> restore_tombstones(const std::string& fleet_directory);
 
 }  // namespace roamlink

@@ -28,6 +28,9 @@ constexpr Duration kDownloadTimeout = 3s;
 constexpr auto kPollInterval = 100ms;
 /// For devices to download the joint map, bind at their new homes and tell their peers, over TCP.
 constexpr auto kRelayMigrationDelay = 3s;
+/// A pool may be rebuilt from a backup that lacks the last maps, and no server is left to report
+/// their epoch. Devices use the servers of a copied map only if its epoch is higher than theirs.
+constexpr std::uint64_t kRebuildEpochIncrement = 10'000;
 
 struct MembershipOptions {
   std::vector<std::string> servers;
@@ -133,6 +136,7 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
   Duration query_timeout = kQueryTimeout;
   std::uint64_t delivered_epoch = 0;
   std::vector<ServerInfo> migrated_servers;
+  bool has_lost_server = false;
   while (true) {
     const Result<PoolSnapshot> pool = query_pool(options, query_timeout);
     if (pool && pool->has_accepting_server() && delivered_epoch != pool->map->get_epoch()) {
@@ -143,6 +147,8 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
       return result;
     if (Result<void> result = check_change_is_in_map(change, *pool->map); !result) return result;
     const PoolMapContents& contents = pool->map->get_contents();
+    has_lost_server |=
+        std::ranges::count(contents.servers, ServerState::kLost, &ServerInfo::state) > 0;
     const bool is_final = !is_membership_changing(contents) && !has_pending_servers(contents);
     const std::vector<std::string> blocking_names =
         is_final ? list_servers_without_final_map(*pool) : list_blocking_servers(*pool);
@@ -155,7 +161,7 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
           fmt::format("The pool has {} servers in epoch {}.{}", contents.servers.size(),
                       contents.epoch,
                       contents.servers.size() < kHomeServerCount ? " It tolerates no crash." : ""));
-      return {};
+      return has_lost_server ? restore_tombstones(options.fleet_directory) : Result<void>();
     }
     if (membership.skips_wait) return {};
     if (blocking_names.empty()) {
@@ -241,11 +247,21 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
   return finish_change(options, membership, change);
 }
 
+bool has_surviving_replica(const PoolMapContents& contents) {
+  return std::ranges::any_of(contents.servers, [](const ServerInfo& server) {
+    return server.state == ServerState::kActive || server.state == ServerState::kLeaving;
+  });
+}
+
 Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions& membership) {
   const ServerState state = membership.is_lost ? ServerState::kLost : ServerState::kLeaving;
   std::vector<std::string> retained_names;
   const auto remove_servers = [&](const FleetAuthority& authority, PoolMapContents& contents) {
     return mark_servers_removed(membership.servers, state, contents).map([&] {
+      if (has_surviving_replica(authority.get_pool_map()->get_contents()) &&
+          !has_surviving_replica(contents)) {
+        contents.epoch += kRebuildEpochIncrement;
+      }
       for (const ServerInfo& server : contents.servers) {
         if (server.state == ServerState::kActive &&
             authority.get_pool_map()->find_server(server.id)->state == ServerState::kLeaving) {
@@ -285,7 +301,7 @@ Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions
   return finish_change(options, membership, change);
 }
 
-Result<void> run_pool_publish(const PoolOptions& options) {
+Result<void> run_pool_publish(const PoolOptions& options, bool restores_tombstones) {
   if (Result<void> result = recover_fleet_directory(options); !result) return result;
   const Result<MapDelivery> delivery = deliver_map(options.fleet_directory);
   if (!delivery) return tl::unexpected(delivery.error());
@@ -300,6 +316,9 @@ Result<void> run_pool_publish(const PoolOptions& options) {
             "stopped server gets the map from the others when it starts",
             delivery->epoch, fmt::join(delivery->unconfirmed_names, ", ")));
   }
+  if (restores_tombstones) {
+  if (Result<void> result = restore_tombstones(options.fleet_directory); !result) return result;
+}
   print_record(options.is_json, {{"event", "map_published"}, {"epoch", delivery->epoch}},
                fmt::format("Every server has pool map epoch {}.", delivery->epoch));
   return {};
@@ -477,7 +496,7 @@ Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& 
   return sign_merged_map(options, membership).and_then([&] {
     // The merged map is published even if a server did not list its certificates.
     const Result<void> imported = import_pool_certificates(options.fleet_directory);
-    const Result<void> published = run_pool_publish(options);
+    const Result<void> published = run_pool_publish(options, /*restores_tombstones=*/false);
     if (!published && published.error().code == ErrorCode::kAlreadyExists) {
       if (Result<void> result = check_server_lists_agree(options); !result) return result;
     }
@@ -523,7 +542,7 @@ void add_membership_subcommands(CLI::App& pool) {
       pool,
       {"publish", "Give the current pool map, with its revocations, to every server.",
        "roamlink pool publish --fleet-dir fleet"},
-      run_pool_publish);
+      [](const PoolOptions& options) { return run_pool_publish(options, /*restores_tombstones=*/true); });
   add_pool_subcommand(
       pool,
       {"sync",

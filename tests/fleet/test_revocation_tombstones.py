@@ -8,6 +8,9 @@ from contextlib import contextmanager
 
 import pytest
 
+from lab.loopback import SERVER_PORT_COUNT, find_free_ports
+from lab.sandbox import find_program
+
 
 @pytest.fixture
 def run_current(loopback_pool, run_roamlink):
@@ -131,3 +134,47 @@ def test_publication_reports_and_stores_valid_phone_without_a_device_directory(
     assert "another phone of carol" in run_current("pool", "publish", expected_status=1).stderr
     run_restored("pool", "sync")
     assert not json.loads(run_restored("fleet", "list").stdout)["revoked"]
+
+
+def rebuild_pool(pool, run_command):
+    """Replaces all servers with an empty one, and returns its address."""
+    for server in pool.servers:
+        server.kill()
+    address = f"127.0.0.1:{find_free_ports(SERVER_PORT_COUNT)}"
+    created = json.loads(run_command("pool", "add", "--no-wait", f"new={address}").stdout)
+    options = ("--json", "--state-dir", created["state_dir"])
+    pool.start_process(find_program("roamlink-server"), *options).wait_for_event("ready")
+    run_command("pool", "remove", "--lost", "server0", "server1", "server2")
+    return address
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True], ids=["erased", "rebuilt"])
+def test_pool_that_lost_all_disks_gets_the_replacements_again(
+    loopback_pool, run_current, run_restored, is_rebuilt
+):
+    run_current("fleet", "enroll", "carol")
+    run_current("fleet", "enroll", "--replace", "carol")
+    options = []
+    if is_rebuilt:
+        options = [f"--server={rebuild_pool(loopback_pool, run_current)}"]
+    else:
+        while loopback_pool.servers:
+            loopback_pool.servers.pop().terminate()
+        for path in list(loopback_pool.fleet_directory.glob("servers/*/data")):
+            shutil.rmtree(path)
+        loopback_pool.start_servers()
+        run_current("pool", "publish")
+    run_restored("pool", "sync", *options)
+    assert run_restored("fleet", "list").stdout == run_current("fleet", "list").stdout
+
+
+def test_phone_uses_copied_map_of_a_pool_rebuilt_from_an_outdated_backup(
+    loopback_pool, alice, run_current, run_restored, tmp_path
+):
+    run_current("fleet", "enroll", "carol")
+    for _ in range(5):
+        run_current("fleet", "enroll", "--replace", "carol")
+    shutil.copy(loopback_pool.fleet_directory / "pool-map", alice.state_directory / "newest-pool-map")
+    rebuild_pool(loopback_pool, run_restored)
+    shutil.copy(tmp_path / "backup/pool-map", alice.state_directory)
+    assert alice.start_up().get_events("registered")

@@ -97,7 +97,7 @@ def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
         run_command(operator, fleet.directory, "fleet", subcommand, "--no-publish", *names)
     # Without tombstones, the only long step is the download of the map of 48 KB.
     (fleet.directory / "unverified-revocations").write_bytes(no_revocations)
-    run_command(operator, fleet.directory, "pool", "publish")
+    run_command(operator, fleet.directory, "pool", "finish")
     operator.wired.set_profile(LinkProfile(delay_ms=25, loss_ratio=0.15))
     command = (find_program("roamlink"), "pool", "sync", "--fleet-dir", fleet.directory)
     operator.start_process(*command).wait_for_success(45)

@@ -28,6 +28,8 @@ Bytes encode_revocation_count(const IssuedCertificates& certificates, const Pool
   return body;
 }
 
+}  // namespace
+
 UnverifiedRevocations list_revocations(const IssuedCertificates& certificates,
                                        const PoolMap& pool_map) {
   UnverifiedRevocations revocations;
@@ -41,8 +43,6 @@ UnverifiedRevocations list_revocations(const IssuedCertificates& certificates,
   }
   return revocations;
 }
-
-}  // namespace
 
 Result<SymmetricKey> load_root_secret(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kAuthorityFileName;

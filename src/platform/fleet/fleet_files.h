@@ -27,6 +27,10 @@ struct IssuedCertificates {
 /// the serial of the replacement, which stays valid, or 0 if there is none.
 using UnverifiedRevocations = std::map<std::string, std::uint32_t>;
 
+/// Returns an entry for each name of `certificates` of which `pool_map` revokes one.
+[[nodiscard]] UnverifiedRevocations list_revocations(const IssuedCertificates& certificates,
+                                                     const PoolMap& pool_map);
+
 [[nodiscard]] Result<SymmetricKey> load_root_secret(const std::filesystem::path& directory);
 [[nodiscard]] Result<void> store_root_secret(const std::filesystem::path& directory,
                                              const SymmetricKey& root_secret);
