@@ -158,7 +158,8 @@ void store_pending_tombstones(const std::string& fleet_directory, const PoolSnap
 Result<void> restore_tombstones(const std::string& fleet_directory) {
   const Result<FleetSnapshot> fleet = read_fleet_files(fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
-  UnverifiedRevocations verified = list_revocations(fleet->issued, *fleet->authority.get_pool_map());
+  UnverifiedRevocations verified =
+      list_revocations(fleet->issued, *fleet->authority.get_pool_map());
   for (const std::string& name : std::views::keys(fleet->revocations)) verified.erase(name);
   if (verified.empty()) return {};
   const Result<std::vector<std::string>> unstored_names =

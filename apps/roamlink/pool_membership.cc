@@ -317,8 +317,8 @@ Result<void> run_pool_publish(const PoolOptions& options, bool restores_tombston
             delivery->epoch, fmt::join(delivery->unconfirmed_names, ", ")));
   }
   if (restores_tombstones) {
-  if (Result<void> result = restore_tombstones(options.fleet_directory); !result) return result;
-}
+    if (Result<void> result = restore_tombstones(options.fleet_directory); !result) return result;
+  }
   print_record(options.is_json, {{"event", "map_published"}, {"epoch", delivery->epoch}},
                fmt::format("Every server has pool map epoch {}.", delivery->epoch));
   return {};
@@ -542,7 +542,9 @@ void add_membership_subcommands(CLI::App& pool) {
       pool,
       {"publish", "Give the current pool map, with its revocations, to every server.",
        "roamlink pool publish --fleet-dir fleet"},
-      [](const PoolOptions& options) { return run_pool_publish(options, /*restores_tombstones=*/true); });
+      [](const PoolOptions& options) {
+        return run_pool_publish(options, /*restores_tombstones=*/true);
+      });
   add_pool_subcommand(
       pool,
       {"sync",

@@ -174,7 +174,9 @@ def test_phone_uses_copied_map_of_a_pool_rebuilt_from_an_outdated_backup(
     run_current("fleet", "enroll", "carol")
     for _ in range(5):
         run_current("fleet", "enroll", "--replace", "carol")
-    shutil.copy(loopback_pool.fleet_directory / "pool-map", alice.state_directory / "newest-pool-map")
+    shutil.copy(
+        loopback_pool.fleet_directory / "pool-map", alice.state_directory / "newest-pool-map"
+    )
     rebuild_pool(loopback_pool, run_restored)
     shutil.copy(tmp_path / "backup/pool-map", alice.state_directory)
     assert alice.start_up().get_events("registered")
