@@ -28,6 +28,9 @@ class PartialFile {
   [[nodiscard]] const TransferRecord& get_record() const { return record_; }
   [[nodiscard]] bool is_stored() const { return record_file_.is_stored(); }
 
+  /// Returns whether the acknowledged bytes are missing from `directory` because the file system
+  /// that held them is no longer mounted there.
+  [[nodiscard]] bool is_mount_missing(FileSystem& file_system, const std::string& directory) const;
   /// Closes the file, so that the next `open` starts again.
   void close();
   /// Checks the stored bytes against the record, resetting the record if they are lost, and
@@ -85,6 +88,7 @@ class PartialFile {
   Result<bool> continue_delivery(FileSystem& file_system);
   /// Returns false if the file changed after it was read.
   Result<bool> complete_delivery(FileSystem& file_system, const Delivery& delivery);
+  Result<void> sync_rename(FileSystem& file_system, const std::string& final_directory) const;
   Result<void> finish_rename(FileSystem& file_system, const std::string& final_directory);
   Result<void> publish_directory(FileSystem& file_system, TransferRecord record);
   Result<bool> move_to_final_path(FileSystem& file_system, const Delivery& delivery);
