@@ -82,13 +82,20 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
       return Result<Json>(tl::in_place, diagnose_peer(name, *record, peer,
                                                       status.value("peer_version_error", Json())));
     }
-    return add_peer_loss_ratio(session, peer).map([&](const Json& measured) {
-      // Loss suspends all leases for moments, so the last status alone does not show a fault.
+    return add_peer_loss_ratio(session, peer).and_then([&](const Json& measured) {
       if (measured.is_null() || is_reachable(measured)) {
-        return diagnose_peer(name, *record, measured);
+        return Result<Json>(tl::in_place, diagnose_peer(name, *record, measured));
       }
-      peer["loss_ratio"] = measured.at("loss_ratio");
-      return diagnose_peer(name, *record, peer);
+      // Loss suspends all leases for moments, but a peer that answers renews one. The leases from
+      // before the measurement prove nothing, because an idle connection is not checked.
+      const auto has_lease = [&](const Json& later_status) {
+        return is_reachable(find_peer_status(later_status, name));
+      };
+      return wait_for_status(session, has_lease).map([&](const Json& later_status) {
+        peer = find_peer_status(later_status, name);
+        if (!peer.is_null()) peer["loss_ratio"] = measured.at("loss_ratio");
+        return diagnose_peer(name, *record, peer);
+      });
     });
   });
 }

@@ -125,3 +125,17 @@ def test_doctor_counts_no_tcp_fallback_as_a_second_link(lab, fleet):
     doctor.wait_for_success(60)
     assert "wlan0/tcp" in [link["name"] for link in doctor.get_events("link")]
     assert "second network" in doctor.get_events("device")[0].get("remedy", "")
+
+
+@pytest.mark.parametrize("has_wifi", [False, True], ids=["relayed", "two_links"])
+def test_doctor_reports_offline_peer_of_an_idle_connection(lab, fleet, has_wifi):
+    links = {"wifi": lab.add_wifi()} if has_wifi else {}
+    alice, bob = (
+        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC), **links) for name in ("alice", "bob")
+    )
+    alice.start_command("call", "bob", "--silent", "--duration=1").wait_for_success(60)
+    bob.process.kill()
+    doctor = alice.start_command("doctor", "bob")
+    assert doctor.wait_for_exit(60) == 1
+    (peer,) = doctor.get_events("peer")
+    assert (peer["severity"], peer["reachable"]) == ("fault", False)
