@@ -45,6 +45,13 @@ bool is_newly_reachable(const LinkCandidates& before, const LinkCandidates& afte
          has_new_mapping(before, after) || (before.bindings.empty() && !after.bindings.empty());
 }
 
+/// Returns whether the NAT has replaced the link's mapping. A new port that first shows the NAT to
+/// be symmetric is only the observation of another server.
+bool is_nat_rebind(LinkCandidates before, const LinkCandidates& after) {
+  before.has_symmetric_nat |= after.has_symmetric_nat;
+  return has_new_mapping(before, after);
+}
+
 CandidateChange classify_change(const LinkCandidates& before, const LinkCandidates& after) {
   if (before == after) return CandidateChange::kNone;
   if (after.is_silent) return CandidateChange::kRemoval;
@@ -223,7 +230,7 @@ CandidateChange LocalLinks::update_candidates(LocalLink& link, TimePoint now) {
     link.move_version = candidate_set_.version + 1;
   }
   rebind_time_ = std::max(rebind_time_, directory_.get_reachability(link.get_id()).rebind_time);
-  link.is_remapped = has_new_mapping(link.candidates, candidates);
+  link.is_remapped = is_nat_rebind(link.candidates, candidates);
   if (link.is_remapped) loss_time_ = now;
   LinkCandidates previous = link.candidates;
   previous.is_silent = candidates.is_silent;

@@ -19,6 +19,17 @@ TEST(ElasticWorkloadTest, FramesFollowTheTargetBitrate) {
   EXPECT_THAT(measure_frame_size("0.055"), testing::AllOf(testing::Ge(20), testing::Lt(70)));
 }
 
+TEST(ElasticWorkloadTest, LateDetectionOfASymmetricNatKeepsTheBitrate) {
+  for (const std::string indexes : {"[0, 1]", "[0, 2]", "[1, 2]"}) {
+    Overrides overrides = make_elastic_overrides("10");
+    overrides.emplace_back("links.lte.nat={port_restricted=0, symmetric=1}");
+    overrides.emplace_back("measurement={fault_s=19, window_s=1}");
+    overrides.push_back(
+        "faults.a={type='server_crash', start_s=0, duration_s=10, indexes=" + indexes + "}");
+    EXPECT_EQ(TestRun(overrides).summary.find_ratio("mean_frame_size_steady"), 80) << indexes;
+  }
+}
+
 TEST(ElasticWorkloadTest, RefusalIsRecordedForTheStreamThatThePhoneSends) {
   const World world = build_pair_world(make_elastic_overrides("10"));
   RunRecord record(world);
