@@ -11,3 +11,4 @@
 - **Test:** `ClockOffsetTest.CopyOverAFasterRouteIsAStepOnlyIfTheUsualRouteAgrees`, `AsymmetricRoundTripOnOtherLinksIsNoStep`,
   `UnchangedOutboundDelayRefutesAStep` and `WorstCaseDriftIsNotTakenForAStep`.
 - **Cost:** None measured.
+- **Seed 3000004, `unexplained_loss`:** After a queue on 100 kbit/s of Wi-Fi has drained, the receiver's margin is 22 ms instead of 16, and it drops frames that take 84 to 88 ms.
