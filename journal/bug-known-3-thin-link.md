@@ -6,7 +6,7 @@
 - **Open.** A packet's transmission time on such a link counts as a queue.
 - **Tests.** `ThinLinkTest`; `tests/known_issues/test_history_known3_slow_uplink.py` and the seeds marked known-3 in `tests/sim/known_failures.txt` show what remains.
 
-Traces of the runs that fail. Each seed passes once the rate of the named shared link is 10 Mbit/s, except 3000052, which keeps one of six violations.
+Traces of the runs that fail. Each seed passes once the first link named in its row has 10 Mbit/s, except 3000052, which keeps one of six violations.
 
 | Run | Trace |
 |---|---|

@@ -1,6 +1,6 @@
 # A file uses half or less of a link that delivers in bursts (open)
 
-- **Found by:** the field tester (a model), who replayed public LTE traces in the lab.
+- **Found by:** a replay of public LTE traces in the lab.
 - **Symptom:** A file uses 0.54 of the Verizon trace and 0.45 of the AT&T trace; with `--file-congestion-control delivery-rate`, 0.845 and 0.64.
   The simulator, which replays each delivery, gives 0.34 and 0.27, against 0.62 and 0.42 with a81bf76.
 - **Cause:** The sender takes a pause for a queue and slows down, and keeps no queue for the next burst. The fix of
