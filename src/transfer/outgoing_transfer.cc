@@ -20,6 +20,8 @@ constexpr Duration kMaxMessageInterval = 2s;
 constexpr Duration kProgressTimeout = 600ms;
 /// Delays the queries of an idle stream, which only reveal a rejection that was lost.
 constexpr Duration kIdleQueryDelay = 4s;
+/// A stream that writes more often keeps its attempt while other transfers wait.
+constexpr Duration kMinPreemptionIdleTime = 4s;
 /// The interval of offers to a peer that is connected but not receiving.
 constexpr Duration kDeferredOfferInterval = 4s;
 
@@ -337,6 +339,16 @@ Result<void> OutgoingTransfer::finish_stream(TimePoint now) {
   input_.is_finished = true;
   spool_input(now);
   return {};
+}
+
+bool OutgoingTransfer::is_idle_stream() const {
+  return record_.kind == TransferKind::kStream && is_prepared() && !input_.is_finished &&
+         record_.acknowledged.size == input_.written_size;
+}
+
+bool OutgoingTransfer::is_preemptible(TimePoint now) const {
+  return is_idle_stream() && attempt_ && attempt_->buffer &&
+         now - activity_time_ >= kMinPreemptionIdleTime;
 }
 
 void OutgoingTransfer::spool_input(TimePoint now) {
@@ -835,6 +847,10 @@ void OutgoingTransfer::handle_abort_timeout(TimePoint now) {
 }
 
 void OutgoingTransfer::mark_ended() {
+  // One caller of `queue_file` can confirm or supersede a delivery whose event another awaits.
+  if (context_.settings.uses_queue_file && std::exchange(is_completion_due_, false)) {
+    raise_completed_event();
+  }
   has_ended_ = true;
   is_running_ = false;
   context_.save_errors.erase(record_.id);

@@ -49,6 +49,8 @@ struct TransferRecord {
   /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id under which the rename
   /// succeeded, or zero.
   std::uint64_t rename_mount_id = 0;
+  /// Receiver, in RecordPhase::kTransferring: FileSystem::get_mount_depth of `path`, or zero.
+  std::uint16_t mount_depth = 0;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.
@@ -158,6 +160,8 @@ struct UnreadRecords {
   std::set<std::string> names;
   std::set<std::string> newer_names;  ///< The records of an unknown version.
   IdMarkers markers;                  ///< Of the outgoing transfers that have no record.
+  /// The names of the version markers, by the name of their id marker.
+  std::map<std::string, std::string> version_markers;
 
   [[nodiscard]] bool may_contain(TransferId id) const;
 };
