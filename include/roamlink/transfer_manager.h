@@ -27,6 +27,13 @@ struct SourceVersion {
   std::uint64_t modification_stamp = 0;
 };
 
+/// An outgoing file that is delivered and not confirmed.
+struct DeliveredFile {
+  TransferId id{};
+  /// Returns whether the source still has the delivered bytes. Blocks, and may run on any thread.
+  std::function<bool(FileSystem&)> verify_source;
+};
+
 struct TransferPage {
   std::vector<TransferStatus> transfers;
   std::optional<TransferId> next_id;  ///< Starts the next page, if there is one.
@@ -53,6 +60,10 @@ class TransferManager {
   /// one, returns its id and repeats its TransferStartedEvent.
   [[nodiscard]] Result<TransferId> send_file(std::string_view peer, std::string_view path,
                                              const SendOptions& options, TimePoint now);
+  /// Returns the transfer that `send_file` would resume, if its state is TransferState::kCompleted.
+  [[nodiscard]] std::optional<DeliveredFile> find_delivered_file(std::string_view peer,
+                                                                 std::string_view path,
+                                                                 const SendOptions& options) const;
   /// As `send_file`, for a caller that may be gone when the file is delivered. The delivery counts
   /// as confirmed once this is called with another `version`, or after twice the expiry.
   [[nodiscard]] Result<TransferId> queue_file(std::string_view peer, std::string_view path,

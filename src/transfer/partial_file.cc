@@ -82,6 +82,12 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
         });
     if (!saved) return tl::unexpected(to_receiver_error(saved.error()));
   }
+  // A file that did not get its name in the former directory moves like any partial file.
+  if (record_.phase == RecordPhase::kPublishing && record_.path != directory && !delivery_ &&
+      !check_rename(file_system).value_or(true)) {
+    const Result<void> saved = save_phase(file_system, RecordPhase::kTransferring);
+    if (!saved) return tl::unexpected(to_receiver_error(saved.error()));
+  }
   if (auto is_published = publish(file_system); !is_published.value_or(false)) return is_published;
   if (record_.phase != RecordPhase::kTransferring) return true;
   Result<bool> is_done = file_ ? true : open_file(file_system, directory);

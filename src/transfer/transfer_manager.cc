@@ -408,6 +408,21 @@ Result<TransferId> TransferManager::send_file(std::string_view peer, std::string
   return implementation_->submit_transfer(make_file_record(peer, path, options), now);
 }
 
+std::optional<DeliveredFile> TransferManager::find_delivered_file(
+    std::string_view peer, std::string_view path, const SendOptions& options) const {
+  const auto transfer =
+      implementation_->get_table().find_equivalent(make_file_record(peer, path, options));
+  if (!transfer || transfer->get_state() != TransferState::kCompleted) return std::nullopt;
+  const auto verify_source = [record = transfer->get_record()](FileSystem& file_system) {
+    if (inspect_record(file_system, record, /*is_submission=*/false).error) return false;
+    SourceReader reader(record);
+    TransferResult<bool> is_done = false;
+    while (is_done && !*is_done) is_done = reader.verify_prefix(file_system, record.acknowledged);
+    return is_done.has_value();
+  };
+  return DeliveredFile{transfer->get_record().id, verify_source};
+}
+
 Result<TransferId> TransferManager::queue_file(std::string_view peer, std::string_view path,
                                                const SendOptions& options, SourceVersion version,
                                                TimePoint now) {

@@ -32,6 +32,21 @@ TEST(EventQueueTest, DescriptorIsReadableExactlyWhileEventsAreQueued) {
   }
 }
 
+TEST(EventQueueTest, CompletionAfterAWithdrawalCountsAsRepeated) {
+  constexpr TransferId kId{1};
+  const TransferEvent completion = TransferCompletedEvent{kId};
+  BlockingEventQueue queue;
+  for (int round_index = 0; round_index < 2; ++round_index) {
+    queue.push_event(completion);
+    EXPECT_FALSE(queue.has_repeated_completion(kId));
+    queue.withdraw_completion(kId);
+    EXPECT_FALSE(queue.has_repeated_completion(kId));
+    queue.push_event(completion);
+    EXPECT_TRUE(queue.has_repeated_completion(kId));
+    EXPECT_TRUE(queue.pop_event({}));
+  }
+}
+
 TEST(EventQueueTest, WithdrawnCompletionIsNeitherReturnedNorSignalled) {
   BlockingEventQueue queue;
   const int descriptor = queue.get_descriptor();

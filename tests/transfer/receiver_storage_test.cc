@@ -135,6 +135,20 @@ TEST_F(ReceiverStorageTest, UnreadableFormerDirectoryLosesNoBytes) {
   EXPECT_THAT(list_inbox(), IsEmpty());
 }
 
+TEST_F(ReceiverStorageTest, FileWhoseRenameFailedFollowsTheReceiveDirectory) {
+  bob.get_disk().set_mount_point("/inbox/photos");
+  create_and_send("photos/map", kFileSize);
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  restart_device(bob,
+                 [](TransferSettings& settings) { settings.receive_directory = "/downloads"; });
+  send_file("photos/map");
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.get_disk().get_durable_matching_size("/downloads/photos/map", kFileSize),
+            kFileSize);
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+  EXPECT_THAT(list_inbox(), ElementsAre("photos"));
+}
+
 class MissingMountTest : public ReceiverStorageTest {
  protected:
   /// Leaves Bob stopped, with a partial file on a file system that is no longer mounted.

@@ -6,9 +6,36 @@
 #include <future>
 
 #include "platform/driver/endpoint_driver.h"
+#include "platform/transfer_storage/posix_file_system.h"
 #include "roamlink/transfer_manager.h"
 
 namespace roamlink {
+namespace {
+
+/// Returns the transfer of this submission if its completion event is queued again after a
+/// withdrawal, and the source still has the delivered bytes. Blocks only if that event is queued.
+std::optional<TransferId> find_current_completion(GuardedCore& guarded_core, std::string_view peer,
+                                                  const std::string& path,
+                                                  const SendOptions& options) {
+  const auto find_file = [&] {
+    return guarded_core
+        .read_core(
+            [&](EndpointCore& core, TimePoint /*now*/) -> Result<std::optional<DeliveredFile>> {
+              auto file = core.get_transfers().find_delivered_file(peer, path, options);
+              if (file && !guarded_core.get_events().has_repeated_completion(file->id))
+                file.reset();
+              return file;
+            })
+        .value_or(std::nullopt);
+  };
+  const std::optional<DeliveredFile> file = find_file();
+  PosixFileSystem file_system;
+  // Another thread may take the event while the source is read.
+  if (!file || !file->verify_source(file_system) || !find_file()) return std::nullopt;
+  return file->id;
+}
+
+}  // namespace
 
 Result<std::filesystem::path> find_default_state_directory() {
   const auto read_variable = [](const char* name) {
@@ -68,6 +95,10 @@ Result<Transfer> Endpoint::send_file(std::string_view peer, const std::filesyste
   if (error) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("invalid path {:?}: {}", path.string(), error.message()));
+  }
+  // Withdrawing every completion would starve an application that submits before each poll.
+  if (const auto id = find_current_completion(driver_->get_core(), peer, absolute_path, options)) {
+    return get_transfer(*id);
   }
   return driver_->get_core()
       .update_core([&](EndpointCore& core, TimePoint now) {

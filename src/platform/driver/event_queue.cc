@@ -66,6 +66,10 @@ Event BlockingEventQueue::take_oldest_event() {
     }
   } else if (const TransferCompletedEvent* completion = find_completion(events_.front())) {
     completion_events_.erase(completion->transfer);
+    withdrawn_transfers_.erase(completion->transfer);
+  } else if (const auto* failure =
+                 std::get_if<TransferFailedEvent>(std::get_if<TransferEvent>(&events_.front()))) {
+    withdrawn_transfers_.erase(failure->transfer);
   }
   Event event = std::move(events_.front());
   events_.pop_front();
@@ -75,7 +79,14 @@ Event BlockingEventQueue::take_oldest_event() {
 
 void BlockingEventQueue::withdraw_completion(TransferId transfer) {
   const std::scoped_lock lock(mutex_);
-  if (completion_events_.erase(transfer) > 0) drop_withdrawn_events();
+  if (completion_events_.erase(transfer) == 0) return;
+  withdrawn_transfers_.insert(transfer);
+  drop_withdrawn_events();
+}
+
+bool BlockingEventQueue::has_repeated_completion(TransferId transfer) {
+  const std::scoped_lock lock(mutex_);
+  return withdrawn_transfers_.contains(transfer) && completion_events_.contains(transfer);
 }
 
 void BlockingEventQueue::drop_withdrawn_events() {

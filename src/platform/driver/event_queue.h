@@ -36,6 +36,9 @@ class BlockingEventQueue {
   [[nodiscard]] std::optional<Event> pop_event(Duration timeout);
   /// Removes the TransferCompletedEvent of `transfer`, if one is queued.
   void withdraw_completion(TransferId transfer);
+  /// Returns whether a TransferCompletedEvent of `transfer` is queued, and the previous one was
+  /// withdrawn.
+  [[nodiscard]] bool has_repeated_completion(TransferId transfer);
   /// Ends all waits. Queued events remain available.
   void close();
   /// Returns a descriptor that is readable while the queue has an event.
@@ -55,6 +58,8 @@ class BlockingEventQueue {
   absl::flat_hash_map<TransferId, TransferProgressEvent*> progress_events_;
   /// Any other queued TransferCompletedEvent is withdrawn.
   absl::flat_hash_map<TransferId, const TransferCompletedEvent*> completion_events_;
+  /// The transfers of which no result was taken since a withdrawal.
+  absl::flat_hash_set<TransferId> withdrawn_transfers_;
   Notification notification_;
   bool uses_notification_ = false;
   bool is_closed_ = false;
