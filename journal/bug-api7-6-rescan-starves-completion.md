@@ -6,5 +6,5 @@
 - **Fix:** Instead of a second withdrawal in a row, `send_file` hashes the source, and keeps the event if the bytes match.
   Comparing only size and time could report an edited file as delivered.
 - **Cost:** That call blocks while it reads the file.
-- **Test:** `test_rescan_gets_the_result_of_the_current_bytes` in `tests/known_issues/test_files_queue_operations.py`, and
+- **Test:** `test_rescan_gets_the_result_of_the_current_bytes` in `tests/known_issues/test_files_outbox_rescan.py`, and
   `EventQueueTest.CompletionAfterAWithdrawalCountsAsRepeated`.

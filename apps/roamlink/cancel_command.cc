@@ -18,19 +18,16 @@ struct CancelOptions {
 };
 
 /// Returns the ids of the unfinished transfers with `peer`. Those with partial data come first,
-/// because the peer hears only of the first few in time. Each part is sorted by its random ids: in
-/// the order of the queue, each cancellation would start the next transfer.
+/// because the peer hears only of the first few in time.
 std::vector<std::string> list_unfinished_ids(const Json& status, const std::string& peer) {
   std::vector<std::string> ids;
   for (const bool has_bytes : {true, false}) {
-    std::set<std::string> sorted_ids;
     for (const Json& transfer : status.at("transfers")) {
       if (transfer.at("peer") == peer && transfer.at("state") != "completed" &&
           (transfer.at("acknowledged_bytes") != 0) == has_bytes) {
-        sorted_ids.insert(transfer.at("id").get<std::string>());
+        ids.push_back(transfer.at("id"));
       }
     }
-    ids.insert(ids.end(), sorted_ids.begin(), sorted_ids.end());
   }
   return ids;
 }

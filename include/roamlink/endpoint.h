@@ -53,7 +53,8 @@ class Endpoint {
   [[nodiscard]] GroupCall get_group_call(CallId id) const { return {driver_, id}; }
 
   /// Sends a file, or creates an empty directory if `path` is one. If a stored transfer has the
-  /// same peer, path and name, resumes that one and repeats its TransferStartedEvent.
+  /// same peer, path and name, resumes that one and repeats its TransferStartedEvent. Instead of
+  /// withdrawing a TransferCompletedEvent twice in a row, blocks while it compares the source.
   [[nodiscard]] Result<Transfer> send_file(std::string_view peer, const std::filesystem::path& path,
                                            const SendOptions& options = {});
   /// Opens an outgoing stream, or resumes the stored one with the same peer and name.

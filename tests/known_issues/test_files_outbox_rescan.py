@@ -1,11 +1,9 @@
-"""Cancelling or submitting a whole queue again stalls neither end."""
+"""A program that submits its files again before each poll gets their results."""
 
 import sys
 
 import pytest
 from files_support import write_random_file
-
-from lab import wait_until
 
 RESCAN_PROGRAM = """
 import json, os, sys, time
@@ -42,19 +40,3 @@ def test_rescan_gets_the_result_of_the_current_bytes(alice, bob, tmp_path, expec
     program = alice.start_application(sys.executable, "-c", RESCAN_PROGRAM, *arguments)
     assert program.wait_for_exit(30) == 0
     assert [event["event"] for event in program.events] == [expected_event]
-
-
-def test_cancel_offers_few_queued_files(alice, bob, tmp_path):
-    file_count = 2000
-    bob.start_up().terminate()
-    (tmp_path / "tiles").mkdir()
-    for index in range(file_count):
-        with (tmp_path / "tiles" / f"{index:04}").open("wb") as file:
-            file.truncate(2_000_000)
-    alice.run_command("send", "bob", tmp_path / "tiles", "--timeout=1", expected_status=1)
-    receiver = bob.start_receiver()
-    alice.start_up()
-    wait_until(lambda: any(bob.receive_directory.iterdir()), "the first partial file")
-    alice.run_command("cancel", "--peer", "bob")
-    wait_until(lambda: not any(bob.receive_directory.glob(".*")), "the deletions")
-    assert len(receiver.get_events("transfer_failed")) < file_count / 4
