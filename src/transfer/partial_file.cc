@@ -32,6 +32,12 @@ auto retry_if_not_found(const Function& create_entry) {
   }
 }
 
+/// Returns `path` itself if it exists.
+std::string find_existing_ancestor(FileSystem& file_system, std::string path) {
+  while (!file_system.get_info(path) && get_parent_path(path) != path) path = get_parent_path(path);
+  return path;
+}
+
 /// Follows a symbolic link.
 Result<std::uint64_t> read_inode(FileSystem& file_system, const std::string& path) {
   return file_system.open_file(path, OpenMode::kRead)
@@ -57,10 +63,7 @@ bool PartialFile::is_mount_missing(FileSystem& file_system, const std::string& d
       check_existence(file_system, get_path()).value_or(true)) {
     return false;
   }
-  std::string ancestor = directory;
-  while (!file_system.get_info(ancestor) && get_parent_path(ancestor) != ancestor) {
-    ancestor = get_parent_path(ancestor);
-  }
+  const std::string ancestor = find_existing_ancestor(file_system, directory);
   return file_system.get_mount_depth(ancestor).value_or(record_.mount_depth) < record_.mount_depth;
 }
 
@@ -354,16 +357,20 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
       return parent;
     });
   };
-  return retry_if_not_found([&] {
-           return create_stored_directories(file_system, record.path, parent_name)
-               .and_then(create_file);
-         })
-      .and_then([&](const std::string& parent) -> Result<void> {
-        if (!is_unchanged) return {};
-        save_rename_mount_id(file_system, mount_id);
-        return finish_rename(file_system, parent);
-      })
-      .map([&] { return is_unchanged; });
+  const Result<std::string> parent = retry_if_not_found([&] {
+    return create_stored_directories(file_system, record.path, parent_name).and_then(create_file);
+  });
+  if (!parent) {
+    // The partial file may have moved along with the receive directory.
+    if (parent.error().code == ErrorCode::kNotFound &&
+        !delivery.verifier.is_unchanged(file_system)) {
+      return false;
+    }
+    return tl::unexpected(parent.error());
+  }
+  if (!is_unchanged) return false;
+  save_rename_mount_id(file_system, mount_id);
+  return finish_rename(file_system, *parent).map([] { return true; });
 }
 
 void PartialFile::save_rename_mount_id(FileSystem& file_system, std::uint64_t mount_id) {
@@ -375,18 +382,18 @@ void PartialFile::save_rename_mount_id(FileSystem& file_system, std::uint64_t mo
 Result<void> PartialFile::sync_rename(FileSystem& file_system,
                                       const std::string& final_directory) const {
   Result<void> synced = file_system.sync_directory(final_directory);
-  if (final_directory == record_.path || (!synced && synced.error().code != ErrorCode::kNotFound)) {
-    return synced;
-  }
+  if (!synced && synced.error().code != ErrorCode::kNotFound) return synced;
+  if (synced && final_directory == record_.path && check_directory(file_system)) return synced;
   if (synced && file_system.get_info(fmt::format("{}/{}", record_.path, record_.stored_name))) {
     return file_system.sync_directory(record_.path);
   }
-  // Another program has moved the file or its directory, unless the file system was unmounted.
-  return file_system.sync_file_system(record_.path).and_then([&]() -> Result<void> {
-    if (record_.rename_mount_id == file_system.get_mount_id(record_.path)) {
-      return check_directory(file_system);
+  // Another program has moved the file or a directory, unless the file system was unmounted.
+  const std::string ancestor = find_existing_ancestor(file_system, record_.path);
+  return file_system.sync_file_system(ancestor).and_then([&]() -> Result<void> {
+    if (record_.rename_mount_id != file_system.get_mount_id(ancestor)) {
+      return make_error(ErrorCode::kIo, fmt::format("the mount of {} has changed", record_.path));
     }
-    return make_error(ErrorCode::kIo, fmt::format("the mount of {} has changed", record_.path));
+    return record_.rename_mount_id != 0 ? Result<void>() : check_directory(file_system);
   });
 }
 

@@ -101,6 +101,33 @@ TEST_F(PosixStorageTest, DeliversAFileWhoseDirectoryMovesAfterTheRename) {
   EXPECT_EQ(receive_file("photos/a", outside_ / "photos/a"), "photos/a");
 }
 
+TEST_F(PosixStorageTest, DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename) {
+  if (file_system_.get_mount_id(inbox_) == 0) GTEST_SKIP() << "unique mount ids need Linux 6.8";
+  for (const char* name : {"a", "photos/a"}) {
+    for (const bool is_recreated : {false, true}) {
+      fs::remove_all(outside_);
+      after_rename = [&] {
+        fs::rename(inbox_, outside_);
+        if (is_recreated) fs::create_directory(inbox_);
+      };
+      EXPECT_EQ(receive_file(name, outside_ / name), name);
+    }
+  }
+}
+
+TEST_F(PosixStorageTest, FileWhoseReceiveDirectoryMovesBeforeTheRenameStartsAgain) {
+  PartialFile file({.id = TransferId{1}, .size = 1, .name = "photos/a", .path = inbox_},
+                   RecordFile(store_, TransferId{1}));
+  ASSERT_EQ(file.open(file_system_, inbox_), true);
+  const Bytes content{1};
+  before_rename = [this] { fs::rename(inbox_, outside_); };
+  EXPECT_TRUE(file.append(file_system_, std::array{SharedBytes{nullptr, content}},
+                          PrefixDigest{1, compute_content_hash(content)}));
+  EXPECT_EQ(file.open(file_system_, inbox_), true);
+  EXPECT_EQ(file.get_record().phase, RecordPhase::kTransferring);
+  EXPECT_EQ(file.get_record().acknowledged.size, 0);
+}
+
 TEST_F(PosixStorageTest, RecreatesADirectoryThatMovesBeforeTheRename) {
   before_rename = [this] { fs::rename(inbox_ / "photos", outside_ / "photos"); };
   EXPECT_EQ(receive_file("photos/monday/12:30"), "photos/monday/12:30");
