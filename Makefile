@@ -1,8 +1,8 @@
 # A front end for the presets in CMakePresets.json. See docs/development.md.
 
 JOBS ?= $(shell nproc)
-# Each Python test runs several processes in real time, so it gets four cores.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Each Python test runs several processes in real time, so it gets three cores.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 FUZZ_SECONDS ?= 600
 # Debian's python3-* packages are installed for this interpreter only.
 PYTHON := /usr/bin/python3
