@@ -62,7 +62,26 @@ Result<Json> look_up_record(DeviceSession& session, const std::string& name) {
               {"is_unknown", record.error().code == ErrorCode::kNotFound}};
 }
 
-Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
+/// A relay path keeps its lease when its link fails. If the connected `peer` has no other leased
+/// path, one of `failed_links` has recovered since its measurement, so all paths are kept.
+Json remove_failed_relay_paths(Json peer, const std::vector<Json>& failed_links) {
+  if (peer.is_null()) {
+    return peer;
+  }
+  Json paths = Json::array();
+  std::ranges::copy_if(peer.at("paths"), std::back_inserter(paths), [&](const Json& path) {
+    return path.at("has_lease").get<bool>() &&
+           (path.at("kind") != "relay" || std::ranges::count(failed_links, path.at("link")) == 0);
+  });
+  if (!paths.empty()) {
+    peer["paths"] = std::move(paths);
+  }
+  return peer;
+}
+
+/// `failed_links` has the names of the links on which no server answered.
+Result<Json> examine_peer(DeviceSession& session, const std::string& name,
+                          const std::vector<Json>& failed_links) {
   const Result<Json> record =
       session.execute_request({{"command", "probe"}, {"peer", name}})
           .and_then([&](const Json& /*reply*/) { return look_up_record(session, name); });
@@ -79,12 +98,14 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
   return wait_for_status(session, is_connected).and_then([&](const Json& status) {
     Json peer = find_peer_status(status, name);
     if (!is_connected(status)) {
-      return Result<Json>(tl::in_place, diagnose_peer(name, *record, peer,
+      return Result<Json>(tl::in_place, diagnose_peer(name, *record, Json(),
                                                       status.value("peer_version_error", Json())));
     }
     return add_peer_loss_ratio(session, peer).and_then([&](const Json& measured) {
       if (measured.is_null() || is_reachable(measured)) {
-        return Result<Json>(tl::in_place, diagnose_peer(name, *record, measured));
+        return Result<Json>(
+            tl::in_place,
+            diagnose_peer(name, *record, remove_failed_relay_paths(measured, failed_links)));
       }
       // Loss suspends all leases for moments, but a peer that answers renews one. The leases from
       // before the measurement prove nothing, because an idle connection is not checked.
@@ -94,7 +115,7 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name) {
       return wait_for_status(session, has_lease).map([&](const Json& later_status) {
         peer = find_peer_status(later_status, name);
         if (!peer.is_null()) peer["loss_ratio"] = measured.at("loss_ratio");
-        return diagnose_peer(name, *record, peer);
+        return diagnose_peer(name, *record, remove_failed_relay_paths(peer, failed_links));
       });
     });
   });
@@ -155,6 +176,7 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
       print_line(fmt::format("{:8} {}", "", finding.value("remedy", "")));
     }
   };
+  std::vector<Json> failed_links;
   Result<void> result =
       lock_probes(session)
           .and_then([&](FileDescriptor lock) {
@@ -167,13 +189,18 @@ Result<void> run_checks(DeviceSession& session, const DoctorOptions& options) {
             if (const Json error = status.value("pool_error", Json()); !error.is_null()) {
               print_finding({{"event", "pool"}, {"severity", "fault"}, {"message", error}});
             }
-            std::ranges::for_each(diagnose_links(status.at("links")), print_finding);
+            for (const Json& finding : diagnose_links(status.at("links"))) {
+              print_finding(finding);
+              if (finding.at("event") == "link" && !finding.at("reachable").get<bool>()) {
+                failed_links.push_back(finding.at("name"));
+              }
+            }
             return look_up_record(session, status.at("name"));
           })
           .map(diagnose_registry)
           .map(print_finding);
   if (result && !options.peer.empty()) {
-    result = examine_peer(session, options.peer).map(print_finding);
+    result = examine_peer(session, options.peer, failed_links).map(print_finding);
   }
   if (result && fault_count > 0) {
     return make_error(ErrorCode::kUnavailable,

@@ -139,3 +139,17 @@ def test_doctor_reports_offline_peer_of_an_idle_connection(lab, fleet, has_wifi)
     assert doctor.wait_for_exit(60) == 1
     (peer,) = doctor.get_events("peer")
     assert (peer["severity"], peer["reachable"]) == ("fault", False)
+
+
+@pytest.mark.parametrize("has_lte", [False, True], ids=["no_link_left", "one_link_left"])
+def test_doctor_lists_no_relay_path_of_a_failed_link(lab, fleet, has_lte):
+    links = {"lte": lab.add_lte(Nat.SYMMETRIC)} if has_lte else {}
+    alice = fleet.add_phone("alice", wifi=lab.add_wifi(), **links)
+    fleet.add_phone("bob", lte=lab.add_lte(Nat.SYMMETRIC))
+    alice.start_command("call", "bob", "--silent", "--duration=1").wait_for_success(60)
+    alice.wifi.fail()
+    doctor = alice.start_command("doctor", "bob")
+    doctor.wait_for_exit(60)
+    (peer,) = doctor.get_events("peer")
+    assert peer["reachable"] == has_lte
+    assert "wlan0" not in [path["link"] for path in peer["paths"] if path["kind"] == "relay"]
