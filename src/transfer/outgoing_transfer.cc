@@ -388,7 +388,8 @@ void OutgoingTransfer::save_record(TimePoint now) {
   if (!std::exchange(is_retry_due_, false) && saved_record_ == record_) {
     if (std::exchange(is_completion_due_, false)) raise_completed_event();
     const bool is_durable = !was_stored_ || !context_.save_errors.contains(record_.id);
-    if (cancellation_event_ && is_durable && !awaits_abort_confirmation_) {
+    const bool defers_suspension = defers_failure_ && record_.phase == RecordPhase::kTransferring;
+    if (cancellation_event_ && is_durable && !awaits_abort_confirmation_ && !defers_suspension) {
       raise_event(*std::exchange(cancellation_event_, std::nullopt));
       // A start does not report a stored suspension, so it is stored only after its event.
       if (record_.phase == RecordPhase::kTransferring) {

@@ -191,6 +191,57 @@ TEST_F(MissingMountTest, FileStartsAgainAtOnceOnAReplacedDisk) {
   expect_delivery(/*expected_loss_count=*/1);
 }
 
+class DeferredFilesTest : public ReceiverStorageTest {
+ protected:
+  /// Fills every slot with a file that waits for a mount at Bob.
+  void SetUp() override {
+    bob.get_disk().set_mount_point(kReceiveDirectory);
+    for (std::size_t index = 0; index < kMaxActiveTransfersPerPeer; ++index) {
+      ids_.push_back(create_and_send(std::to_string(index), kFileSize));
+    }
+    ASSERT_TRUE(wait_for_progress(kFileSize / 4));
+    bob.kill();
+    bob.get_disk().set_mount_point("");
+    move_partial_files(kReceiveDirectory, "/state");
+    bob.start();
+    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(bob, ids_.size()));
+  }
+
+  void move_partial_files(const std::string& source, const std::string& target) {
+    for (const TransferId id : ids_) {
+      ASSERT_THAT(
+          bob.get_disk().rename_file(get_partial_path(source, id), get_partial_path(target, id)),
+          IsOk());
+    }
+  }
+
+  std::vector<TransferId> ids_;
+};
+
+TEST_F(DeferredFilesTest, BlockNoNewFileAndResumeAfterTheMount) {
+  create_and_send("note", 10);
+  network.run_for(10s);
+  EXPECT_TRUE(has_received("note", 10));
+  move_partial_files("/state", kReceiveDirectory);
+  bob.get_disk().set_mount_point(kReceiveDirectory);
+  ASSERT_TRUE(wait_for_completion(ids_.size() + 1));
+  for (std::size_t index = 0; index < ids_.size(); ++index) {
+    EXPECT_TRUE(has_received(std::to_string(index), kFileSize));
+  }
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
+}
+
+TEST_F(DeferredFilesTest, BlockNoFileBehindIdleStreamsAfterASenderRestart) {
+  restart_device(alice);
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_THAT(alice.get_manager().open_stream("bob", std::to_string(index), get_time()), IsOk());
+  }
+  create_and_send("note", 10);
+  network.run_for(30s);
+  EXPECT_EQ(bob.count_events<IncomingStreamEvent>(), 6);
+  EXPECT_TRUE(has_received("note", 10));
+}
+
 TEST_F(ReceiverStorageTest, RefusedFileLeavesNothingStored) {
   restart_device(bob, [](auto& settings) { settings.max_transfers_per_sender = 1; });
   bob.get_disk().set_capacity(kFileSize / 2);

@@ -1032,6 +1032,24 @@ TEST_F(SenderStorageTest, FailureDuringACloseIsReportedAtTheNextStart) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSizeLimitExceeded));
 }
 
+TEST_F(SenderStorageTest, MissingSourceFoundBeforeACloseIsReportedAtTheNextStart) {
+  bob.kill();
+  create_and_send("map", 10);
+  ASSERT_THAT(sync_transfers(), IsOk());
+  alice.close();
+  ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
+  alice.start();
+  network.run_for(1s);  // The event awaits Bob's abort confirmation.
+  alice.get_manager().defer_all_failures();
+  bob.start();
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), IsEmpty());
+  alice.close();
+  alice.start();
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
+}
+
 TEST_F(SenderStorageTest, CancellationIsDurableWhenItIsReported) {
   bob.kill();
   alice.get_storage().set_sync_latency(20ms);
