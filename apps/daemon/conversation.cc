@@ -272,11 +272,8 @@ void Conversation::merge_calls(Conversation& other) {
 }
 
 bool Conversation::can_merge(const std::string& peer, std::string_view label) const {
-  // A bridge does not mix, so it takes only a call that no `up` answers.
-  const bool is_compatible = options_.media.udp_bridge.empty()
-                                 ? label == kOpusLabel
-                                 : label == kBridgeLabel && release_target_.expired();
-  return !is_ending_ && is_compatible && std::ranges::count(options_.peers, peer) > 0;
+  return !is_ending_ && options_.media.udp_bridge.empty() && label == kOpusLabel &&
+         std::ranges::count(options_.peers, peer) > 0;
 }
 
 void Conversation::adopt_call(CallId call, const Member& member) {
@@ -333,7 +330,11 @@ void Conversation::update_acceptance_timer() {
     return;
   }
   acceptance_timer_.emplace(context_.loop, [this] {
-    empty_group_deadline_.reset();
+    // Until an answer, each decline restarts the input and the duration (see `reset_connection`),
+    // so only `empty_group_deadline_` ends a call whose members keep declining late.
+    if (is_answered_ || (!options_.duration && options_.media.input_path.empty())) {
+      empty_group_deadline_.reset();
+    }
     commit_recording();
   });
   acceptance_timer_->set_deadline(std::ranges::min(std::views::values(acceptance_times_)));
@@ -459,6 +460,7 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     }
     if (is_answer) {
       is_answered_ = true;
+      empty_group_deadline_.reset();
       commit_recording();
     }
     const Member& member = members_.at(event.call);

@@ -178,7 +178,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// For each connected peer of the outgoing call, the time from which it counts as accepted.
   std::map<std::string, TimePoint> acceptance_times_;
   std::optional<Timer> acceptance_timer_;
-  /// Empty unless the outgoing group has lost all members, and none has accepted since.
+  /// Empty unless the outgoing group has lost all members, and none has answered since. In a call
+  /// with neither an input file nor a duration, an acceptance counts as an answer.
   std::optional<TimePoint> empty_group_deadline_;
   std::optional<Timer> empty_group_timer_;
   std::optional<Timer> disconnect_timer_;

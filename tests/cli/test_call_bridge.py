@@ -227,3 +227,40 @@ def test_equal_keepalives_of_two_group_calls_are_both_forwarded(
     for bridge in bridges:
         bridge.send_frame(b"keepalive")
     assert far.receive_frames(1) == [b"keepalive"] * 2
+
+
+def test_bridge_without_up_forwards_no_frame_twice(loopback_pool, alice, bob, carol, near, far):
+    for device in (bob, carol):
+        device.start_up().terminate()
+    alice.start_up("--allow-caller=carol")
+    bob.start_command("call", "alice", "carol", near.option)
+    carol.start_command("call", "alice", "bob", far.option)
+    time.sleep(2)
+    alice.start_command("call", "bob", "carol", loopback_pool.create_bridge().option)
+    for index in range(200):
+        near.send_frame(f"frame {index}".encode())
+        time.sleep(0.02)
+    frames = far.receive_frames(0.3)
+    assert len(frames) == len(set(frames))
+
+
+def test_bridge_without_up_forwards_no_frame_of_an_unlisted_device(
+    loopback_pool, alice, bob, carol
+):
+    at_alice_up, at_alice_call, at_bob, at_carol = (loopback_pool.create_bridge() for _ in range(4))
+    alice.start_up(at_alice_up.option)
+    carol.start_up(at_carol.option)
+    bob.start_call("alice", at_bob.option)
+    alice.start_call("bob", "carol", at_alice_call.option)
+    for index in range(50):
+        at_carol.wait_for_delivery(at_alice_call, f"frame {index}".encode())
+    assert at_bob.receive_frames(0.3) == []
+    at_alice_up.wait_for_delivery(at_bob, b"from alice")
+
+
+def test_bridge_call_to_a_bridge_without_up_fails(alice, bob, near, far):
+    """bob sends only on his own call, so a success would hide a one-way call."""
+    alice.start_up()
+    bob.start_call("alice", far.option)
+    call = alice.run_command("call", "bob", near.option, expected_status=1)
+    assert call.get_events("call_closed")[0]["reason"] == "declined"

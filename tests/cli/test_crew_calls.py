@@ -304,7 +304,7 @@ def test_declined_call_beside_a_two_party_call_keeps_the_output(
 def test_declined_call_records_a_two_party_call_to_a_new_file(alice, bob, tone, tmp_path):
     alice.start_up("--allow-caller=carol")
     up = bob.start_up()
-    alice.start_call("bob", "--input", tone, "--loop")
+    alice.start_call("bob", "--input", tone, "--loop", "--deadline=1000")
     up.wait_for_event("incoming_call")
     output = tmp_path / "answer.wav"
     bob.run_command("call", "alice", "--output", output, "--duration=3", expected_status=1)
@@ -319,13 +319,5 @@ def test_second_command_records_the_whole_message(alice, bob, carol, tone, tmp_p
     output = tmp_path / "heard.wav"
     call = bob.start_call("alice", *other_members, "--output", output)
     alice.run_command("call", "bob", *other_members, "--input", tone, "--deadline=1000")
-    call.terminate()
+    assert call.terminate() == 0
     assert measure_tone_duration_s(output, 400) > 1.7
-
-
-def test_bridge_without_up_answers_its_peer(loopback_pool, alice, bob):
-    at_alice, at_bob = loopback_pool.create_bridge(), loopback_pool.create_bridge()
-    alice.start_up()
-    bob.start_call("alice", at_bob.option)
-    alice.start_call("bob", at_alice.option)
-    at_alice.wait_for_delivery(at_bob, b"from alice")

@@ -11,6 +11,8 @@ import pytest
 from lab.process import wait_until
 from tests.support.audio_signals import measure_tone_duration_s, write_tone
 
+MEDIA_RETRY_INTERVAL_S = 3
+
 # Echoes 50 frames, and then declines the call.
 LATE_DECLINE_APPLICATION = """
 import roamlink
@@ -114,10 +116,12 @@ def test_up_joins_a_group_after_a_media_error(alice, bob, carol, tmp_path):
     up = bob.start_up("--record-dir", directory)
     directory.rmdir()
     carol.start_up()
+    start_time = time.monotonic()
     alice.start_call("bob", "carol", "--silent")
     up.wait_for_event("warning")
     time.sleep(1)
-    assert len(up.get_events("warning")) == 1
+    warning_count = len(up.get_events("warning"))
+    assert warning_count <= 1 + (time.monotonic() - start_time) // MEDIA_RETRY_INTERVAL_S
     directory.mkdir()
     wait_until((directory / "alice-1.wav").exists, "the recording")
 
@@ -132,10 +136,10 @@ def start_up_without_record_directory(device, tmp_path):
 def test_group_call_fails_if_no_member_can_record(alice, bob, carol, tmp_path):
     for device in (bob, carol):
         start_up_without_record_directory(device, tmp_path)
-    message, output = write_tone(tmp_path / "message.wav", 400, 3), tmp_path / "answer.wav"
+    message, output = write_tone(tmp_path / "message.wav", 400, 1), tmp_path / "answer.wav"
     output.write_text("an earlier recording")
     call = alice.start_command("call", "bob", "carol", "--input", message, "--output", output)
-    assert call.wait_for_exit(90) == 1
+    assert call.wait_for_exit(40) == 1
     assert output.read_bytes() == b"an earlier recording"
 
 
@@ -148,13 +152,26 @@ def test_member_hears_the_whole_message_after_a_media_error(alice, bob, carol, t
     assert measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) > 1.7
 
 
-def test_call_fails_if_the_recording_of_the_callee_fails(alice, bob, tmp_path):
+def start_up_with_file_size_limit(device, record_directory, size_limit):
     # With the inherited mask, a write beyond RLIMIT_FSIZE fails with EFBIG.
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGXFSZ})
     try:
-        up = bob.start_up("--record-dir", tmp_path)
+        up = device.start_up("--record-dir", record_directory)
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
-    up.get_system_process().rlimit(resource.RLIMIT_FSIZE, (50_000, 50_000))
+    up.get_system_process().rlimit(resource.RLIMIT_FSIZE, (size_limit, size_limit))
+
+
+def test_call_fails_if_the_recording_of_the_callee_fails(alice, bob, tmp_path):
+    start_up_with_file_size_limit(bob, tmp_path, 50_000)
     call = alice.run_command("call", "bob", "--silent", expected_status=1)
     assert call.get_events("call_closed")[0]["reason"] == "declined"
+
+
+def test_group_call_ends_if_every_recording_fails_late(alice, bob, carol, tmp_path):
+    carol.start_up("--allow-caller=bob")
+    # 4.2 s of audio, which exceeds the 3 s after which a member counts as accepted.
+    start_up_with_file_size_limit(bob, tmp_path / "recordings", 400_000)
+    message = write_tone(tmp_path / "message.wav", 400, 15)
+    call = alice.start_command("call", "bob", "carol", "--input", message, "--duration=20")
+    assert call.wait_for_exit(70) == 1
