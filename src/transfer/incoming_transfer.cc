@@ -375,7 +375,11 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
 
   const bool is_acceptance_due = std::exchange(attempt.is_acceptance_due, false);
   if (!std::exchange(attempt.is_progress_due, false) && !is_acceptance_due) return std::nullopt;
-  if (record_.phase == RecordPhase::kFailed) attempt.failure = record_.failure;
+  if (record_.phase == RecordPhase::kFailed) {
+    // After a restart, a transfer whose cancellation is not stored can still be delivered.
+    const bool is_reversible = is_cancelled(record_) && !has_durable_result();
+    attempt.failure = is_reversible ? TransferFailure::kReceiverIoError : record_.failure;
+  }
   if (attempt.failure) return TransferRejection{attempt.handle, attempt.failure, max_size};
   if (!is_finished() && !attempt.accepted_prefix) return std::nullopt;
   if (!is_finished() && is_acceptance_due) {

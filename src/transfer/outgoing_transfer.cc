@@ -123,7 +123,7 @@ bool OutgoingTransfer::try_unblock(bool is_source_readable) {
 }
 
 bool OutgoingTransfer::submit() {
-  is_source_unread_ = true;
+  is_source_unread_ = is_comparison_outdated_ = true;
   is_interruption_raised_ = false;
   if (is_running_) {
     if (attempt_ && attempt_->buffer) raise_started_event();
@@ -240,12 +240,36 @@ void OutgoingTransfer::finish_preparation(TimePoint now) {
     raise_writable_event();
     return spool_input(now);
   }
+  if (!is_comparing_) start_comparison(/*is_repetition=*/false, now);
+}
+
+void OutgoingTransfer::start_comparison(bool is_repetition, TimePoint now) {
+  is_comparing_ = true;
+  is_comparison_outdated_ = false;
   const auto reader = std::make_shared<SourceReader>(record_);
   verify_source(
       tasks_, reader, record_.acknowledged,
-      [this, reader](const TransferResult<void>& result, TimePoint time) {
+      [this, reader, is_repetition](const TransferResult<void>& result, TimePoint time) {
         close_source(tasks_, reader, time);
-        repeat_completion(result, time);
+        finish_comparison(result, is_repetition, time);
+      },
+      now);
+}
+
+void OutgoingTransfer::finish_comparison(const TransferResult<void>& result, bool is_repetition,
+                                         TimePoint now) {
+  if (!result || !is_comparison_outdated_ || !is_preparing() || !is_delivery_reported_) {
+    is_comparing_ = false;
+    return repeat_completion(result, now);
+  }
+  if (!is_repetition) return start_comparison(/*is_repetition=*/true, now);
+  is_comparison_outdated_ = false;
+  tasks_.run_task(
+      [record = record_](FileSystem& file_system) {
+        return SourceReader(record).verify_prefix(file_system, ContentHasher().get_digest());
+      },
+      [this](const TransferResult<bool>& is_done, TimePoint time) {
+        finish_comparison(is_done.map([](bool /*is_done*/) {}), /*is_repetition=*/true, time);
       },
       now);
 }

@@ -136,6 +136,12 @@ class OutgoingTransfer final : public StoredTransfer,
   void start_inspection(bool is_final);
   void handle_inspection(const Inspection& inspection, const Result<void>& result, TimePoint now);
   void finish_preparation(TimePoint now);
+  /// Compares the source with the delivered bytes.
+  void start_comparison(bool is_repetition, TimePoint now);
+  /// Accepts a match only if no submission has followed the latest check of the source. The second
+  /// check reads the bytes again. Later ones compare only size and time, so that frequent
+  /// submissions cannot prevent a result.
+  void finish_comparison(const TransferResult<void>& result, bool is_repetition, TimePoint now);
   void repeat_completion(const TransferResult<void>& verification, TimePoint now);
   void start_sending(const TransferAcceptance& acceptance, TimePoint now);
   void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
@@ -183,6 +189,8 @@ class OutgoingTransfer final : public StoredTransfer,
   bool is_inspecting_ = false;  ///< Implies `is_saving_`.
   bool is_inspection_due_ = false;
   bool is_submission_unsaved_ = false;
+  bool is_comparing_ = false;
+  bool is_comparison_outdated_ = false;  ///< A submission has followed the start of its check.
   bool is_retry_due_ = false;
   bool is_completion_due_ = false;
   /// The receiver has reported the delivery since the transfer last started.

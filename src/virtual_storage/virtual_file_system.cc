@@ -60,6 +60,7 @@ class VirtualFileSystem::OpenFile final : public File {
     if (node_->unreadable_offset >= offset && node_->unreadable_offset < offset + output.size()) {
       return make_error(ErrorCode::kIo, "a block of the virtual disk is unreadable");
     }
+    file_system_.read_size_ += output.size();
     return node_->content.read(offset, output);
   }
 

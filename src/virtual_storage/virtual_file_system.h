@@ -93,6 +93,8 @@ class VirtualFileSystem final : public FileSystem {
   /// Counts modifications and syncs.
   [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
+  /// Returns the bytes that all reads have requested.
+  [[nodiscard]] std::uint64_t get_read_size() const { return read_size_; }
 
  private:
   class OpenFile;
@@ -129,6 +131,7 @@ class VirtualFileSystem final : public FileSystem {
   std::uint64_t operation_count_ = 0;
   std::uint64_t writable_limit_ = 0;
   std::uint64_t sync_count_ = 0;
+  std::uint64_t read_size_ = 0;
   std::uint64_t next_stamp_ = 1;
   std::uint64_t mount_id_ = 1;
 };

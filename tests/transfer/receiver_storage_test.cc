@@ -506,6 +506,22 @@ TEST_F(ReceiverStorageTest, CancellationIsReportedOnlyOnceItIsStored) {
   EXPECT_THAT(list_inbox(), IsEmpty());
 }
 
+TEST_F(ReceiverStorageTest, SenderLearnsOfACancellationOnlyOnceItIsStored) {
+  const TransferId id = interrupt_transfer();
+  alice.kill();
+  bob.start();
+  bob.get_disk().set_read_only(true);
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id, get_time()), IsOk());
+  alice.start();
+  network.run_for(10s);
+  bob.get_disk().set_read_only(false);
+  network.run_for(10s);
+  send_file("map");
+  network.run_for(10s);
+  EXPECT_THAT(list_failures(alice),
+              ElementsAre(TransferFailure::kReceiverIoError, TransferFailure::kCancelledByPeer));
+}
+
 TEST_F(ReceiverStorageTest, SendingAgainGivesUpAFormerDirectoryThatStaysUnreadable) {
   interrupt_transfer();
   bob.get_settings().receive_directory = "/downloads";

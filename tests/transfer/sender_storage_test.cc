@@ -1050,6 +1050,85 @@ TEST_F(SenderStorageTest, MissingSourceFoundBeforeACloseIsReportedAtTheNextStart
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
 }
 
+class SourceComparisonTest : public TransferFixture {
+ protected:
+  static constexpr std::uint64_t kSize = (4 << 20) + 1;  // A comparison takes two tasks.
+
+  /// Delivers "map". Each later storage task of Alice waits 20 ms for another one.
+  void SetUp() override {
+    create_source("map", kSize);
+    alice.get_disk().set_modification_stamp("/outbox/map", 1);
+    send_file("map");
+    ASSERT_TRUE(wait_for_completion());
+    alice.get_storage().set_sync_latency(20ms);
+    submit_repeated_sync(get_time());
+  }
+
+  void submit_repeated_sync(TimePoint now) {
+    alice.get_storage().submit_task(
+        TransferId{},
+        [this](FileSystem& file_system) {
+          EXPECT_THAT(file_system.sync_directory("/outbox"), IsOk());
+          return [this](TimePoint time) { submit_repeated_sync(time); };
+        },
+        now);
+  }
+
+  /// Returns between the two tasks of the next comparison.
+  void submit_and_wait_for_comparison() {
+    const std::uint64_t end_size = alice.get_disk().get_read_size() + kSize / 2;
+    send_file("map");
+    ASSERT_TRUE(network.run_until([&] { return alice.get_disk().get_read_size() > end_size; }, 2s));
+  }
+
+  void replace_and_submit(std::uint64_t modification_stamp) {
+    alice.get_disk().put_file("/outbox/map.new", SparseContent(kSize + 1, kSize));
+    ASSERT_THAT(alice.get_disk().replace_file("/outbox/map.new", "/outbox/map"), IsOk());
+    alice.get_disk().set_modification_stamp("/outbox/map", modification_stamp);
+    send_file("map");
+    network.run_for(2s);
+  }
+};
+
+TEST_F(SourceComparisonTest, DetectsAnEditWithTheSameMetadataDuringAComparison) {
+  submit_and_wait_for_comparison();
+  replace_and_submit(/*modification_stamp=*/1);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SourceComparisonTest, DetectsAReplacementDuringTheRepetition) {
+  submit_and_wait_for_comparison();
+  submit_and_wait_for_comparison();
+  create_and_send("note", 10);  // Its save delays the next inspection of "map".
+  network.run_for(1ms);
+  replace_and_submit(/*modification_stamp=*/2);
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 2);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SourceComparisonTest, DetectsAnEditWithTheSameMetadataDuringTheRepetition) {
+  submit_and_wait_for_comparison();
+  submit_and_wait_for_comparison();
+  replace_and_submit(/*modification_stamp=*/1);
+  // Expected to fail (fix25-1): the third submission compares only size and time.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_failures(alice).size(), 1), "list_failures");
+}
+
+TEST_F(SourceComparisonTest, FrequentSubmissionsReadTheSourceAtMostTwice) {
+  constexpr std::uint64_t kVideoSize = 40 << 20;
+  checks_progress = false;
+  create_and_send("video", kVideoSize);
+  ASSERT_TRUE(wait_for_completion(2));
+  const std::uint64_t initial_size = alice.get_disk().get_read_size();
+  for (int count = 0; !wait_for_events<TransferCompletedEvent>(alice, 3, 90ms); ++count) {
+    ASSERT_LT(count, 100);
+    send_file("video");
+  }
+  network.run_for(2s);
+  EXPECT_EQ((alice.get_disk().get_read_size() - initial_size) / kVideoSize, 2);
+}
+
 TEST_F(SenderStorageTest, CancellationIsDurableWhenItIsReported) {
   bob.kill();
   alice.get_storage().set_sync_latency(20ms);
