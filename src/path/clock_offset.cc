@@ -425,6 +425,8 @@ void ClockOffset::remove_link_excess() {
       is_explained(upper_bound_ - lower_bound_, excess)) {
     if (!measured_upper_bound_) measured_upper_bound_ = upper_bound_;
     queue_links_key_ = get_links_key();
+    queue_pool_delay_ = trip.pool_delay.value_or(Duration{});
+    has_symmetric_bounds_ = true;
     upper_bound_ = floor_ = upper_bound_ - inbound_queue;
   }
   const Duration outbound_queue = get_outbound_excess() - link_excess_.forward_delay;
@@ -436,6 +438,8 @@ void ClockOffset::remove_link_excess() {
 void ClockOffset::restore_upper_bound(const RoundTrip& trip, const PathBaseline& baseline) {
   if (baseline.is_mixed || !baseline.pool_delay || trip.has_queue()) return;
   if (trip.links_key != queue_links_key_) return;  // Those links may still have their queue.
+  // A link with a new address measures its pool delay again, possibly through the same queue.
+  if (trip.get_rtt() / 2 > queue_pool_delay_ + kRttJitter) return;
   const std::optional<Duration> bound = std::exchange(measured_upper_bound_, std::nullopt);
   if (!bound || *bound <= upper_bound_ + kRttJitter) return;
   upper_bound_ = floor_ = *bound;

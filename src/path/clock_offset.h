@@ -187,6 +187,7 @@ class ClockOffset {
   Duration upper_bound_{};
   /// The lowest bound of any packet, while `upper_bound_` excludes a queue that the links measured.
   std::optional<Duration> measured_upper_bound_;
+  Duration queue_pool_delay_{};  ///< The path's pool delay when that queue was subtracted.
   Duration inbound_bound_{};  ///< Of the last packet.
   /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
   Duration trusted_offset_{};
@@ -222,7 +223,7 @@ class ClockOffset {
   bool is_shifted_ = false;
   bool is_bounded_ = true;
   /// One round trip that took the pool delay, or at most that on a direct path, has confirmed both
-  /// bounds, and neither has jumped since.
+  /// bounds, or a measured inbound queue was subtracted from them. Neither has jumped since.
   bool has_symmetric_bounds_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   bool is_estimate_low_ = false;    ///< `outbound_delay_` supports more than the estimate.

@@ -109,6 +109,18 @@ TEST(ClockOffsetTest, LastingInboundQueueStaysSubtracted) {
     EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 155ms, baseline)), 2ms) << round;
 }
 
+TEST(ClockOffsetTest, InboundQueueStaysSubtractedIfANewPoolDelayIncludesIt) {
+  ClockPair pair;
+  pair.exchange_packets(55ms, 155ms, {.pool_delay = 55ms});
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  pair.measure_max_age(155ms);
+  pair.clock.set_link_excess({}, {});
+  for (int round = 0; round < 50; ++round) {
+    pair.exchange_packets(55ms, 155ms, {.pool_delay = 105ms});
+    ASSERT_GE(pair.measure_max_age(155ms), 155ms) << round;
+  }
+}
+
 TEST(ClockOffsetTest, KeepsBoundsOfFastPathWhenOnlyQueuedPathRemains) {
   ClockPair pair;
   pair.exchange_packets(5ms, 5ms);
