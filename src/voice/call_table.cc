@@ -22,6 +22,10 @@ constexpr Duration kMaxTalkPause = 10s;
 constexpr std::size_t kMaxStoredCallCount = 4 * kMaxCallsPerPeer;
 // The peer's echo of an older change counts as a concurrent change.
 constexpr std::size_t kMaxOwnDeadlineCount = 64;
+// A request has an even revision, whose bit 1 identifies its end. Its merge has the next revision.
+constexpr std::uint32_t kMergeBit = 1;
+constexpr std::uint32_t kOddEndBit = 2;
+constexpr std::uint32_t kFirstRevision = 4;
 
 void apply_deadline(CallState& call, Duration deadline) {
   const Duration previous = std::exchange(call.entry.options.deadline, deadline);
@@ -147,14 +151,27 @@ void CallTable::limit_deadline(CallState& call, Duration deadline) {
   has_changed_ |= merge_initial_deadline(call, deadline);
 }
 
+bool CallTable::is_peer_revision(std::uint32_t revision) const {
+  return revision >= kFirstRevision && ((revision & kOddEndBit) != 0) == opens_even_numbers_;
+}
+
+std::uint32_t CallTable::get_next_revision(const CallState& call) const {
+  const std::uint32_t highest_revision = std::max(call.entry.revision, call.peer_revision);
+  const std::uint32_t revision = std::max((highest_revision | kMergeBit) + 1, kFirstRevision);
+  return is_peer_revision(revision) ? revision + kOddEndBit : revision;
+}
+
 void CallTable::set_deadline(CallState& call, Duration deadline) {
+  call.deadline_request = {deadline, get_next_revision(call), call.peer_revision};
   apply_deadline(call, deadline);
+  announce_deadline(call, call.deadline_request.revision, deadline);
+}
+
+void CallTable::announce_deadline(CallState& call, std::uint32_t revision, Duration deadline) {
   if (call.own_deadlines.size() == kMaxOwnDeadlineCount)
     call.own_deadlines.erase(call.own_deadlines.begin());
-  call.entry.revision = std::max(call.entry.revision, call.peer_revision) + 1;
-  // Each end has its own parity, so that a concurrent change never equals the peer's echo.
-  if ((call.entry.revision % 2 == 0) != opens_even_numbers_) ++call.entry.revision;
-  call.own_deadlines.emplace_back(call.entry.revision, deadline);
+  call.entry.revision = revision;
+  call.own_deadlines.emplace_back(revision, deadline);
   call.has_unacknowledged_deadline = true;
   call.infeasible_frame_count = 0;
   has_changed_ = true;
@@ -173,18 +190,33 @@ void CallTable::merge_deadline(CallState& call, std::uint32_t revision, Duration
     merge_initial_deadline(call, deadline);
     return;
   }
-  if (revision <= std::exchange(call.peer_revision, revision)) return;
+  if (revision == 0 || (revision == call.peer_revision && deadline == call.peer_deadline)) return;
+  call.peer_revision = revision;
   call.peer_deadline = deadline;
-  if (revision > call.entry.revision) {
-    if (!call.has_unacknowledged_deadline) return adopt_peer_deadline(call);
-    return apply_deadline(call, std::min(deadline, call.own_deadlines.back().second));
-  }
+  if (call.own_deadlines.empty()) return adopt_peer_deadline(call);
   if (std::ranges::count(call.own_deadlines, std::pair(revision, deadline)) > 0) return;
-  // The changes are concurrent. A new revision gives both ends the shorter deadline. With equal
-  // revisions, from a peer that ignores the parity, only the end with that deadline issues it.
-  const Duration own_deadline = call.entry.options.deadline;
-  if (revision == call.entry.revision ? own_deadline < deadline : deadline < own_deadline)
-    set_deadline(call, std::min(own_deadline, deadline));
+  DeadlineRequest& request = call.deadline_request;
+  const auto [own_revision, own_deadline] = call.own_deadlines.back();
+  const Duration shorter_deadline = std::min(request.deadline, deadline);
+  if (revision > own_revision) {
+    // The peer merges now. It needs the request, since a merge may hold a value that it replaced.
+    if (own_revision != request.revision)
+      announce_deadline(call, request.revision, request.deadline);
+    if (!call.has_unacknowledged_deadline) return adopt_peer_deadline(call);
+    return apply_deadline(call, shorter_deadline);
+  }
+  if (revision <= request.peer_revision) return;
+  // The changes are concurrent, so both ends get the shorter deadline.
+  if (is_peer_revision(revision)) {
+    if ((revision & kMergeBit) != 0 || shorter_deadline == own_deadline) return;
+    announce_deadline(call, request.revision | kMergeBit, shorter_deadline);
+  } else {
+    // The peer increments its revisions by 1, and adopts a deadline only from a higher revision.
+    if (revision < own_revision && shorter_deadline == own_deadline) return;
+    request.revision = get_next_revision(call);
+    announce_deadline(call, request.revision, shorter_deadline);
+  }
+  apply_deadline(call, shorter_deadline);
 }
 
 void CallTable::set_group_fields(CallState& call, GroupFields fields) {

@@ -23,10 +23,18 @@ namespace roamlink {
 /// How long a new call may wait for its peer.
 inline constexpr Duration kConnectTimeout = 10s;
 
+/// An application's change of a call's deadline.
+struct DeadlineRequest {
+  Duration deadline{};
+  std::uint32_t revision = 0;
+  std::uint32_t peer_revision = 0;  ///< The peer's revision at the time of the change.
+};
+
 struct CallState {
   CallId id{};
   CallEntry entry;
-  /// The revision and the value of this end's last changes of the deadline.
+  DeadlineRequest deadline_request;  ///< The last one at this end.
+  /// The last revisions and deadlines that this end has issued, for requests and for merges.
   std::vector<std::pair<std::uint32_t, Duration>> own_deadlines;
   std::uint32_t peer_revision = 0;  ///< In the peer's newest list.
   Duration peer_deadline{};         ///< Of `peer_revision`.
@@ -144,6 +152,12 @@ class CallTable {
   void handle_group_fields(CallState& call, const GroupFields& fields);
   /// Applies the `revision` and `deadline` that the peer lists for `call`.
   void merge_deadline(CallState& call, std::uint32_t revision, Duration deadline);
+  /// Returns whether `revision` is in the range that the peer uses for its requests and merges.
+  [[nodiscard]] bool is_peer_revision(std::uint32_t revision) const;
+  /// Returns the revision for this end's next request, above all revisions of `call`.
+  [[nodiscard]] std::uint32_t get_next_revision(const CallState& call) const;
+  /// Lists `revision` and `deadline` for `call`, at least until the peer acknowledges them.
+  void announce_deadline(CallState& call, std::uint32_t revision, Duration deadline);
   [[nodiscard]] CallNumber allocate_number();
   [[nodiscard]] bool is_own_number(CallNumber number) const {
     return (to_underlying(number) % 2 == 0) == opens_even_numbers_;
