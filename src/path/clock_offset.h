@@ -188,7 +188,7 @@ class ClockOffset {
   /// The lowest bound of any packet, while `upper_bound_` excludes a queue that the links measured.
   std::optional<Duration> measured_upper_bound_;
   Duration queue_pool_delay_{};  ///< The path's pool delay when that queue was subtracted.
-  Duration inbound_bound_{};  ///< Of the last packet.
+  Duration inbound_bound_{};     ///< Of the last packet.
   /// Exceeds the true offset by at most half of the asymmetry. Never above the estimate.
   Duration trusted_offset_{};
   /// The estimate before a discontinuity, until a round trip refutes or replaces it.
