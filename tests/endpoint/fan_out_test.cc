@@ -162,6 +162,23 @@ TEST_F(FanOutTest, SilentMembersSpreadTheirKeyReplacements) {
   EXPECT_EQ(bob.deliveries.size(), 20);
 }
 
+TEST_F(FanOutTest, SilentMemberSendsItsNewKeyBeforeItsNextTalkspurt) {
+  const auto measure_first_frame_bytes = [this] {
+    network.run_for(1s);
+    speak(1);
+    std::size_t byte_count = 0;
+    for (const LocalNetwork::Transit& transit : network.history) {
+      if (transit.receiver == &bob) byte_count += transit.datagram.payload.size();
+    }
+    return byte_count;
+  };
+  speak(50);
+  const std::size_t baseline_bytes = measure_first_frame_bytes();
+  ASSERT_GT(baseline_bytes, kFrameSize);
+  ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));
+  EXPECT_LT(measure_first_frame_bytes(), baseline_bytes + sizeof(SymmetricKey));
+}
+
 TEST_F(FanOutTest, ListenerThatMissesTheNewKeyLosesAtMost300Ms) {
   speak(50);
   ASSERT_TRUE(alice.core->remove_member(call, "carol", network.now));

@@ -100,6 +100,19 @@ TEST(ClockOffsetTest, RoundTripWithoutAQueueRefutesASubtractedInboundQueue) {
   EXPECT_LE(pair.measure_max_age(55ms), 73ms);
 }
 
+TEST(ClockOffsetTest, OnlyTheSameLinksWithoutAQueueRefuteASubtractedQueue) {
+  ClockPair pair{.route_key = 1};
+  const PathBaseline baseline{.pool_delay = 55ms};
+  pair.exchange_packets(155ms, 55ms, baseline);
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  pair.measure_max_age(55ms);
+  pair.route_key = 2;
+  EXPECT_GT(pair.exchange_packets(55ms, 55ms, baseline), 40ms);
+  pair.route_key = 1;
+  EXPECT_GT(pair.exchange_packets(55ms, 55ms, {.pool_delay = 55ms, .lowest_rtt = 82ms}), 40ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 55ms, baseline)), 2ms);
+}
+
 TEST(ClockOffsetTest, LastingInboundQueueStaysSubtracted) {
   ClockPair pair;
   const PathBaseline baseline{.pool_delay = 55ms};
