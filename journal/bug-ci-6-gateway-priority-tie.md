@@ -1,0 +1,6 @@
+# ci-6: the test of a gateway's priority rejected a call that lost nothing
+
+- **Found by:** CI, in one run of `test_gateway_puts_its_own_voice_first`.
+- **Symptom:** The gateway's call had all frames on time, and its clients 0.94, 1.0 and 0.096 of theirs.
+- **Cause:** The test required every client to lose a frame, which no promise says. One client had taken nearly the whole loss.
+- **Fix:** A tie passes only if the gateway loses no frame and some client does.
