@@ -100,6 +100,19 @@ TEST(ClockOffsetTest, RoundTripWithoutAQueueRefutesASubtractedInboundQueue) {
   EXPECT_LE(pair.measure_max_age(55ms), 73ms);
 }
 
+TEST(ClockOffsetTest, OnlyTheSameLinksWithoutAQueueRefuteASubtractedQueue) {
+  ClockPair pair{.route_key = 1};
+  const PathBaseline baseline{.pool_delay = 55ms};
+  pair.exchange_packets(155ms, 55ms, baseline);
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  pair.measure_max_age(55ms);
+  pair.route_key = 2;
+  EXPECT_GT(pair.exchange_packets(55ms, 55ms, baseline), 40ms);
+  pair.route_key = 1;
+  EXPECT_GT(pair.exchange_packets(55ms, 55ms, {.pool_delay = 55ms, .lowest_rtt = 82ms}), 40ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 55ms, baseline)), 2ms);
+}
+
 TEST(ClockOffsetTest, LastingInboundQueueStaysSubtracted) {
   ClockPair pair;
   const PathBaseline baseline{.pool_delay = 55ms};
@@ -107,6 +120,18 @@ TEST(ClockOffsetTest, LastingInboundQueueStaysSubtracted) {
   pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
   for (int round = 0; round < 20; ++round)
     EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 155ms, baseline)), 2ms) << round;
+}
+
+TEST(ClockOffsetTest, InboundQueueStaysSubtractedIfANewPoolDelayIncludesIt) {
+  ClockPair pair;
+  pair.exchange_packets(55ms, 155ms, {.pool_delay = 55ms});
+  pair.clock.set_link_excess({}, LinkExcess{.forward_delay = 100ms});
+  pair.measure_max_age(155ms);
+  pair.clock.set_link_excess({}, {});
+  for (int round = 0; round < 50; ++round) {
+    pair.exchange_packets(55ms, 155ms, {.pool_delay = 105ms});
+    ASSERT_GE(pair.measure_max_age(155ms), 155ms) << round;
+  }
 }
 
 TEST(ClockOffsetTest, KeepsBoundsOfFastPathWhenOnlyQueuedPathRemains) {
