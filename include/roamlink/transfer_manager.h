@@ -45,7 +45,7 @@ struct TransferPage {
 
 /// All transfers of one Endpoint. Performs no I/O and reads no clock. Not thread-safe.
 ///
-/// Only `advance` and `handle_packet` send packets, and only `advance` calls the PeerConnector.
+/// Only `advance` and `handle_packet` send packets, and only `advance` retains or releases a peer.
 class TransferManager {
  public:
   using SyncCallback = std::function<void(Result<void>)>;

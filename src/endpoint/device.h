@@ -28,8 +28,7 @@ class Device : private PeerConnector, private GatewayHost {
   [[nodiscard]] std::string_view get_pool_error() const { return directory_.get_pool_error(); }
   [[nodiscard]] std::string_view get_peer_version_error() const { return peer_version_error_; }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
-  /// Refuses a `name` that is invalid or the device's own.
-  [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const;
+  [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const override;
   /// Returns the connection to `peer`, creating it if necessary.
   [[nodiscard]] Result<Connection*> ensure_connection(std::string_view peer);
 

@@ -76,6 +76,8 @@ class PeerConnector {
  public:
   virtual ~PeerConnector() = default;
 
+  /// Refuses a `name` that is invalid or the device's own.
+  [[nodiscard]] virtual Result<void> validate_peer_name(std::string_view name) const = 0;
   /// Opens a connection to `peer` if none exists, and counts as a session on it until
   /// `release_peer` or until the connection closes. Idempotent. The outcome is reported by
   /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed.

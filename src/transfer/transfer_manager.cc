@@ -27,8 +27,8 @@ constexpr int kInitialLoadCount = 3;
 constexpr Duration kStorageRetryInterval = 3s;
 constexpr std::size_t kMaxSaveRetryCount = 256;
 
-Result<void> validate_submission(const TransferRecord& record) {
-  if (auto valid = validate_device_name(record.peer); !valid) return valid;
+Result<void> validate_submission(const TransferRecord& record, const PeerConnector& connector) {
+  if (auto valid = connector.validate_peer_name(record.peer); !valid) return valid;
   if (record.name.empty() || record.name.size() > kMaxTransferNameSize) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -82,7 +82,9 @@ class TransferManager::Implementation {
     if (record.kind == TransferKind::kStream) {
       record.path = get_partial_path(context_.settings.record_directory, record.id);
     }
-    if (auto valid = validate_submission(record); !valid) return tl::unexpected(valid.error());
+    if (auto valid = validate_submission(record, connector_); !valid) {
+      return tl::unexpected(valid.error());
+    }
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
     if (transfer && version) transfer->remove_if_superseded(*version, now);
     if (!transfer || !transfer->accepts_submission()) {

@@ -166,6 +166,10 @@ bool TestDevice::is_retaining_peer() const {
                              [](const auto& entry) { return entry.second->is_retained(); });
 }
 
+Result<void> TestDevice::validate_peer_name(std::string_view name) const {
+  return validate_device_name(name);
+}
+
 Result<void> TestDevice::retain_peer(std::string_view peer, TimePoint now) {
   const auto found = channels_.find(peer);
   if (found != channels_.end()) found->second->set_retained(true);

@@ -79,6 +79,7 @@ class TestDevice final : public PeerConnector {
     return events_[TransferEvent(Event{}).index()].size();
   }
 
+  [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const override;
   Result<void> retain_peer(std::string_view peer, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
 
