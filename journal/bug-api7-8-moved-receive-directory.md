@@ -6,5 +6,6 @@
   directory counts as a missing mount.
 - **Fix:** An unchanged mount id proves that the rename is intact, so its file system is synced and the file counts as delivered.
   If the directory moves before the rename, the record leaves that phase, and the file starts again.
-- **Remains:** Mount ids need Linux 6.8. Partial files stay in the moved directory.
+- **Remains:** Mount ids need Linux 6.8. Partial files stay in the moved directory
+  (`tests/known_issues/test_files_renamed_receive_directory.py`, expected to fail).
 - **Test:** `PosixStorageTest.DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename` and `FileWhoseReceiveDirectoryMovesBeforeTheRenameStartsAgain`.
