@@ -32,3 +32,26 @@ delay, subtracting it from the other and moving the offset by *x* changes no tim
   of asymmetry; beyond that, a frame can be late by half of the excess.
 - A step without a local sign, together with an equal rise of the inbound delay, changes no inbound timestamp. Frames can be late by that
   rise until a round trip meets no queue.
+
+## A link that attaches behind a queue (open)
+
+`roamlink-sim run scenarios/peak_tower_failure.toml --scale=0.1 --seed=9002` delivers two frames after their deadline of 110 ms. Each
+belongs to a new relayed call whose sender has attached to a fallback network with a queue on its uplink.
+
+| | crew-1229 to crew-3639 | crew-1008 to crew-2556 |
+|---|---|---|
+| The sender's link attaches | 32.452 s | 32.508 s |
+| Delay of that link, and of its first probes to the pool | 22 ms, 68 ms | 25 ms, 88 ms |
+| Pool delay of the path, and its delay without the queue | 72 ms, 50 ms | 83 ms, 56 ms |
+| The receiver's first realtime packet | 33.508 s | 32.952 s |
+| Lowest inbound and outbound delay until the delivery | 110 ms, 49 ms | 113 ms, 56 ms |
+| Error of the trusted offset, of which the margin covers 16 ms | 21.1 ms | 19.8 ms |
+| Time of the delivery, and age of the frame | 33.535 s, 110.3 ms | 33.533 s, 112.8 ms |
+
+- **Cause:** Every measurement of the link and of the connection met the queue, so the pool delay includes half of its lowest value, and
+  that counts as base delay. A frame is late while the draining queue takes the inbound delay through the few milliseconds above the deadline.
+- **Not the cause:** The fixes of fix19-6 and fix23-2. With both disabled on these four phones, the same frames arrive at the same age.
+  A replay of both receivers' samples gives the same expiry time with the `ClockOffset` that precedes those fixes.
+- **Not tried:** The links had reported an inbound excess of 68 and 82 ms, which could limit the trusted offset on a relayed path too.
+  Those reports outlast a draining queue, so such a limit risks dropping timely frames.
+- **Test:** None for this case. `tests/known_issues/test_constant_asymmetry.py` shows an asymmetry that is in every measurement.
