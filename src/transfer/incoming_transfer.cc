@@ -376,8 +376,10 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
   const bool is_acceptance_due = std::exchange(attempt.is_acceptance_due, false);
   if (!std::exchange(attempt.is_progress_due, false) && !is_acceptance_due) return std::nullopt;
   if (record_.phase == RecordPhase::kFailed) {
-    // After a restart, a transfer whose cancellation is not stored can still be delivered.
-    const bool is_reversible = is_cancelled(record_) && !has_durable_result();
+    // After a restart, a transfer whose cancellation or expiry is not stored can be delivered.
+    const bool is_reversible =
+        (is_cancelled(record_) || record_.failure == TransferFailure::kExpired) &&
+        !has_durable_result();
     attempt.failure = is_reversible ? TransferFailure::kReceiverIoError : record_.failure;
   }
   if (attempt.failure) return TransferRejection{attempt.handle, attempt.failure, max_size};

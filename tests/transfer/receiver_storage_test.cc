@@ -522,6 +522,23 @@ TEST_F(ReceiverStorageTest, SenderLearnsOfACancellationOnlyOnceItIsStored) {
               ElementsAre(TransferFailure::kReceiverIoError, TransferFailure::kCancelledByPeer));
 }
 
+TEST_F(ReceiverStorageTest, SenderLearnsOfAnExpiryOnlyOnceItIsStored) {
+  interrupt_transfer();
+  alice.kill();
+  bob.get_settings().expiry = 1h;
+  bob.start();
+  bob.get_disk().set_read_only(true);
+  network.run_for(90min);
+  alice.start();
+  network.run_for(10s);
+  bob.get_disk().set_read_only(false);
+  network.run_for(10s);
+  send_file("map");
+  network.run_for(10s);
+  EXPECT_THAT(list_failures(alice),
+              ElementsAre(TransferFailure::kReceiverIoError, TransferFailure::kExpired));
+}
+
 TEST_F(ReceiverStorageTest, SendingAgainGivesUpAFormerDirectoryThatStaysUnreadable) {
   interrupt_transfer();
   bob.get_settings().receive_directory = "/downloads";
