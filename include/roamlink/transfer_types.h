@@ -27,8 +27,7 @@ inline constexpr std::size_t kMaxSourcePathSize = 4096;
 /// The most outgoing transfers that one device stores, finished ones included. A device that stores
 /// this many in both directions together refuses incoming ones.
 inline constexpr std::size_t kMaxStoredTransferCount = 200'000;
-/// The most transfers to one peer that run at once, except for a few that start while the peer
-/// defers offers. Others wait in submission order.
+/// The most transfers to one peer that run at once. Others wait in submission order.
 inline constexpr std::size_t kMaxActiveTransfersPerPeer = 32;
 /// The default of TransferSettings::max_bytes_per_sender, unless `max_size_bytes` is larger.
 inline constexpr std::uint64_t kDefaultMaxBytesPerSender = std::uint64_t{64} << 30;

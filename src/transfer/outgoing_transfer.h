@@ -73,8 +73,6 @@ class OutgoingTransfer final : public StoredTransfer,
   void discard_abort(TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
-  /// Returns whether the receiver has answered the latest offer by asking for a later one.
-  [[nodiscard]] bool is_offer_deferred() const { return retry_time_ != kDistantPast; }
   [[nodiscard]] bool is_attempt_due(TimePoint now) const;
   /// Precondition: `is_attempt_due(now)`.
   void start_attempt(TransferHandle handle, TimePoint now);

@@ -16,7 +16,7 @@ namespace {
 /// Above the sender's limit, because an attempt may linger here after the sender gave it up.
 constexpr std::size_t kMaxAttemptCount = 2 * kMaxActiveTransfersPerPeer;
 /// The transfers of one peer share this much window. A busy one's window cannot be taken back, so
-/// each also has a minimum, which makes 33 MiB in all.
+/// each also has a minimum, which makes 32 MiB in all.
 constexpr std::uint64_t kSharedWindow = 24 << 20;
 constexpr std::uint64_t kMinWindow = 256 << 10;
 /// An attempt without packets is dropped; its sender offers it again if it still exists.

@@ -11,9 +11,6 @@ namespace {
 
 /// With few at a time, a long queue that resumes does not delay new submissions.
 constexpr std::size_t kMaxPreparingCount = 4;
-/// Each deferred offer adds a slot, because the receiver may accept other transfers. The limit
-/// keeps a long queue from being offered to a receiver that defers every transfer.
-constexpr std::size_t kMaxExtraSlotCount = 4;
 /// Long enough to connect to a peer that is online.
 constexpr Duration kAbortTimeout = 3s;
 constexpr Duration kAbortInterval = 200ms;
@@ -160,7 +157,8 @@ void PeerSender::advance_queues(TimePoint now) {
     }
     queue_.erase(queue_.begin());
   }
-  while (queue_.empty() && !preempted_streams_.empty() && active_.size() < get_slot_count()) {
+  while (queue_.empty() && !preempted_streams_.empty() &&
+         active_.size() < kMaxActiveTransfersPerPeer) {
     active_.push_back(std::move(preempted_streams_.back()));
     preempted_streams_.pop_back();
   }
@@ -188,26 +186,20 @@ void PeerSender::resume_busy_streams(TimePoint now) {
       ++index;
       continue;
     }
-    if (active_.size() >= get_slot_count() && !preempt_idle_stream(now)) return;
+    if (active_.size() >= kMaxActiveTransfersPerPeer && !preempt_idle_stream(now)) return;
     active_.push_back(std::move(preempted_streams_[index]));
     preempted_streams_.erase(preempted_streams_.begin() + static_cast<std::ptrdiff_t>(index));
   }
 }
 
 bool PeerSender::obtain_slot(TimePoint now) {
-  const auto is_stream_or_deferred = [](const auto& transfer) {
-    return transfer->get_record().kind == TransferKind::kStream || transfer->is_offer_deferred();
+  const auto is_stream = [](const auto& transfer) {
+    return transfer->get_record().kind == TransferKind::kStream;
   };
-  if (const std::size_t slot_count = get_slot_count(); active_.size() < slot_count) {
-    return active_.size() + reserved_slots_.size() < slot_count;
+  if (active_.size() < kMaxActiveTransfersPerPeer) {
+    return active_.size() + reserved_slots_.size() < kMaxActiveTransfersPerPeer;
   }
-  return std::ranges::all_of(active_, is_stream_or_deferred) && preempt_idle_stream(now);
-}
-
-std::size_t PeerSender::get_slot_count() const {
-  const auto deferred_count = std::ranges::count_if(active_, &OutgoingTransfer::is_offer_deferred);
-  return kMaxActiveTransfersPerPeer +
-         std::min(static_cast<std::size_t>(deferred_count), kMaxExtraSlotCount);
+  return std::ranges::all_of(active_, is_stream) && preempt_idle_stream(now);
 }
 
 void PeerSender::notify_queue(TimePoint now) {

@@ -67,10 +67,8 @@ class PeerSender {
   /// Activates the preempted streams that are no longer idle, as far as slots are available.
   void resume_busy_streams(TimePoint now);
   /// Returns whether `active_` can take a queued transfer. Preempts a stream only if
-  /// streams and deferred offers hold every slot.
+  /// streams hold every slot.
   bool obtain_slot(TimePoint now);
-  /// Returns the size up to which `active_` may grow.
-  [[nodiscard]] std::size_t get_slot_count() const;
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;

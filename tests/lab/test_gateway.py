@@ -301,8 +301,8 @@ def test_gateway_puts_its_own_voice_first(lab, fleet):
     time.sleep(6)
     ratios = [call.forward.get_report(start_time, start_time + 5).on_time_ratio for call in calls]
     print("on-time ratios:", ratios)
-    # If one client loses nearly all frames, the uplink can carry all those of another client.
-    assert ratios[0] > max(ratios[1:]) or ratios[0] == 1 > min(ratios[1:])
+    # If one client loses most frames, the uplink can carry all those of another client.
+    assert ratios[0] > max(ratios[1:]) or (ratios[0] == 1 and min(ratios[1:]) < 0.5)
     assert ratios[0] > 0.8
 
 

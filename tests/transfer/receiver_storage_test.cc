@@ -218,28 +218,18 @@ class DeferredFilesTest : public ReceiverStorageTest {
   std::vector<TransferId> ids_;
 };
 
-TEST_F(DeferredFilesTest, BlockNoNewFileAndResumeAfterTheMount) {
+TEST_F(DeferredFilesTest, KeepLaterFilesQueuedUntilTheMount) {
   create_and_send("note", 10);
   network.run_for(10s);
-  EXPECT_TRUE(has_received("note", 10));
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
   move_partial_files("/state", kReceiveDirectory);
   bob.get_disk().set_mount_point(kReceiveDirectory);
   ASSERT_TRUE(wait_for_completion(ids_.size() + 1));
+  EXPECT_TRUE(has_received("note", 10));
   for (std::size_t index = 0; index < ids_.size(); ++index) {
     EXPECT_TRUE(has_received(std::to_string(index), kFileSize));
   }
   EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
-}
-
-TEST_F(DeferredFilesTest, BlockNoFileBehindIdleStreamsAfterASenderRestart) {
-  restart_device(alice);
-  for (int index = 0; index < 6; ++index) {
-    ASSERT_THAT(alice.get_manager().open_stream("bob", std::to_string(index), get_time()), IsOk());
-  }
-  create_and_send("note", 10);
-  network.run_for(30s);
-  EXPECT_EQ(bob.count_events<IncomingStreamEvent>(), 6);
-  EXPECT_TRUE(has_received("note", 10));
 }
 
 TEST_F(ReceiverStorageTest, RefusedFileLeavesNothingStored) {
