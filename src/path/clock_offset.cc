@@ -205,7 +205,6 @@ void ClockOffset::lower_upper_bound(PeerTime send_time) {
   // The last two make frames late, so a step is assumed until round trips show otherwise.
   lower_bound_ -= decrease;
   trusted_offset_ -= decrease;
-  assumed_step_ += decrease;
   last_trip_.lower_bound -= decrease;
   floor_ = upper_bound_;
   floor_duration_ = {};
@@ -240,7 +239,6 @@ std::optional<Duration> ClockOffset::record_outbound(TimePoint send_time, PeerTi
     has_symmetric_bounds_ = false;
     direct_limit_.discard_trips();
   }
-  reduce_assumed_step(trip, baseline);
   apply_direct_limit(trip, baseline);
   restore_upper_bound(trip, baseline);
   has_symmetric_bounds_ &= bound <= lower_bound_ + kRttJitter;
@@ -300,13 +298,6 @@ bool ClockOffset::proves_step(const RoundTrip& trip, const PathBaseline& baselin
                           : matches_pool_delay(trip.get_rtt(), baseline);
   return highest_offset < std::max(lower_bound_, trusted_offset_) && !baseline.is_mixed &&
          has_no_queue;
-}
-
-void ClockOffset::reduce_assumed_step(const RoundTrip& trip, const PathBaseline& baseline) {
-  const Duration step = std::exchange(assumed_step_, {});
-  // Unless the pool delay excludes it, a queue that has drained may have counted as base delay.
-  if (baseline.pool_delay && trip.get_rtt() / 2 > *baseline.pool_delay + kRttJitter)
-    trusted_offset_ += std::clamp(trip.lower_bound - lower_bound_, Duration{}, step);
 }
 
 void ClockOffset::verify_shift(const RoundTrip& trip, const PathBaseline& baseline) {

@@ -114,7 +114,7 @@ class ClockOffset {
     Duration previous_bound{};
     /// The earlier values of `tie_step_state`.
     std::tuple<Duration, Duration, Duration, Duration, Duration, RoundTrip, DelayPlateau, TimePoint,
-               PeerTime, bool, bool, Duration>
+               PeerTime, bool, bool>
         state;
   };
 
@@ -122,7 +122,7 @@ class ClockOffset {
   [[nodiscard]] auto tie_step_state() {
     return std::tie(lower_bound_, upper_bound_, trusted_offset_, floor_, floor_duration_,
                     last_trip_, inbound_plateau_, symmetric_trip_time_, step_time_, suspects_step_,
-                    is_shifted_, assumed_step_);
+                    is_shifted_);
   }
   /// Takes back a suspected step if the route in use before it still has its delay, since a step
   /// would have changed every route. `bound` and `route_key` are those of a new packet.
@@ -156,9 +156,6 @@ class ClockOffset {
   [[nodiscard]] bool is_step_refuted(const RoundTrip& trip) const;
   /// Returns whether `trip` cannot be explained without a step of either clock.
   [[nodiscard]] bool proves_step(const RoundTrip& trip, const PathBaseline& baseline) const;
-  /// Takes back the part of `assumed_step_` that the outbound packet of `trip` does not show, since
-  /// a step lowers the bounds of both directions.
-  void reduce_assumed_step(const RoundTrip& trip, const PathBaseline& baseline);
   /// Lowers the shifted bounds to what the answer of `trip` allows, unless `trip` confirms them.
   void verify_shift(const RoundTrip& trip, const PathBaseline& baseline);
   /// Returns whether the last packet was as fast as any, apart from jitter.
@@ -195,8 +192,6 @@ class ClockOffset {
   std::optional<Duration> previous_offset_;
   Duration floor_{};  ///< `upper_bound_` without its small falls, as far as they exceed drift.
   Duration floor_duration_{};  ///< For how long packets have confirmed `floor_`.
-  Duration
-      assumed_step_{};  ///< By how much `trusted_offset_` has fallen since the last round trip.
   Duration lowest_pool_delay_ = Duration::max();
   Duration max_verified_delay_{};  ///< The longest base delay that agreed with the estimate.
   RoundTrip last_trip_;
