@@ -55,3 +55,28 @@ belongs to a new relayed call whose sender has attached to a fallback network wi
 - **Not tried:** The links had reported an inbound excess of 68 and 82 ms, which could limit the trusted offset on a relayed path too.
   Those reports outlast a draining queue, so such a limit risks dropping timely frames.
 - **Test:** None for this case. `tests/known_issues/test_constant_asymmetry.py` shows an asymmetry that is in every measurement.
+
+## Pool delays that include a queue under overload (partly fixed)
+
+At 8b4b0fb, `roamlink-sim run scenarios/peak_overload.toml --scale=0.1 --seed=9002` delivered 50 frames after their deadline of 110 ms.
+Seeds 9001 and 9003 had none. In both relayed calls, some of the sender's links had measured the pool through a queue on the uplink.
+
+| | crew-810 to dispatcher-4 | crew-3835 to dispatcher-0 |
+|---|---|---|
+| Late frames | 46, from 25.7 to 27.5 s | 4, at 26.4 and 28.5 s |
+| Their age | 110.5 to 139.3 ms | 113.6 to 121.3 ms |
+| Lowest pool delay, and those that raised the trusted offset | 35 ms, 135 to 195 ms | 36 ms, 76 ms |
+| Error of the first frame's expiry time (positive is late) | 29.8 ms | 13.6 ms |
+| The same in a replay with the `ClockOffset` of bc7fbad | -10.9 ms | 13.6 ms |
+| The same without `reduce_assumed_step` | -22.1 ms | 13.6 ms |
+
+- **Found by:** the simulator.
+- **Cause of the 46:** A pool delay with a queue raised the trusted offset by up to 61 ms. A draining queue counts as a clock step, which removes
+  that error before frames are nearly on time. `reduce_assumed_step`, a part of the fix of sim-9, restored the error at the next round trip
+  of a path whose own pool delay had no queue.
+- **Fix:** `reduce_assumed_step` is removed. In a replay of 48,454 receivers of seeds 9001 and 9002, 2 accept a packet older than the deadline,
+  as with bc7fbad, against 9 with that function.
+- **Test:** `ClockOffsetTest.DrainingQueueThatOnePoolDelayIncludesMakesNoFrameLate`.
+- **Cost:** `ClockOffsetTest.UnchangedOutboundDelayRefutesAStep` is expected to fail (sim-9). Of 3,200 fresh fuzz seeds, 152 fail with and without the function.
+- **Cause of the 4 (open):** A pool delay of 76 ms is close enough to a usual one to be trusted, and no inbound packet had taken less than 91 ms.
+- **Not the cause:** The fixes of fix19-6 and fix23-2. Replays without them give the same expiry time for all 50 frames.
