@@ -80,3 +80,5 @@ Seeds 9001 and 9003 had none. In both relayed calls, some of the sender's links 
 - **Cost:** `ClockOffsetTest.UnchangedOutboundDelayRefutesAStep` is expected to fail (sim-9). Of 3,200 fresh fuzz seeds, 152 fail with and without the function.
 - **Cause of the 4 (open):** A pool delay of 76 ms is close enough to a usual one to be trusted, and no inbound packet had taken less than 91 ms.
 - **Not the cause:** The fixes of fix19-6 and fix23-2. Replays without them give the same expiry time for all 50 frames.
+- **Remainder (open):** Seed 9002 delivers two late frames from crew-3010 to dispatcher-0, after 127.5 and 132.6 ms. Pool delays of 102 and 103 ms
+  include a queue. A replay with the `ClockOffset` of bc7fbad gives the same expiry times.
