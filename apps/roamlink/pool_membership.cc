@@ -171,6 +171,11 @@ Result<void> finish_change(const PoolOptions& options, const MembershipOptions& 
         return make_error(ErrorCode::kUnavailable,
                           "the handoff was interrupted; run 'roamlink pool finish'");
       }
+      if (has_lost_server && !has_pending_servers(contents)) {
+        // The final map lists no lost server, so a command that resumes from it restores nothing.
+        // The call after the final map reports a failure.
+        std::ignore = restore_tombstones(options.fleet_directory);
+      }
       if (Result<void> result = publish_next_map(options, contents.epoch); !result) return result;
       continue;
     }
@@ -392,12 +397,13 @@ const PoolMap* select_base_map(const PoolMap& own_map, const PoolMaps& maps) {
   return selected;
 }
 
-/// Returns the servers of all `maps`, each once.
+/// Returns the servers of all `maps`, each once, except pending ones, which are in no quorum.
 std::vector<ServerInfo> list_distinct_servers(const PoolMaps& maps) {
   std::vector<ServerInfo> servers;
   std::set<std::pair<ServerId, std::string>> keys;
   for (const auto& map : maps) {
     for (const ServerInfo& server : map->get_servers()) {
+      if (server.state == ServerState::kPending) continue;
       if (keys.emplace(server.id, server.name).second) servers.push_back(server);
     }
   }
@@ -485,11 +491,14 @@ Result<void> check_server_lists_agree(const PoolOptions& options) {
   if (names.empty()) return {};
   return make_error(
       ErrorCode::kAlreadyExists,
-      fmt::format("{} adopted a conflicting change of servers from another copy of the fleet "
-                  "directory, and cannot adopt pool map epoch {}; stop each, replace its state "
-                  "directory with '{}', start it, and run 'roamlink pool sync' again",
-                  fmt::join(names, ", "), pool->map->get_epoch(),
-                  get_server_directory(options.fleet_directory, "NAME").string()));
+      fmt::format(
+          "{} adopted a conflicting change of servers from another copy of the fleet "
+          "directory, and cannot adopt pool map epoch {}; for one server at a time, and only while "
+          "'roamlink pool status' shows that all others run and none is recovering: stop it, back "
+          "up its state directory, replace that with '{}', start it, and run 'roamlink pool sync' "
+          "again. Replacing another before the recovery completes can erase acknowledged records",
+          fmt::join(names, ", "), pool->map->get_epoch(),
+          get_server_directory(options.fleet_directory, "NAME").string()));
 }
 
 Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {

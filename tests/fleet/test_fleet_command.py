@@ -100,6 +100,24 @@ def test_init_that_was_killed_before_its_commit_can_be_repeated(tmp_path, run_ro
     assert len(list(tmp_path.glob("servers/*/identity"))) == len(servers)
 
 
+@pytest.mark.parametrize(
+    "names", [["authority"], ["certificates"], ["authority", "certificates"]], ids=" ".join
+)
+def test_init_keeps_files_that_were_restored_after_a_killed_init(
+    tmp_path, fleet_directory, run_fleet, run_roamlink, names
+):
+    run_fleet("enroll", "--no-publish", "alice")
+    directory = tmp_path / "restored"
+    servers = [f"--server=s{index}=127.0.0.{index}:7400" for index in range(1, 21)]
+    command = ("fleet", "init", f"--fleet-dir={directory}", *servers)
+    run_roamlink(*command, expected_status=-signal.SIGXFSZ, preexec_fn=kill_at_large_write)
+    for name in names:
+        shutil.copy(fleet_directory / name, directory)
+    files = read_tree(directory)
+    assert "already holds a fleet" in run_roamlink(*command, expected_status=1).stderr
+    assert read_tree(directory) == files
+
+
 def test_init_that_was_killed_after_its_commit_is_completed(tmp_path, run_roamlink):
     command = ("fleet", "init", f"--fleet-dir={tmp_path}")
     run_roamlink(*command, "--server=a=127.0.0.1:7400")

@@ -273,20 +273,26 @@ def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(
     assert status["server_count"] == 4
 
 
+def wait_for_stored_map(directory, name):
+    expected_map = (directory / "pool-map").read_bytes()
+    path = directory / "servers" / name / "newest-pool-map"
+    wait_until(lambda: path.exists() and path.read_bytes() == expected_map, "the stored map")
+
+
 def diverge_servers(pool, backup, run_operator, minority_commands, majority_commands):
     """Gives server2 changes of the fleet directory and the others changes of `backup`."""
     for server in pool.servers[:2]:
         server.terminate()
     for arguments in minority_commands:
         run_operator(pool.fleet_directory, *arguments)
-    expected_map = (pool.fleet_directory / "pool-map").read_bytes()
-    path = pool.fleet_directory / "servers/server2/newest-pool-map"
-    wait_until(lambda: path.exists() and path.read_bytes() == expected_map, "the stored map")
+    wait_for_stored_map(pool.fleet_directory, "server2")
     pool.servers[2].terminate()
     for name in ("server0", "server1"):
         start_named_server(pool, backup, name)
     for arguments in majority_commands:
         run_operator(backup, *arguments)
+    for name in ("server0", "server1"):
+        wait_for_stored_map(backup, name)
     return start_named_server(pool, pool.fleet_directory, "server2")
 
 
@@ -322,6 +328,24 @@ def test_sync_keeps_the_majority_of_conflicting_server_lists(loopback_pool, back
     wait_until(lambda: "recovery_completed" in server.read_stderr(), "the recovery", 60)
     run_operator(directory, "pool", "sync")
     assert run_operator(directory, "fleet", "list").stdout.count("(revoked)") == 2
+
+
+def test_pending_servers_do_not_outvote_active_servers(loopback_pool, backup, run_operator):
+    names = ("pending0", "pending1")
+    port = find_free_ports(3 * SERVER_PORT_COUNT)
+    commands = [
+        ("pool", "add", "--no-wait", f"{name}=127.0.0.1:{port + index * SERVER_PORT_COUNT}")
+        for index, name in enumerate((*names, "majority"))
+    ]
+    diverge_servers(loopback_pool, backup, run_operator, commands[:2], commands[2:])
+    directory = loopback_pool.fleet_directory
+    for name in names:
+        start_named_server(loopback_pool, directory, name)
+    start_named_server(loopback_pool, backup, "majority")
+    errors = run_operator(directory, "pool", "sync", expected_status=1).stderr
+    assert "server2 adopted a conflicting change of servers" in errors
+    assert "one server at a time" in errors
+    assert b"majority" in (directory / "pool-map").read_bytes()
 
 
 def test_replacement_that_never_registered_is_revoked_after_a_restore(

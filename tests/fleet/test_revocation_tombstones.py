@@ -8,6 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from lab import wait_until
 from lab.loopback import SERVER_PORT_COUNT, find_free_ports
 from lab.sandbox import find_program
 
@@ -136,15 +137,16 @@ def test_publication_reports_and_stores_valid_phone_without_a_device_directory(
     assert not json.loads(run_restored("fleet", "list").stdout)["revoked"]
 
 
-def rebuild_pool(pool, run_command):
+def rebuild_pool(pool, run_command, *removal_options):
     """Replaces all servers with an empty one, and returns its address."""
-    for server in pool.servers:
-        server.kill()
+    while pool.servers:
+        pool.servers.pop().kill()
     address = f"127.0.0.1:{find_free_ports(SERVER_PORT_COUNT)}"
     created = json.loads(run_command("pool", "add", "--no-wait", f"new={address}").stdout)
     options = ("--json", "--state-dir", created["state_dir"])
-    pool.start_process(find_program("roamlink-server"), *options).wait_for_event("ready")
-    run_command("pool", "remove", "--lost", "server0", "server1", "server2")
+    pool.servers.append(pool.start_process(find_program("roamlink-server"), *options))
+    pool.servers[0].wait_for_event("ready")
+    run_command("pool", "remove", "--lost", *removal_options, "server0", "server1", "server2")
     return address
 
 
@@ -163,9 +165,45 @@ def test_pool_that_lost_all_disks_gets_the_replacements_again(
         for path in list(loopback_pool.fleet_directory.glob("servers/*/data")):
             shutil.rmtree(path)
         loopback_pool.start_servers()
+        wait_until(
+            lambda: run_current("pool", "status").stdout.count(':"up"') == 3, "the recovery", 60
+        )
         run_current("pool", "publish")
     run_restored("pool", "sync", *options)
     assert run_restored("fleet", "list").stdout == run_current("fleet", "list").stdout
+
+
+def test_removal_that_stopped_after_its_final_map_has_stored_the_replacements(
+    loopback_pool, run_current, run_restored
+):
+    run_current("fleet", "enroll", "carol")
+    run_current("fleet", "enroll", "--replace", "carol")
+    address = rebuild_pool(loopback_pool, run_current, "--no-wait")
+    # The command fails at this path, directly after it has committed the final map.
+    path = loopback_pool.fleet_directory / "servers/new/pool-map"
+    path.unlink()
+    path.mkdir()
+    result = run_current("pool", "finish", expected_status=1)
+    assert "is committed" in result.stdout + result.stderr
+    path.rmdir()
+    run_current("pool", "finish")
+    run_restored("pool", "sync", f"--server={address}")
+    assert run_restored("fleet", "list").stdout == run_current("fleet", "list").stdout
+
+
+@pytest.mark.xfail(reason="operator8-5: both rebuilds get the same epoch", strict=False)
+def test_phone_uses_copied_map_of_a_second_rebuild_from_one_backup(
+    loopback_pool, alice, run_current, run_restored, tmp_path
+):
+    rebuild_pool(loopback_pool, run_current)
+    run_current("fleet", "enroll", "carol")
+    run_current("fleet", "revoke", "carol")
+    shutil.copy(
+        loopback_pool.fleet_directory / "pool-map", alice.state_directory / "newest-pool-map"
+    )
+    rebuild_pool(loopback_pool, run_restored)
+    shutil.copy(tmp_path / "backup/pool-map", alice.state_directory)
+    assert alice.start_up().get_events("registered")
 
 
 def test_phone_uses_copied_map_of_a_pool_rebuilt_from_an_outdated_backup(

@@ -30,6 +30,7 @@ constexpr std::string_view kStagingDirectoryName = "staging";
 // Within staging/. No device or server has this name.
 constexpr std::string_view kStagedRevocationsDirectoryName = ".revocations";
 // Within staging/, from before `create` stores the root secret until the servers are installed.
+// It holds a copy of that secret.
 constexpr std::string_view kInitMarkerDirectoryName = ".init";
 constexpr std::string_view kReplacedDirectoryName = "replaced";
 constexpr std::string_view kLockFileName = "lock";
@@ -110,6 +111,21 @@ Result<void> check_staging_is_unused(const fs::path& directory) {
                     fmt::format("'{}' exists and was not changed; a fleet needs that name for "
                                 "temporary files, so move it or choose another directory",
                                 path.string()));
+}
+
+// Returns false if the fleet is committed, or has a file that the `create` call of `marker_path`
+// did not write, such as one from a backup.
+bool is_incomplete_fleet(const fs::path& directory, const fs::path& marker_path) {
+  const auto has_entry = [&](std::string_view name) { return path_exists(directory / name); };
+  if (std::ranges::any_of(kCommittedEntryNames, has_entry)) return false;
+  if (has_entry(kAuthorityFileName)) {
+    const Result<SymmetricKey> secret = load_root_secret(directory);
+    const Result<SymmetricKey> marker_secret = load_root_secret(marker_path);
+    if (!secret || !marker_secret || *secret != *marker_secret) return false;
+  }
+  if (!has_entry(kCertificatesFileName)) return true;
+  const Result<IssuedCertificates> certificates = load_certificates(directory);
+  return certificates && certificates->newest.empty();
 }
 
 // Deletes what `create` has written. The marker is last, so that a crash leaves it or nothing.
@@ -207,17 +223,14 @@ Result<FleetDirectory> FleetDirectory::create(const fs::path& directory,
       *lock = FileDescriptor();
       return open(directory);
     }
-    if (std::ranges::none_of(kCommittedEntryNames, [&](std::string_view name) {
-          return path_exists(directory / name);
-        })) {
-      discard_incomplete_fleet(directory);
-    }
+    if (is_incomplete_fleet(directory, marker_path)) discard_incomplete_fleet(directory);
   }
   const Result<void> checked =
       check_holds_no_fleet(directory).and_then([&] { return check_staging_is_unused(directory); });
   if (!checked) return tl::unexpected(checked.error());
   FleetDirectory fleet(directory, *std::move(lock), *authority, {});
   return create_private_directories(marker_path)
+      .and_then([&] { return store_root_secret(marker_path, authority->get_root_secret()); })
       .and_then([&] { return store_root_secret(directory, authority->get_root_secret()); })
       .and_then([&] { return store_certificates(directory, {}); })
       .and_then([&] { return fleet.commit_pool_map(nullptr); })
