@@ -489,16 +489,21 @@ Result<void> check_server_lists_agree(const PoolOptions& options) {
     }
   }
   if (names.empty()) return {};
+  // An erased server cannot recover from one that still has a conflicting map.
+  const std::string advice =
+      names.size() > 1
+          ? "keep their state directories, because replacing them can erase acknowledged records"
+          : fmt::format(
+                "the pool tolerates the loss of one server at a time, so wait until 'roamlink pool "
+                "status' shows all other active and leaving servers up; then stop it, back up its "
+                "state directory, replace that with '{}', start it, and run 'roamlink pool sync' "
+                "again",
+                get_server_directory(options.fleet_directory, names.front()).string());
   return make_error(
       ErrorCode::kAlreadyExists,
-      fmt::format(
-          "{} adopted a conflicting change of servers from another copy of the fleet "
-          "directory, and cannot adopt pool map epoch {}; for one server at a time, and only while "
-          "'roamlink pool status' shows that all others run and none is recovering: stop it, back "
-          "up its state directory, replace that with '{}', start it, and run 'roamlink pool sync' "
-          "again. Replacing another before the recovery completes can erase acknowledged records",
-          fmt::join(names, ", "), pool->map->get_epoch(),
-          get_server_directory(options.fleet_directory, "NAME").string()));
+      fmt::format("{} adopted a conflicting change of servers from another copy of the fleet "
+                  "directory, and cannot adopt pool map epoch {}; {}",
+                  fmt::join(names, ", "), pool->map->get_epoch(), advice));
 }
 
 Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {

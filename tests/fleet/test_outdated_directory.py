@@ -348,6 +348,25 @@ def test_pending_servers_do_not_outvote_active_servers(loopback_pool, backup, ru
     assert b"majority" in (directory / "pool-map").read_bytes()
 
 
+def test_sync_does_not_advise_replacing_several_servers(
+    loopback_pool, backup, run_operator, tmp_path
+):
+    for server in loopback_pool.servers:
+        server.terminate()
+    names = ("server0", "server1", "server2")
+    for name in names:
+        directory = shutil.copytree(backup, tmp_path / name)
+        server = start_named_server(loopback_pool, directory, name)
+        run_operator(directory, *make_add_command(f"added-{name}"))
+        wait_for_stored_map(directory, name)
+        server.terminate()
+    for name in names:
+        start_named_server(loopback_pool, tmp_path / name, name)
+    errors = run_operator(tmp_path / "server0", "pool", "sync", expected_status=1).stderr
+    assert "server1, server2 adopted a conflicting change of servers" in errors
+    assert "keep their state directories" in errors
+
+
 def test_replacement_that_never_registered_is_revoked_after_a_restore(
     loopback_pool, bob, backup, run_operator
 ):
