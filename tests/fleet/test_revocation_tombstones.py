@@ -191,7 +191,7 @@ def test_removal_that_stopped_after_its_final_map_has_stored_the_replacements(
     assert run_restored("fleet", "list").stdout == run_current("fleet", "list").stdout
 
 
-@pytest.mark.xfail(reason="operator8-5: both rebuilds get the same epoch", strict=False)
+@pytest.mark.xfail(reason="operator8-5", strict=False)
 def test_phone_uses_copied_map_of_a_second_rebuild_from_one_backup(
     loopback_pool, alice, run_current, run_restored, tmp_path
 ):

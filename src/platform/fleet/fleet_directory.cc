@@ -56,6 +56,12 @@ bool path_exists(const fs::path& path) {
   return fs::exists(fs::symlink_status(path, ignored));
 }
 
+// Unlike `path_exists`, also returns true if `path` cannot be examined.
+bool may_path_exist(const fs::path& path) {
+  std::error_code ignored;
+  return fs::symlink_status(path, ignored).type() != fs::file_type::not_found;
+}
+
 bool has_server_directory(const fs::path& directory, const ServerInfo& server) {
   const Result<Certificate> certificate =
       load_certificate(get_server_directory(directory, server.name));
@@ -91,7 +97,12 @@ Result<void> move_replaced_directory(const fs::path& directory, const fs::path& 
 
 Result<void> check_holds_no_fleet(const fs::path& directory) {
   for (const std::string_view name : kFleetEntryNames) {
-    if (!path_exists(directory / name)) continue;
+    std::error_code error;
+    if (fs::symlink_status(directory / name, error).type() == fs::file_type::not_found) continue;
+    if (error) {
+      errno = error.value();
+      return make_file_error("examine", directory / name);
+    }
     return make_error(ErrorCode::kAlreadyExists,
                       fmt::format("'{}' already holds a fleet ('{}' exists) and was not changed; "
                                   "choose another directory",
@@ -104,7 +115,7 @@ Result<void> check_holds_no_fleet(const fs::path& directory) {
 Result<void> check_staging_is_unused(const fs::path& directory) {
   const fs::path path = directory / kStagingDirectoryName;
   std::error_code ignored;
-  if (!path_exists(path) || (fs::is_directory(path, ignored) && fs::is_empty(path, ignored))) {
+  if (!may_path_exist(path) || (fs::is_directory(path, ignored) && fs::is_empty(path, ignored))) {
     return {};
   }
   return make_error(ErrorCode::kAlreadyExists,
@@ -116,7 +127,7 @@ Result<void> check_staging_is_unused(const fs::path& directory) {
 // Returns false if the fleet is committed, or has a file that the `create` call of `marker_path`
 // did not write, such as one from a backup.
 bool is_incomplete_fleet(const fs::path& directory, const fs::path& marker_path) {
-  const auto has_entry = [&](std::string_view name) { return path_exists(directory / name); };
+  const auto has_entry = [&](std::string_view name) { return may_path_exist(directory / name); };
   if (std::ranges::any_of(kCommittedEntryNames, has_entry)) return false;
   if (has_entry(kAuthorityFileName)) {
     const Result<SymmetricKey> secret = load_root_secret(directory);
@@ -593,7 +604,7 @@ Result<void> FleetDirectory::commit_pool_map(const PoolMap* previous_map) {
       sync_file_system(directory_).and_then([&] { return store_pool_map(directory_, pool_map); });
   for (const ServerInfo& server : pool_map.get_servers()) {
     const fs::path path = get_server_directory(directory_, server.name);
-    if (result && path_exists(path)) result = store_pool_map(path, pool_map);
+    if (result && may_path_exist(path)) result = store_pool_map(path, pool_map);
   }
   return result.and_then([&] { return install_staged_directories(); });
 }
@@ -613,7 +624,7 @@ Result<void> FleetDirectory::commit_map_change(const PoolMap& previous_map) {
 
 Result<void> FleetDirectory::install_staged_directories() const try {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
-  if (!path_exists(staging_directory)) return {};
+  if (!may_path_exist(staging_directory)) return {};
   const fs::path revocations_directory = staging_directory / kStagedRevocationsDirectoryName;
   const std::vector<fs::path> staged_paths(fs::directory_iterator(staging_directory), {});
   for (const fs::path& path : staged_paths) {
@@ -626,9 +637,9 @@ Result<void> FleetDirectory::install_staged_directories() const try {
       return tl::unexpected(certificate.error());
     }
     if (!is_committed(*certificate)) continue;
-    if (path_exists(revocations_directory)) {
+    if (may_path_exist(revocations_directory)) {
       for (const std::string_view name : {kUnverifiedRevocationsFileName, kPoolMapFileName}) {
-        if (path_exists(revocations_directory / name)) {
+        if (may_path_exist(revocations_directory / name)) {
           fs::rename(revocations_directory / name, directory_ / name);
         }
       }

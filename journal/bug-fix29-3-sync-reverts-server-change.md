@@ -1,0 +1,7 @@
+# fix29-3: `pool sync` undoes the directory's own change of servers
+
+- **Found by:** A tester of the operator fixes (a model).
+- **Symptom:** After a rebuild, `pool sync --server` with a former server signed the former list, and a later revocation missed the real pool.
+- **Cause:** By reading, `select_base_map` prefers any answering server's list to the directory's own, even an ancestor of it.
+- **Fix:** Open, and not tried.
+- **Test:** `tests/known_issues/test_pool_after_rebuild.py`, expected to fail.
