@@ -303,7 +303,7 @@ def test_gateway_puts_its_own_voice_first(lab, fleet):
     print("on-time ratios:", ratios)
     # If one client loses most frames, the uplink can carry all those of another client.
     assert ratios[0] > max(ratios[1:]) or (ratios[0] == 1 and min(ratios[1:]) < 0.5)
-    assert ratios[0] > 0.8
+    assert ratios[0] > 0.9
 
 
 def test_revocation_spreads_over_a_mesh_to_phones_with_no_uplink(lab, fleet):
