@@ -14,6 +14,8 @@ option(ROAMLINK_BUILD_TESTS "Build the tests, benchmarks, examples and lab" ${PR
 include(cmake/sanitizers.cmake)
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/build_speed.cmake)
+roamlink_add_precompiled_header(roamlink_module_headers)
 
 set(directories src apps sim)
 if(ROAMLINK_BUILD_TESTS)

@@ -60,14 +60,14 @@ bench: packages/build+lab+bench configure
 	$(BUILD_RELEASE)
 	$(PYTHON) bench/run.py $(MODULES)
 
-lint: packages/build+lab+test+lint configure
+lint: packages/build+lab+test+lint
 	JOBS=$(JOBS) scripts/lint.sh
 
 format: packages/lint
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-aarch64 build-asan build-debug build-fuzz build-tsan dist
+	rm -rf build build-aarch64 build-asan build-debug build-fuzz build-lint build-tsan dist
 
 # packages/A+B installs scripts/packages/{A,B}.txt. It comes first, so sudo asks before the build.
 packages/%:

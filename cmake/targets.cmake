@@ -8,6 +8,7 @@ function(roamlink_add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_library(roamlink_${name} STATIC ${sources})
   target_link_libraries(roamlink_${name} PUBLIC ${ARGN})
+  target_precompile_headers(roamlink_${name} REUSE_FROM roamlink_module_headers)
 endfunction()
 
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory.
@@ -18,6 +19,10 @@ function(roamlink_add_test name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  # A precompiled header requires the same code model: -fPIC instead of -fPIE.
+  set_target_properties(${name}_test PROPERTIES POSITION_INDEPENDENT_CODE OFF)
+  target_compile_options(${name}_test PRIVATE -fPIC)
+  target_precompile_headers(${name}_test REUSE_FROM roamlink_test_headers)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name})
 endfunction()

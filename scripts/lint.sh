@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: lint.sh [--fix] [--no-tidy] [PATH...]
-# Runs the linters on the files under each PATH (default: all). clang-tidy needs a configured build/.
+# Runs the linters on the files under each PATH (default: all).
 # --fix applies the formatters and the safe fixes of ruff first.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -33,10 +33,11 @@ run_linter() {
 }
 
 run_clang_tidy() {
+  cmake --preset lint >/dev/null || return
   # The benchmark peers are a separate project, outside the compilation database.
   printf '%s\n' "$@" | grep -v '^bench/lab/peers/' | xargs --no-run-if-empty \
     --max-procs="${JOBS:-$(nproc)}" --max-args=1 \
-    clang-tidy-19 -p build --quiet --extra-arg=-Wno-unknown-warning-option \
+    clang-tidy-19 -p build-lint --quiet --extra-arg=-Wno-unknown-warning-option \
     --extra-arg=-fno-caret-diagnostics
 }
 
