@@ -6,4 +6,4 @@
   fastest packet has waited too, or is seconds old and has drifted. That adds up to 3 ms of error.
 - **Tried:** 2.5 ms more margin for 20 s after a link reports an inbound queue left 6 of the 70. It dropped timely frames in two fixed seeds, and
   49 of 2,000 seeds had a stuck call instead of 41. Scaling that margin by the bound's age left 38. Following no drift behind a queue changed nothing.
-- **Test:** `tests/known_issues/test_simulator_seeds.py`, expected to fail.
+- **Test:** Seed 3100763 of the [seed gate](seed-gate.md).

@@ -8,5 +8,5 @@
   stops unless it measures a queue.
 - **Test:** `tests/endpoint/frame_timing_test.cc`, `PairLeavesRoomForAShortDelayAfterAFailover`.
 - **Cost:** A wire change. Slow paths pair less after a move: 1.29 times the bytes of SRTP in `peak_tower_failure`, against 1.28.
-- **Open:** Seed 3100392 in `tests/known_issues/test_simulator_seeds.py`: pairs continue on a path of 72 ms with a short queue, and stop only
+- **Open:** Seed 3100392 of the [seed gate](seed-gate.md): pairs continue on a path of 72 ms with a short queue, and stop only
   after a round trip.

@@ -30,6 +30,7 @@ class CallChecker {
         call_(context.world.calls[history.get_stream() / 2]),
         end_(context.record.call_ends[history.get_stream()]) {}
 
+  /// A late frame within the bounds that P2 states is counted, and is no violation.
   void check_deadlines() {
     const Duration limit =
         scenario_.voice.deadline +
@@ -37,9 +38,16 @@ class CallChecker {
                  Duration::zero()) /
             2;
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
-      if (frame.delay <= limit) continue;
+      if (frame.delay <= scenario_.voice.deadline) continue;
+      if (frame.delay <= limit) {
+        ++context_.summary.counts["late_frames_on_asymmetric_paths"];
+        continue;
+      }
       const RunTime time = history_.get_delivery_time(frame);
-      if (conditions_.has_hidden_clock_step({time, time})) continue;
+      if (conditions_.has_hidden_clock_step({time, time})) {
+        ++context_.summary.counts["late_frames_after_hidden_clock_steps"];
+        continue;
+      }
       report(Check::kLateFrame, time,
              fmt::format("frame {} was delivered after {:.1f} ms", frame.index,
                          to_milliseconds(frame.delay)));

@@ -23,6 +23,7 @@ struct FuzzArguments {
   bool lists_failures = false;
   std::size_t thread_count = 1;
   std::vector<std::string> overrides;
+  FuzzVariant variant;
 };
 
 Result<Range<std::uint64_t>> parse_seed_range(const std::string& text) {
@@ -91,13 +92,13 @@ Result<void> run_fuzzer(const FuzzArguments& arguments) {
   const Result<Range<std::uint64_t>> seeds = parse_seed_range(arguments.seeds);
   if (!seeds) return tl::unexpected(seeds.error());
   if (arguments.prints_scenario) {
-    print_line(generate_scenario(seeds->low));
+    print_line(generate_scenario(seeds->low, arguments.variant));
     return {};
   }
   FuzzTotals totals(arguments);
   Result<void> outcome = run_in_parallel(
       seeds->high - seeds->low + 1, arguments.thread_count, [&](std::uint64_t index) {
-        return run_fuzz_case(seeds->low + index, arguments.overrides)
+        return run_fuzz_case(seeds->low + index, arguments.overrides, arguments.variant)
             .map([&](const FuzzResult& result) { totals.add_result(result); });
       });
   if (!outcome) return outcome;
@@ -122,6 +123,9 @@ void add_fuzz_command(CLI::App& program) {
       .add_option("--set", arguments->overrides,
                   "Overrides a key of every scenario, such as tuning.skips_leases=true")
       ->allow_extra_args(false);
+  command.add_flag(
+      "--hidden-clock-steps", arguments->variant.has_hidden_clock_steps,
+      "Hides every clock step from its phone, and adds one to a scenario that has none");
   command.add_flag("--print-scenario", arguments->prints_scenario,
                    "Prints the scenario of the first seed instead of running it");
   command

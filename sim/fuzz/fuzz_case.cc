@@ -2,14 +2,14 @@
 
 #include "sim/analysis/analysis.h"
 #include "sim/engine/simulation.h"
-#include "sim/fuzz/scenario_generator.h"
 #include "sim/scenario/scenario_loader.h"
 #include "sim/world/world_builder.h"
 
 namespace roamlink::sim {
 
-Result<FuzzResult> run_fuzz_case(std::uint64_t seed, const std::vector<std::string>& overrides) {
-  return parse_scenario(generate_scenario(seed), "fuzz.toml", {.overrides = overrides})
+Result<FuzzResult> run_fuzz_case(std::uint64_t seed, const std::vector<std::string>& overrides,
+                                 const FuzzVariant& variant) {
+  return parse_scenario(generate_scenario(seed, variant), "fuzz.toml", {.overrides = overrides})
       .and_then([&](const Scenario& scenario) { return build_world(scenario, seed); })
       .map([](World world) {
         Summary summary = analyze_run(world, run_simulation(world, {}).record);

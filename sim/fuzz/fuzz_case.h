@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/analysis/summary.h"
+#include "sim/fuzz/scenario_generator.h"
 
 namespace roamlink::sim {
 
@@ -9,9 +10,10 @@ struct FuzzResult {
   Summary summary;
 };
 
-/// Runs `generate_scenario(seed)` with the same seed, on the calling thread. Fails only if one of
-/// `overrides` is invalid.
+/// Runs `generate_scenario(seed, variant)` with the same seed, on the calling thread. Fails only if
+/// one of `overrides` is invalid.
 [[nodiscard]] Result<FuzzResult> run_fuzz_case(std::uint64_t seed,
-                                               const std::vector<std::string>& overrides = {});
+                                               const std::vector<std::string>& overrides = {},
+                                               const FuzzVariant& variant = {});
 
 }  // namespace roamlink::sim

@@ -23,8 +23,9 @@ constexpr double kMaxRecoverySeconds = 5;
 
 class ScenarioGenerator : private ScenarioWriter {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed)
+  ScenarioGenerator(std::uint64_t seed, const FuzzVariant& variant)
       : ScenarioWriter(derive_seed(seed, SeedPurpose::kFuzz)),
+        variant_(variant),
         has_channel_(seed >= kFirstSeedWithChannel),
         phone_count_(has_channel_ ? draw(Range<std::size_t>{3, 6})
                                   : choose<std::size_t>({2, 2, 3, 3, 4})),
@@ -46,6 +47,7 @@ class ScenarioGenerator : private ScenarioWriter {
     if (draw_bool(0.3)) write_successive_link_failures();
     if (server_count_ >= 3 && draw_bool(0.1)) write_successive_relay_failures();
     if (has_guests_) write_guests(fault_count);
+    if (variant_.has_hidden_clock_steps && !has_clock_step_) write_added_clock_step();
 
     const double liveness_start = fault_end_seconds_ + kRecoverySeconds;
     write("[lookups.during]\ncount = 8\nfrom = 'phone'\nstart_s = [{}, {:.3f}]", kFaultStartSeconds,
@@ -155,6 +157,16 @@ class ScenarioGenerator : private ScenarioWriter {
   void write_phone_fault(std::string_view type) {
     write("type = '{}'\npopulation = '{}'\ncount = {}", type, fault_population_,
           choose<std::size_t>({1, 1, 2, phone_count_}));
+    if (type != "clock_step") return;
+    has_clock_step_ = true;
+    if (variant_.has_hidden_clock_steps) write("is_hidden = true");
+  }
+
+  void write_added_clock_step() {
+    fault_population_ = "phone";
+    write("[faults.step]");
+    write_phone_fault("clock_step");
+    write_times(0.01, choose({0.3, 2.0}));
   }
 
   void write_link_failure() {
@@ -297,6 +309,7 @@ class ScenarioGenerator : private ScenarioWriter {
       write_fault(first_fault_index + index);
   }
 
+  FuzzVariant variant_;
   bool has_channel_;
   std::size_t phone_count_;
   std::size_t server_count_;
@@ -307,10 +320,13 @@ class ScenarioGenerator : private ScenarioWriter {
   std::string_view fault_population_ = "phone";
   double fault_end_seconds_ = kFaultStartSeconds;
   bool has_lost_disk_ = false;
+  bool has_clock_step_ = false;
 };
 
 }  // namespace
 
-std::string generate_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).generate(); }
+std::string generate_scenario(std::uint64_t seed, const FuzzVariant& variant) {
+  return ScenarioGenerator(seed, variant).generate();
+}
 
 }  // namespace roamlink::sim

@@ -13,8 +13,14 @@ inline constexpr std::uint64_t kFirstSeedWithFieldConditions = 3'000'000;
 /// From this seed on, a scenario has neither, and its 3 to 6 phones are in one group call.
 inline constexpr std::uint64_t kFirstSeedWithChannel = 4'000'000;
 
+/// Variants of a seed's scenario. Each keeps the seed's topology, workload and faults.
+struct FuzzVariant {
+  /// No phone is told of a clock step, and a scenario without a step gets one.
+  bool has_hidden_clock_steps = false;
+};
+
 /// Returns the text of a small scenario with a random topology, workload and schedule of faults.
 /// The faults stay within what the promises cover, and they stop before liveness is checked.
-[[nodiscard]] std::string generate_scenario(std::uint64_t seed);
+[[nodiscard]] std::string generate_scenario(std::uint64_t seed, const FuzzVariant& variant = {});
 
 }  // namespace roamlink::sim

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 
-#include "sim/fuzz/fuzz_case.h"
-#include "sim/fuzz/scenario_generator.h"
-#include "sim/known_failures.h"
+#include "sim/test_scenario.h"
 
 namespace roamlink::sim {
 namespace {
@@ -140,13 +138,6 @@ TEST(ChannelTest, DirectCallBesideASilentGroupIsUnaffectedByAPoolOutage) {
           "calls.direct={from='phone', pairing='in_order', start_s=1, talk_share=1}",
           "faults.crash={type='server_crash', count=3, start_s=15}"});
   EXPECT_EQ(get_on_time_ratio(run), 1);
-}
-
-TEST(ChannelTest, FixedFuzzSeedsViolateNothing) {
-  for (std::uint64_t seed = kFirstSeedWithChannel; seed < kFirstSeedWithChannel + 50; ++seed) {
-    const FuzzResult result = unwrap(run_fuzz_case(seed));
-    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
-  }
 }
 
 }  // namespace

@@ -195,6 +195,8 @@ TEST(CheckerTest, P2CountsTransmissionTimeAsAsymmetry) {
   for (const auto& [delay, expected_count] : {std::pair{116800us, 0U}, std::pair{117200us, 1U}}) {
     run.record.call_ends[1].deliveries.back().delay = delay;
     EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), expected_count);
+    EXPECT_EQ(analyze_run(world, run.record).counts["late_frames_on_asymmetric_paths"],
+              1 - expected_count);
   }
 }
 
@@ -206,6 +208,8 @@ TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
         {make_fault("a", "link_failure", std::string("start_s=5, duration_s=") + outage_s),
          make_fault("b", "clock_step", "start_s=6, duration_s=1, is_hidden=true")});
     EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), expected_count);
+    EXPECT_EQ(analyze_run(world, run.record).counts["late_frames_after_hidden_clock_steps"],
+              1 - expected_count);
   }
   const World world =
       build_pair_world({make_fault("a", "clock_step", "start_s=19.5, duration_s=1")});

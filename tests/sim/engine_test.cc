@@ -1,7 +1,6 @@
 #include "sim/fuzz/fuzz_case.h"
-#include "sim/fuzz/scenario_generator.h"
-#include "sim/known_failures.h"
 #include "sim/report/html_report.h"
+#include "sim/test_scenario.h"
 
 namespace roamlink::sim {
 namespace {
@@ -43,32 +42,12 @@ TEST(EngineTest, ReportEscapesTheScenarioText) {
   EXPECT_THAT(page, testing::Not(HasSubstr("<script")));
 }
 
-class FuzzTest : public testing::TestWithParam<std::uint64_t> {};
-
-TEST_P(FuzzTest, FixedSeedsViolateNothing) {
-  constexpr std::uint64_t kSeedsPerShard = 100;
-  for (std::uint64_t seed = GetParam() * kSeedsPerShard + 1;
-       seed <= (GetParam() + 1) * kSeedsPerShard; ++seed) {
-    const FuzzResult result = unwrap(run_fuzz_case(seed));
-    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
-  }
-}
-
-TEST(FuzzGuestTest, FixedSeedsViolateNothing) {
-  for (std::uint64_t seed = kFirstSeedWithGuests; seed < kFirstSeedWithGuests + 100; ++seed) {
-    const FuzzResult result = unwrap(run_fuzz_case(seed));
-    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
-  }
-}
-
 TEST(FuzzRegressionTest, PreviouslyFailingSeedsViolateNothing) {
   for (const std::uint64_t seed : {3'828U, 12'505U, 30'992U, 66'251U, 775'340U}) {
     const FuzzResult result = unwrap(run_fuzz_case(seed));
-    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
+    EXPECT_THAT(list_violations(result.world, result.summary), IsEmpty());
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Shards, FuzzTest, testing::Range<std::uint64_t>(0, 5));
 
 }  // namespace
 }  // namespace roamlink::sim

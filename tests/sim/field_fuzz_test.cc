@@ -1,26 +1,16 @@
 #include "sim/fuzz/fuzz_case.h"
 #include "sim/fuzz/registry_schedules.h"
 #include "sim/fuzz/scenario_generator.h"
-#include "sim/known_failures.h"
+#include "sim/test_scenario.h"
 
 namespace roamlink::sim {
 namespace {
-
-using testing::IsEmpty;
 
 constexpr std::uint64_t kSeedCount = 100;
 
 bool has_lost_update(const Summary& summary) {
   return summary.violations.get_count(Check::kUpdateNotVisible) > 0 ||
          summary.violations.get_count(Check::kAgeUnderstated) > 0;
-}
-
-TEST(FieldFuzzTest, FixedSeedsViolateNothing) {
-  for (std::uint64_t index = 0; index < kSeedCount; ++index) {
-    const std::uint64_t seed = kFirstSeedWithFieldConditions + index;
-    const FuzzResult result = unwrap(run_fuzz_case(seed));
-    EXPECT_THAT(list_new_violations(result.world, result.summary, std::to_string(seed)), IsEmpty());
-  }
 }
 
 TEST(FieldFuzzTest, FixedSeedsDrawEveryCondition) {

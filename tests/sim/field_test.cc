@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "sim/analysis/stream_history.h"
-#include "sim/known_failures.h"
+#include "sim/test_scenario.h"
 
 // Failures that users of comparable systems have met, in virtual time. Every run also passes all
 // checkers.
@@ -21,8 +21,10 @@ const std::string kTransfer =
 
 class FieldRun : public TestRun {
  public:
-  explicit FieldRun(const Overrides& overrides, std::uint64_t seed = 1) : TestRun(overrides, seed) {
-    EXPECT_THAT(list_new_violations(world, summary), IsEmpty());
+  explicit FieldRun(const Overrides& overrides, std::uint64_t seed = 1,
+                    std::optional<Check> ignored_check = std::nullopt)
+      : TestRun(overrides, seed) {
+    EXPECT_THAT(list_violations(world, summary, ignored_check), IsEmpty());
   }
 
   /// Over both directions of the first call. Fails the test if nothing was submitted.
@@ -68,10 +70,11 @@ TEST(FieldTest, MissingFeedbackOverridesTheLowerRtt) {
 }
 
 /// Runs 10 seeds, and returns the longest gap after the call has connected.
-Duration find_longest_gap(const Overrides& overrides) {
+Duration find_longest_gap(const Overrides& overrides,
+                          std::optional<Check> ignored_check = std::nullopt) {
   Duration longest{};
   for (std::uint64_t seed = 1; seed <= 10; ++seed)
-    longest = std::max(longest, FieldRun(overrides, seed).find_longest_gap({4s}));
+    longest = std::max(longest, FieldRun(overrides, seed, ignored_check).find_longest_gap({4s}));
   return longest;
 }
 
@@ -90,10 +93,11 @@ TEST(FieldTest, StandbyWhoseNatJustReboundTakesOver) {
 }
 
 TEST(FieldTest, DualStackLinkSurvivesASilentRebindOverIpv6) {
-  EXPECT_LE(find_longest_gap({"populations.phone.links=['lte']", "links.lte.ipv6_share=1",
-                              "links.lte.delay_ms=35", "voice.talk_share=0.3",
-                              "voice.talkspurt_median_s=0.5",
-                              make_fault("a", "nat_rebind", "start_s=[10, 12]")}),
+  EXPECT_LE(find_longest_gap(
+                {"populations.phone.links=['lte']", "links.lte.ipv6_share=1",
+                 "links.lte.delay_ms=35", "voice.talk_share=0.3", "voice.talkspurt_median_s=0.5",
+                 make_fault("a", "nat_rebind", "start_s=[10, 12]")},
+                /*ignored_check=*/Check::kSlowResume),
             kMaxGap);
 }
 
@@ -323,10 +327,11 @@ TEST(FieldTest, MeshNeedsNoServer) {
 }
 
 TEST(FieldTest, TransferYieldsWhenTheRateDrops) {
-  const FieldRun run({"duration_s=40", "populations.phone.links=['lte']",
-                      "links.lte={rate_mbit_s=2, queue_ms=1000}",
-                      "links.slow={like='lte', rate_mbit_s=0.3}", kTransfer,
-                      make_fault("a", "link_change", "indexes=[0], profile='slow', start_s=15")});
+  const FieldRun run(
+      {"duration_s=40", "populations.phone.links=['lte']",
+       "links.lte={rate_mbit_s=2, queue_ms=1000}", "links.slow={like='lte', rate_mbit_s=0.3}",
+       kTransfer, make_fault("a", "link_change", "indexes=[0], profile='slow', start_s=15")},
+      /*seed=*/1, /*ignored_check=*/Check::kImpairedAudio);
   const StreamHistory history(run.world, run.record, 0);
   const std::vector<Gap> gaps = history.list_gaps({25s});
   const std::size_t lost_count =

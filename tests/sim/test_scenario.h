@@ -61,9 +61,12 @@ struct TestRun {
   Summary summary;
 };
 
-inline std::vector<std::string> list_violations(const World& world, const Summary& summary) {
+/// `ignored_check` is only for a case that shows one of the README's known issues.
+inline std::vector<std::string> list_violations(const World& world, const Summary& summary,
+                                                std::optional<Check> ignored_check = std::nullopt) {
   std::vector<std::string> violations;
   for (const Violation& violation : summary.violations.get_examples()) {
+    if (violation.check == ignored_check) continue;
     violations.push_back(format_violation_json(world, violation).dump());
   }
   return violations;

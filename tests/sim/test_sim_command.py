@@ -2,6 +2,7 @@
 
 import functools
 import json
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -80,6 +81,20 @@ def test_failing_seeds_are_listed_in_order_with_their_checks(run_sim):
     seeds = [int(line.split()[0]) for line in output.splitlines()]
     assert seeds == sorted(set(seeds))
     assert " media_without_lease" in output
+
+
+@pytest.mark.parametrize(("seed", "added_faults"), [(1411120, set()), (5, {"step"})])
+def test_hidden_clock_steps_keep_the_workload_of_a_seed(run_sim, seed, added_faults):
+    announced, hidden = (
+        tomllib.loads(run_sim("fuzz", f"--seeds={seed}", "--print-scenario", *options).stdout)
+        for options in ((), ("--hidden-clock-steps",))
+    )
+    steps = [fault for fault in hidden["faults"].values() if fault["type"] == "clock_step"]
+    assert {step.pop("is_hidden") for step in steps} == {True}
+    assert hidden["faults"].keys() - announced["faults"].keys() == added_faults
+    assert announced["faults"].items() <= hidden["faults"].items()
+    for table in ("pool", "links", "populations", "voice", "calls"):
+        assert hidden[table] == announced[table]
 
 
 @pytest.mark.parametrize(

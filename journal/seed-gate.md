@@ -1,0 +1,57 @@
+# The seed gate
+
+## Problem
+
+`tests/sim/known_failures.txt` accepted named checks in 14 of 750 fuzz seeds, and required the others to pass. That tested luck:
+changing only the clocks repaired 10 seeds and broke 16, and a gain from 0.866 to 0.894 on time was undone because other seeds
+failed afterwards (peak-1). The list also grew, once its rule had changed from "add none" to "may add". One late frame (seed 3100763) was
+accepted as an expected failure elsewhere.
+
+Since known-1, the fuzzer had also announced every clock step to the phone, which hid the late frames of seeds 1411120 and 4410445.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the list, and regenerate it after each change | Accepts any regression that its author lists |
+| One total per range | A rare check, such as `call_stuck` (20 of 1,133), disappears in the variation of the common ones (88) |
+| Ceilings with a statistical margin | Not built. It would pass neutral changes, and also small regressions |
+| A ceiling per range and check, at exactly the count of 135b294, on the original seeds and on eleven times as many | Chosen |
+
+The added seeds directly follow the original ones, and were fixed before they were run. The exception is
+`relays_at_different_distances`, whose original seeds are scattered below 1,000. The three seeds of `test_simulator_seeds.py` joined the
+original seeds of `field`.
+
+The gate is a Python program around `roamlink-sim run`, not a GoogleTest, so that it can measure any release's binary. A process per
+seed costs about 14 ms more than `fuzz` in one process, but a crash names its seed, and the printed command is the one that ran. On 8,250
+seeds both gave the same checks. A count spans shards, so CTest's shards only save results and two further tests compare them.
+
+A copy of the ceilings in a second file would be raised together with the first. The gate compares with the git history instead.
+
+Hidden steps are a variant of any seed, not a new range of seed numbers: every number already has a workload. Only about one scenario in
+eight has a step, so the variant adds one to the others, after all other draws. 135b294 ran these scenarios through `--generator`.
+
+## The counts of 135b294
+
+| Range | Original seeds failing | All seeds failing | Safety violations |
+|---|---|---|---|
+| `basic` | 1 of 500 | 60 of 5,500 | |
+| `guests` | 2 of 100 | 27 of 1,100 | |
+| `field` | 12 of 103 | 146 of 1,133 | `late_frame`: 3100763. `slow_recovery`: 3000100, 3000388, 3000428, 3000658, 3000782, 3001103, 3001123 |
+| `groups` | 2 of 50 | 14 of 550 | |
+| `crowded_tower_return` | 0 of 3 | 0 of 33 | |
+| `relays_at_different_distances` | 0 of 10 | 0 of 110 | |
+| `carrier_rebinds_crew` | 3 of 6 | 24 of 66 | |
+| `hidden_clock_steps` | 2 of 2 | 43 of 1,002 | `late_frame`: 1411120, 4410445. `slow_recovery`: 3000100 |
+
+So 135b294 itself fails the gate. `slow_recovery` belongs to P5, and therefore has no ceiling.
+
+The mean `reattach_ms` of `carrier_rebinds_crew` had a limit of 123 ms on six seeds, where it is 117.31. On 66 seeds it is 125.63, so that limit
+had passed by luck too. The six keep it, and the 66 have their own mean as the limit. The case's violations had not been checked.
+
+## What remains of luck
+
+Exact ceilings do not pass a neutral change. Starting the talk 3 ms later (`--set voice.start_s=5.003`) on 135b294 leaves the number of failing
+seeds of the first four ranges at 247, and yet puts 10 of their 25 rows above the ceiling: for example `slow_resume` in `groups` 18 against 12, and
+2 against 1 in the original seeds of `basic`. It also removes the late frame and changes `slow_recovery` from 7 to 3. A change of timing
+therefore passes only with a gain well beyond this variation, and one repaired seed proves nothing.
