@@ -10,6 +10,7 @@ BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
 .PHONY: build test test-debug test-asan test-tsan test-aarch64 test-install test-systemd fuzz
 .PHONY: test-known-issues package demo bench lint format configure clean
+.PHONY: compile-debug compile-asan compile-tsan compile-aarch64
 .NOTPARALLEL:
 
 build: configure
@@ -23,9 +24,16 @@ test: packages/build+lab+package+test configure
 	ctest --preset release --parallel $(JOBS)
 	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
 
-test-debug test-asan test-tsan: test-%: packages/build+lab+test
+compile-debug compile-asan compile-tsan: compile-%: packages/build+lab+test
 	cmake --preset $*
 	cmake --build --preset $* --parallel $(JOBS)
+
+compile-aarch64: packages/build+aarch64
+	scripts/create_aarch64_sysroot.sh
+	cmake --preset aarch64
+	cmake --build --preset aarch64 --parallel $(JOBS)
+
+test-debug test-asan test-tsan test-aarch64: test-%: compile-%
 	ctest --preset $* --parallel $(JOBS)
 
 test-install: packages/build+lab+test build
@@ -40,12 +48,6 @@ test-systemd: packages/systemd package
 
 package: packages/build+package build
 	cpack --config build/CPackConfig.cmake -B dist
-
-test-aarch64: packages/build+aarch64
-	scripts/create_aarch64_sysroot.sh
-	cmake --preset aarch64
-	cmake --build --preset aarch64 --parallel $(JOBS)
-	ctest --preset aarch64 --parallel $(JOBS)
 
 fuzz: packages/build+fuzz
 	cmake --preset fuzz

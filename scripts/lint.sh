@@ -35,10 +35,8 @@ run_linter() {
 run_clang_tidy() {
   cmake --preset lint >/dev/null || return
   # The benchmark peers are a separate project, outside the compilation database.
-  printf '%s\n' "$@" | grep -v '^bench/lab/peers/' | xargs --no-run-if-empty \
-    --max-procs="${JOBS:-$(nproc)}" --max-args=1 \
-    clang-tidy-19 -p build-lint --quiet --extra-arg=-Wno-unknown-warning-option \
-    --extra-arg=-fno-caret-diagnostics
+  printf '%s\n' "$@" | sed '\|^bench/lab/peers/|d' |
+    xargs --no-run-if-empty /usr/bin/python3 scripts/run_clang_tidy.py build-lint
 }
 
 # The configuration selects the packages, so the file names are ignored.
