@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "base/work_counter.h"
 
 namespace roamlink {
 
@@ -77,6 +78,7 @@ void ConnectionTable::advance(TimePoint now) {
 
 void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   Connection& connection = *entries_[index].connection;
+  ++connection_advance_count;
   const TimePoint timeout = connection.advance(now);
   Entry& entry = entries_[index];
   entry.is_requested = false;
