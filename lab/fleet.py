@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -25,6 +25,13 @@ MAX_CLOCK_OFFSET_S = 1_000_000
 
 def _format_bridge(listen_port: int) -> str:
     return f"--udp-bridge=127.0.0.1:{listen_port}=127.0.0.1:{listen_port + 1}"
+
+
+def allow_callers(options: Sequence[object]) -> list[object]:
+    """Let the whole fleet hear the bridge or input of `up`, unless `options` name the callers."""
+    names = {str(option).partition("=")[0] for option in options}
+    needs_option = "--allow-caller" not in names and names & {"--udp-bridge", "--input"}
+    return [*options, *(["--allow-caller=*"] if needs_option else [])]
 
 
 class Device(Host):
@@ -121,8 +128,7 @@ class Phone(Device):
         self._process = self.start_command(
             "up",
             f"--receive-dir={self.receive_directory}",
-            _format_bridge(ANSWER_BRIDGE_PORT),
-            *options,
+            *allow_callers([_format_bridge(ANSWER_BRIDGE_PORT), *options]),
         )
         self._process.wait_for_event(wait_for)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 
 from lab.errors import LabError
+from lab.fleet import allow_callers
 from lab.process import Event, Process, wait_until
 from lab.sandbox import BUILD_DIRECTORY, find_program
 
@@ -143,8 +144,8 @@ class Device:
         return self.pool.start_process("env", *assignments, *arguments)
 
     def start_up(self, *options: object) -> LocalProcess:
-        """Start `roamlink up` and wait until the device is registered."""
-        process = self.start_command("up", *options)
+        """Start `roamlink up` with `allow_callers`, and wait until the device is registered."""
+        process = self.start_command("up", *allow_callers(options))
         process.wait_for_event("registered")
         return process
 

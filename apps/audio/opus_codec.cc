@@ -3,6 +3,7 @@
 #include <opus.h>
 
 #include <algorithm>
+#include <array>
 #include <cassert>
 #include <new>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr int kBitrateStep = 8 * (std::chrono::seconds(1) / kFrameDuration);
 /// The longest Opus packet has 120 ms (RFC 6716, section 3.2.5).
 constexpr std::size_t kMaxPacketSampleCount = 6 * kFrameSampleCount;
+constexpr std::size_t kMaxPacketFrameCount = 48;
 
 }  // namespace
 
@@ -37,6 +39,17 @@ Bytes SpeechEncoder::encode_frame(std::span<const float> samples, std::uint32_t 
                                      static_cast<int>(samples.size()), packet.data(), packet_size);
   packet.resize(static_cast<std::size_t>(std::max(size, 0)));
   return packet;
+}
+
+std::optional<Duration> parse_opus_duration(ByteView packet) {
+  std::array<opus_int16, kMaxPacketFrameCount> frame_sizes{};
+  const auto size = static_cast<int>(packet.size());
+  if (packet.empty() ||
+      opus_packet_parse(packet.data(), size, nullptr, nullptr, frame_sizes.data(), nullptr) <= 0) {
+    return std::nullopt;
+  }
+  return to_duration(
+      static_cast<std::size_t>(opus_packet_get_nb_samples(packet.data(), size, kSampleRate)));
 }
 
 SpeechDecoder::SpeechDecoder()

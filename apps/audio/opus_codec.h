@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,9 @@ class SpeechEncoder {
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;
 };
+
+/// Returns the duration of `packet`, or nothing if it is malformed (RFC 6716, section 3.4).
+[[nodiscard]] std::optional<Duration> parse_opus_duration(ByteView packet);
 
 /// Decodes Opus packets of any duration and channel count.
 class SpeechDecoder {

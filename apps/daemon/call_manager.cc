@@ -19,7 +19,7 @@ concept ConversationEvent = requires(Conversation& conversation, const SpecificE
 
 bool is_allowed_caller(const DaemonOptions& options, const std::string& peer) {
   if (options.allowed_callers.empty()) {
-    return options.answer_media.microphone.empty();
+    return !has_audio_source(options);
   }
   return std::ranges::any_of(options.allowed_callers, [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), peer.c_str(), 0) == 0;
@@ -37,7 +37,10 @@ CallManager::CallManager(const DaemonContext& context, const DaemonOptions& opti
     : context_(context), options_(options), emit_(std::move(emit)) {
   if (permanent_media) {
     permanent_conversation_ = conversations_.emplace_back(std::make_shared<Conversation>(
-        context_, ConversationOptions{.media = options.answer_media}, emit_));
+        context_,
+        ConversationOptions{.media = options.answer_media,
+                            .is_receive_only = options.allowed_callers.empty()},
+        emit_));
     permanent_conversation_->set_media(std::move(permanent_media));
   }
 }

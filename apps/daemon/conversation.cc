@@ -64,6 +64,21 @@ std::string_view describe_close_reason(CloseReason reason) {
   return "the call with '{}' failed";
 }
 
+/// Returns a message with one placeholder for the peer's name.
+std::string describe_peer_format(ForeignFormat format) {
+  return fmt::format(
+      "'{{}}' sends {}, but the built-in audio takes one bare Opus packet per frame: use "
+      "--udp-bridge on this device too",
+      describe_format(format));
+}
+
+std::string describe_bridge_format(ForeignFormat format) {
+  return fmt::format(
+      "this --udp-bridge sends {}, which a peer with the built-in audio refuses: use --udp-bridge "
+      "at both ends, or send one bare Opus packet per datagram",
+      describe_format(format));
+}
+
 /// Creates the first of `prefix`-1.wav, `prefix`-2.wav and so on that does not exist.
 Result<std::string> reserve_recording_path(const std::string& prefix) {
   for (int number = 1;; ++number) {
@@ -247,6 +262,7 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   event["is_group"] = call.is_group;
   event["priority"] = to_string(call.options.priority);
   report_event(event);
+  report_bridge_format(members_[call.call]);
   invite_group_owner(members_[call.call]);
   if (!is_other_group(call.call)) {
     handle_connection();
@@ -449,6 +465,13 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     if (frame->age + (read_clock() - take_time) > frame->deadline) {
       continue;
     }
+    const Member& member = members_.at(event.call);
+    if (!member.is_group) {
+      frame->speaker = member.peer;
+    }
+    if ((uses_audio() || !listeners.empty()) && !check_frame_format(event.call, *frame)) {
+      continue;
+    }
     // The caller sends to this device only on its own call, however many commands call it.
     for (const Conversation* listener : listeners) {
       if (listener->connection_time_) {
@@ -462,10 +485,6 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
       is_answered_ = true;
       empty_group_deadline_.reset();
       commit_recording();
-    }
-    const Member& member = members_.at(event.call);
-    if (!member.is_group) {
-      frame->speaker = member.peer;
     }
     // The audio mixer removes copies itself, because it can choose among them until their playout.
     // A caller's bridge feeds no other call.
@@ -482,6 +501,39 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     if (context_.trace != nullptr) {
       context_.trace->record_frame(frame->speaker, frame->age, frame->deadline, read_clock());
     }
+  }
+}
+
+bool Conversation::check_frame_format(CallId call, const Frame& frame) {
+  Member& member = members_.at(call);
+  FrameFormatChecker& checker = member.formats[frame.speaker];
+  if (checker.get_foreign_format()) {
+    return false;
+  }
+  const bool is_playable = checker.check_frame(frame.payload);
+  const std::optional<ForeignFormat> format = checker.get_foreign_format();
+  if (!format) {
+    return is_playable;
+  }
+  const Call handle = context_.endpoint.get_call(call);
+  if (member.is_outgoing && member.is_group) {
+    (void)context_.endpoint.get_group_call(call).remove_member(frame.speaker);
+  } else if (member.is_outgoing) {
+    handle.close();
+  } else if (frame.speaker == member.peer) {
+    // Leaving a group waits for the disk.
+    context_.tasks.start_task([handle] { (void)handle.decline(); });
+  } else {
+    handle_media_warning(fmt::format(fmt::runtime(describe_peer_format(*format)), frame.speaker));
+  }
+  return false;
+}
+
+void Conversation::report_bridge_format(Member& member) {
+  const std::optional<ForeignFormat> format = bridge_format_.get_foreign_format();
+  if (format && member.label == kOpusLabel && !std::exchange(member.has_format_warning, true)) {
+    handle_media_warning(fmt::format("the call from {} carries Opus, but {}", member.peer,
+                                     describe_bridge_format(*format)));
   }
 }
 
@@ -559,6 +611,9 @@ void Conversation::handle_event(const GroupMemberEvent& event) {
       report_event(record);
     }
     group.member_list_deadline = {};
+    if (reason) {
+      group.formats.erase(peer);
+    }
     // The members follow the invitation, which has counted as a connection.
     if (!is_ending_ && is_other_group(event.call)) {
       if (connection_time_ && !is_answered_ && !has_connected_peer()) {
@@ -635,6 +690,9 @@ void Conversation::handle_event(const CallClosedEvent& event) {
   }
   members_.erase(event.call);
   copy_filter_.remove_call(event.call);
+  if (members_.empty()) {
+    bridge_format_ = {};  // Another program may feed the bridge in the next call.
+  }
   hang_up_without_own_call();
 }
 
@@ -651,14 +709,24 @@ void Conversation::report_closure(CallId call, const std::string& peer, CloseRea
   const bool is_outgoing_call = members_.at(call).is_outgoing;
   const bool was_connected = !is_outgoing_call || acceptance_times_.erase(peer) > 0;
   update_acceptance_timer();
-  if (was_connected && reason != CloseReason::kDeclined && counts_as_answer(call)) {
+  const auto checker = members_.at(call).formats.extract(peer);
+  const auto peer_format = checker ? checker.mapped().get_foreign_format() : std::nullopt;
+  if (was_connected && reason != CloseReason::kDeclined && !peer_format && counts_as_answer(call)) {
     is_answered_ = true;
     empty_group_deadline_.reset();
     commit_recording();
   }
-  Json record = make_call_event("call_closed", call, describe_close_reason(reason), peer);
-  record["reason"] = to_string(reason);
-  record["is_failure"] = reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose;
+  std::string message(describe_close_reason(reason));
+  if (peer_format) {
+    message = "ended the call: " + describe_peer_format(*peer_format);
+  } else if (const auto own_format = bridge_format_.get_foreign_format();
+             own_format && reason == CloseReason::kDeclined) {
+    message += "; " + describe_bridge_format(*own_format);
+  }
+  Json record = make_call_event("call_closed", call, message, peer);
+  record["reason"] = peer_format ? "unsupported_format" : to_string(reason);
+  record["is_failure"] =
+      peer_format || (reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose);
   record["is_last"] = is_last;
   report_event(record);
 }
@@ -724,12 +792,25 @@ void Conversation::update_bitrate() {
 }
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
+  if (options_.is_receive_only) {
+    if (!members_.empty() && std::has_single_bit(++rejected_frame_count_)) {
+      handle_media_warning(fmt::format(
+          "dropped a datagram at --udp-bridge ({} so far): no caller hears the bridge without "
+          "--allow-caller",
+          rejected_frame_count_));
+    }
+    return;
+  }
+  if (!options_.media.udp_bridge.empty()) {
+    (void)bridge_format_.check_frame(payload);
+  }
   // Every call gets the same submit time, also if this thread is descheduled between two.
   const TimePoint submit_time = read_clock() - options.age;
-  for (const auto& [id, member] : members_) {
+  for (auto& [id, member] : members_) {
     if (!sends_to(id, member)) {
       continue;
     }
+    report_bridge_format(member);
     options.age = read_clock() - submit_time;
     const Result<void> result = context_.endpoint.get_call(id).send_frame(payload, options);
     // It also fails once the call is closed.

@@ -11,6 +11,7 @@
 
 #include "daemon/daemon_context.h"
 #include "daemon/frame_copy_filter.h"
+#include "daemon/frame_format.h"
 #include "daemon/media.h"
 
 namespace roamlink {
@@ -25,6 +26,8 @@ struct ConversationOptions {
   std::optional<Duration> duration;
   /// If set, the output is the first of PREFIX-1.wav, PREFIX-2.wav and so on that does not exist.
   std::string recording_prefix;
+  /// Drops the datagrams of the bridge, so that no peer hears it.
+  bool is_receive_only = false;
 };
 
 class Conversation;
@@ -98,6 +101,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     std::set<std::string> excluded_peers;
     /// Of an answered group call: until then, its list of members may still be on its way.
     TimePoint member_list_deadline;
+    /// By speaker. Empty unless the frames go to the built-in audio.
+    std::map<std::string, FrameFormatChecker> formats;
+    bool has_format_warning = false;  ///< See `report_bridge_format`.
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
@@ -108,6 +114,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
   [[nodiscard]] bool uses_files() const {
     return !options_.media.input_path.empty() || !options_.media.output_path.empty();
+  }
+  [[nodiscard]] bool uses_audio() const {
+    return uses_files() || !options_.media.microphone.empty() || !options_.media.speaker.empty();
   }
   [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
@@ -146,6 +155,11 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Undoes `handle_connection` and rewinds the files, because a peer's refusal follows its
   /// connection.
   void reset_connection();
+  /// Returns whether the built-in audio may decode `frame`. Once the speaker's format is foreign,
+  /// warns and ends the call with that speaker.
+  [[nodiscard]] bool check_frame_format(CallId call, const Frame& frame);
+  /// Warns once per answered call that expects Opus if the bridge sends another format.
+  void report_bridge_format(Member& member);
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last);
   void report_event(const Json& event) const;
   /// `message` has one placeholder for the peer's name, which is `peer` unless that is empty.
@@ -158,6 +172,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   std::map<CallId, Member> members_;
   std::shared_ptr<Media> media_;
   FrameCopyFilter copy_filter_;
+  FrameFormatChecker bridge_format_;  ///< Of the datagrams at LISTEN.
   const ConversationList* conversations_ = nullptr;
   std::weak_ptr<Conversation> release_target_;
   Callback on_released_;

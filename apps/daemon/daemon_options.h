@@ -22,11 +22,15 @@ struct DaemonOptions {
   /// A bridge or an audio device serves all answered calls together; a file plays once per call.
   MediaOptions answer_media;
   /// Shell patterns of the devices whose calls are answered. If empty, every device of the fleet is
-  /// answered, unless `answer_media` has a microphone.
+  /// answered unless `has_audio_source`, and none hears the bridge.
   std::vector<std::string> allowed_callers;
   std::string record_directory;
   std::string trace_path;
 };
+
+[[nodiscard]] inline bool has_audio_source(const DaemonOptions& options) {
+  return !options.answer_media.microphone.empty() || !options.answer_media.input_path.empty();
+}
 
 [[nodiscard]] inline bool uses_audio_device(const DaemonOptions& options) {
   return !options.answer_media.microphone.empty() || !options.answer_media.speaker.empty();

@@ -39,8 +39,11 @@ class SendOperation {
   SendOperation(DeviceSession& session, const SendCommandOptions& options)
       : session_(session), options_(options) {}
 
-  Result<void> send_files(const std::vector<SourceFile>& sources) {
-    Result<void> result = submit_files(sources).and_then([this] { return follow_transfers(); });
+  Result<void> send_files(const SourceList& sources) {
+    failures_ = sources.omissions;
+    omission_count_ = sources.omissions.size();
+    Result<void> result =
+        submit_files(sources.files).and_then([this] { return follow_transfers(); });
     bar_.clear_line();
     if (!result) {
       print_failures();
@@ -266,13 +269,14 @@ class SendOperation {
   }
 
   [[nodiscard]] Result<void> report_failures() const {
-    if (failures_.size() == 1 && failure_count_ == progress_.file_count) {
+    if (failures_.size() == 1 && omission_count_ == 0 && failure_count_ == progress_.file_count) {
       return make_error(ErrorCode::kIo, failures_.front());
     }
     print_failures();
-    return make_error(ErrorCode::kIo,
-                      fmt::format("{} of {} files were not sent; the same command sends only those",
-                                  failure_count_, progress_.file_count));
+    return make_error(
+        ErrorCode::kIo,
+        fmt::format("{} of {} files were not sent; the same command sends only those",
+                    failure_count_ + omission_count_, progress_.file_count + omission_count_));
   }
 
   DeviceSession& session_;
@@ -280,7 +284,8 @@ class SendOperation {
   std::map<std::string, TrackedTransfer> transfers_;
   std::vector<std::string> failures_;
   std::size_t failure_count_ = 0;
-  std::string peer_failure_;  ///< The last reason for which `affects_all_transfers` is true.
+  std::size_t omission_count_ = 0;  ///< Entries that were never submitted.
+  std::string peer_failure_;        ///< The last reason for which `affects_all_transfers` is true.
   std::string stop_cause_;
   SendProgress progress_;
   ProgressBar bar_;
@@ -289,7 +294,7 @@ class SendOperation {
 };
 
 Result<void> run_send(SendCommandOptions options) {
-  const Result<std::vector<SourceFile>> sources = list_source_files(options.paths);
+  const Result<SourceList> sources = list_source_files(options.paths);
   if (!sources) {
     return tl::unexpected(sources.error());
   }

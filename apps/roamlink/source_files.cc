@@ -1,13 +1,11 @@
 #include "source_files.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 
-#include "common/output.h"
 #include "platform/transfer_storage/posix_file_system.h"
 #include "roamlink/transfer_types.h"
 
@@ -16,14 +14,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kSpecialFileCause = "not a regular file or a directory";
+constexpr std::string_view kLinkCause =
+    "a symbolic link inside a directory is not followed; replace it with a copy, or move it out "
+    "and name it as a FILE";
+
 tl::unexpected<Error> make_source_error(const fs::path& path, std::string_view cause) {
   return make_error(ErrorCode::kIo, fmt::format("cannot send '{}': {}", path.string(), cause));
 }
 
 /// Throws `fs::filesystem_error`.
 // NOLINTNEXTLINE(misc-no-recursion): kMaxTransferNameSize bounds the depth.
-Result<void> append_sources(const fs::path& path, const fs::path& name,
-                            std::vector<SourceFile>& sources) {
+Result<void> append_sources(const fs::path& path, const fs::path& name, SourceList& list) {
+  std::vector<SourceFile>& sources = list.files;
   if (access(path.c_str(), R_OK) != 0) {
     return make_source_error(path, std::generic_category().message(errno));
   }
@@ -40,17 +43,16 @@ Result<void> append_sources(const fs::path& path, const fs::path& name,
     });
   }
   if (!fs::is_directory(path)) {
-    return make_source_error(path, "not a regular file or a directory");
+    return make_source_error(path, kSpecialFileCause);
   }
   std::vector<fs::directory_entry> entries(fs::directory_iterator(path), {});
   std::ranges::sort(entries);
   const std::size_t previous_count = sources.size();
   for (const fs::directory_entry& entry : entries) {
     if (entry.is_symlink() || !(entry.is_regular_file() || entry.is_directory())) {
-      spdlog::warn("skipping '{}': a symbolic link or a special file",
-                   escape_text(entry.path().string()));
-    } else if (auto result = append_sources(entry, name / entry.path().filename(), sources);
-               !result) {
+      const std::string_view cause = entry.is_symlink() ? kLinkCause : kSpecialFileCause;
+      list.omissions.push_back(make_source_error(entry.path(), cause).value().message);
+    } else if (auto result = append_sources(entry, name / entry.path().filename(), list); !result) {
       return result;
     }
   }
@@ -67,8 +69,8 @@ fs::path get_transfer_name(const fs::path& argument) {
 
 }  // namespace
 
-Result<std::vector<SourceFile>> list_source_files(const std::vector<std::string>& arguments) {
-  std::vector<SourceFile> sources;
+Result<SourceList> list_source_files(const std::vector<std::string>& arguments) {
+  SourceList sources;
   for (const std::string& argument : arguments) {
     try {
       const fs::path path = fs::canonical(argument);

@@ -16,10 +16,15 @@ struct SourceFile {
   std::uint64_t modification_time_ns = 0;
 };
 
+struct SourceList {
+  std::vector<SourceFile> files;
+  /// One message for each entry of a directory that cannot be sent.
+  std::vector<std::string> omissions;
+};
+
 /// Expands the FILE arguments of `send`. Fails if any file is missing or unreadable. Symbolic links
-/// are followed in `arguments`; inside a directory, they and special files are skipped with a
-/// warning.
-[[nodiscard]] Result<std::vector<SourceFile>> list_source_files(
-    const std::vector<std::string>& arguments);
+/// are followed in `arguments`; inside a directory, they and special files are omissions, because
+/// a link may point to a file that the user did not mean to send.
+[[nodiscard]] Result<SourceList> list_source_files(const std::vector<std::string>& arguments);
 
 }  // namespace roamlink

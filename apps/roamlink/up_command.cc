@@ -57,10 +57,10 @@ Result<void> run_up(UpOptions options) {
   if (options.is_live) {
     select_default_audio_devices(daemon.answer_media);
   }
-  if (!daemon.answer_media.microphone.empty() && daemon.allowed_callers.empty()) {
+  if (has_audio_source(daemon) && daemon.allowed_callers.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--live and --microphone require --allow-caller: name each device that may "
-                      "open the microphone, such as --allow-caller alice");
+                      "--live, --microphone and --input require --allow-caller: name each device "
+                      "that may hear this one, such as --allow-caller alice");
   }
   const auto session = DeviceSession::open(options.device);
   if (!session) {
@@ -68,6 +68,10 @@ Result<void> run_up(UpOptions options) {
   }
   if (!options.device.is_json && !uses_audio(daemon) && daemon.answer_media.udp_bridge.empty()) {
     print_line("Answered calls are silent; --live connects the microphone and the speaker");
+  }
+  if (!options.device.is_json && !daemon.answer_media.udp_bridge.empty() &&
+      daemon.allowed_callers.empty()) {
+    print_line("The bridge only receives; --allow-caller names the devices that may hear it");
   }
   return print_device_events(**session, options.device.is_json);
 }
@@ -128,11 +132,12 @@ void add_congestion_control_option(CLI::App& command, Tuning& tuning) {
 void add_up_command(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command = add_command(
-      app, {.name = "up",
-            .description = "Run this device's Endpoint: answer calls and receive files.",
-            .example = "roamlink up --state-dir fleet/devices/bob --receive-dir inbox\n"
-                       "roamlink up --live --allow-caller alice --allow-caller 'crew-*'\n"
-                       "roamlink up --udp-bridge 127.0.0.1:5004=127.0.0.1:5006 --json"});
+      app,
+      {.name = "up",
+       .description = "Run this device's Endpoint: answer calls and receive files.",
+       .example = "roamlink up --state-dir fleet/devices/bob --receive-dir inbox\n"
+                  "roamlink up --live --allow-caller alice --allow-caller 'crew-*'\n"
+                  "roamlink up --udp-bridge 127.0.0.1:5004=127.0.0.1:5006 --allow-caller alice"});
   DaemonOptions& daemon = options->device.daemon;
   add_device_options(command, options->device);
   add_receive_options(command, daemon.endpoint.transfer);
@@ -148,9 +153,9 @@ void add_up_command(CLI::App& app) {
       .add_flag("--live", options->is_live,
                 "Connect answered calls to the default microphone and speaker")
       ->excludes("--udp-bridge", "--input", "--record-dir");
-  add_name_pattern_option(
-      command, "--allow-caller", daemon.allowed_callers,
-      "Answer only these devices, also among a group's members; required with a microphone");
+  add_name_pattern_option(command, "--allow-caller", daemon.allowed_callers,
+                          "Answer only these devices, also among a group's members; no caller "
+                          "hears this device without it");
   command.get_option("--input")->excludes("--speaker");
   set_action(command, [options] { return run_up(*options); });
 }

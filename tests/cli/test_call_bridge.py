@@ -264,3 +264,15 @@ def test_bridge_call_to_a_bridge_without_up_fails(alice, bob, near, far):
     bob.start_call("alice", far.option)
     call = alice.run_command("call", "bob", near.option, expected_status=1)
     assert call.get_events("call_closed")[0]["reason"] == "declined"
+
+
+@pytest.mark.parametrize("other_members", [[], ["nobody"]])
+def test_bridge_without_allowed_callers_only_receives(alice, bob, near, far, other_members):
+    up = bob.start_command("up", far.option)
+    up.wait_for_event("registered")
+    alice.start_call("bob", *other_members, near.option)
+    near.wait_for_delivery(far, b"from alice")
+    for _ in range(25):
+        far.send_frame(b"from bob")
+        assert near.receive_frames() == []
+    assert "--allow-caller" in up.wait_for_event("warning")["message"]

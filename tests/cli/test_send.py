@@ -73,13 +73,33 @@ def test_directory_arrives_with_its_structure(alice, bob, tmp_path, monkeypatch)
         write_random_file(root / f"day {index % 4}" / f"é{index}.jpg", index * 100)
     (root / "empty").mkdir()
     expected_tree = read_tree(root)
-    (root / "link").symlink_to(alice.state_directory / "identity")
     bob.start_receiver()
     alice.start_up()
     monkeypatch.chdir(tmp_path)
-    send = alice.run_command("send", "bob", "photos/")
-    assert "skipping" in send.read_stderr()
+    alice.run_command("send", "bob", "photos/")
     assert read_tree(bob.receive_directory / "photos") == expected_tree
+
+
+def test_omitted_entries_fail_the_send_and_a_repetition_adds_only_them(alice, bob, tmp_path):
+    root = tmp_path / "photos"
+    write_random_file(root / "day" / "a.jpg", 100)
+    expected_tree = read_tree(root)
+    (root / "day" / "link").symlink_to(alice.state_directory / "identity")
+    (root / "dangling").symlink_to("missing")
+    (root / "loop").symlink_to(root)
+    os.mkfifo(root / "fifo")
+    names = ["day/link", "dangling", "loop", "fifo"]
+    bob.start_receiver()
+    errors = alice.run_command("send", "bob", root, expected_status=1).read_stderr()
+    assert all(f"cannot send '{root / name}'" in errors for name in names)
+    assert "4 of 5 files were not sent" in errors
+    assert read_tree(bob.receive_directory / "photos") == expected_tree
+
+    for name in names:
+        (root / name).unlink()
+        write_random_file(root / name, 10)
+    alice.run_command("send", "bob", root)
+    assert read_tree(bob.receive_directory / "photos") == read_tree(root)
 
 
 def test_hostile_file_name_stays_text(alice, bob, tmp_path):

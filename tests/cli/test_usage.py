@@ -52,6 +52,7 @@ def test_help_has_an_example(command):
         ("call bob --min-bitrate 020 --max-bitrate 17", "20 exceeds"),
         ("call [bob]", "[bob]"),
         ("up --live", "--allow-caller"),
+        ("up --input a.wav", "--allow-caller"),
         ("up --microphone default", "--allow-caller"),
         ("call", "PEER"),
         ("call ../bob", "../bob"),
@@ -110,7 +111,7 @@ def test_unusable_files_are_reported(state_option, tmp_path):
         (["call", "bob", "--output", "missing/out.wav"], 1, "No such file"),
         (["call", "bob", "--output", "out.txt"], 2, ".wav"),
         (["call", "bob", "--microphone", "missing"], 1, "microphone 'missing'"),
-        (["up", "--input", "missing.wav"], 1, "No such file"),
+        (["up", "--input", "missing.wav", "--allow-caller=bob"], 1, "No such file"),
         (["up", "--receive-dir", "text.wav"], 1, "text.wav"),
         (["cancel", "0123456789abcdef"], 1, "no transfer"),
     ]:

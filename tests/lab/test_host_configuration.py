@@ -56,18 +56,16 @@ def test_container_bridges_do_not_become_links(fleet):
     assert get_link_names(alice) == ["lte0", "wlan0"]
 
 
-@pytest.mark.parametrize("is_excluded", [False, True])
-def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
-    bob = add_remote_peer(fleet)
-    alice = add_unstarted_phone(fleet)
+def add_tunnel(lab, link, metric):
+    """Give the host of `link` the interface `office`, with a default route of `metric`."""
     concentrator = lab.add_host("concentrator", wired=lab.internet)
     # VXLAN drops frames from its own MAC address, so the two ends need distinct ones.
     tunnel = "ip link add office up address 02:00:00:00:00:0{} arp off type vxlan id 1 dstport 4789"
-    public_address = alice.wifi.network.public_address
-    alice.wifi.network.router.run_script(f"""nft '
+    public_address = link.network.public_address
+    link.network.router.run_script(f"""nft '
         insert rule inet router forward ct status dnat accept
         add chain inet router prerouting {{ type nat hook prerouting priority dstnat; }}
-        add rule inet router prerouting iifname wan udp dport 4789 dnat ip to {alice.wifi.ipv4}'""")
+        add rule inet router prerouting iifname wan udp dport 4789 dnat ip to {link.ipv4}'""")
     concentrator.run_script(f"""
         {tunnel.format(1)} remote {public_address} dev eth0
         ip neighbor add 10.200.0.2 lladdr 02:00:00:00:00:02 dev office
@@ -77,12 +75,19 @@ def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
              add chain ip vpn output {{ type nat hook postrouting priority srcnat; }}
              add rule ip vpn output ip saddr 10.200.0.0/24 oifname eth0 masquerade'
     """)
-    alice.run_script(f"""
-        {tunnel.format(2)} remote {concentrator.wired.ipv4} dev wlan0
+    link.host.run_script(f"""
+        {tunnel.format(2)} remote {concentrator.wired.ipv4} dev {link.name}
         ip neighbor add 10.200.0.1 lladdr 02:00:00:00:00:01 dev office
         ip address add 10.200.0.2/24 dev office
-        ip route add default via 10.200.0.1 dev office metric 500
+        ip route add default via 10.200.0.1 dev office metric {metric}
     """)
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
+    bob = add_remote_peer(fleet)
+    alice = add_unstarted_phone(fleet)
+    add_tunnel(lab, alice.wifi, metric=500)
     alice.start(*(["--exclude-link", "off*"] if is_excluded else []))
     call = alice.start_call(bob)
     if is_excluded:
@@ -94,6 +99,19 @@ def test_tunnel_over_wifi_is_not_the_standby(lab, fleet, is_excluded):
         alice.wait_for_path(bob, link="office")
         alice.wait_for_path(bob, link="lte0", role="standby")
     assert_lte_takes_over(alice, bob, call)
+
+
+def test_tunnel_over_metered_link_carries_no_file(lab, fleet, tmp_path):
+    mesh = lab.add_mesh()
+    bob = fleet.add_phone("bob", mesh=mesh, wifi=lab.add_wifi())
+    alice = fleet.add_phone("alice", mesh=mesh, lte=lab.add_lte(), start=False)
+    add_tunnel(lab, alice.lte, metric=50)
+    alice.start("--metered", "lte*")
+    path = tmp_path / "map.bin"
+    path.write_bytes(bytes(5_000_000))
+    alice.start_transfer(bob, path).wait_for_success()
+    assert "office" in get_link_names(alice)
+    assert alice.lte.get_counters().sent_bytes < 200_000
 
 
 def test_captive_portal_is_only_a_dead_link(fleet):

@@ -84,6 +84,31 @@ TEST_F(LinkSelectionTest, MarksTunnelsAndRanksThemAfterPhysicalLinks) {
   EXPECT_THAT(select_field(&LinkConfig::is_tunnel), ElementsAre(false, true));
 }
 
+TEST_F(LinkSelectionTest, TunnelIsMeteredIfTheRoutesMayTakeItOverAMeteredInterface) {
+  options_.metered_links = {"lte*"};
+  options_.excluded_links = {"lte*", "wlan*"};
+  interfaces_.reserve(4);
+  NetworkInterface& tunnel = add_interface("tun0", "10.8.0.2", "tun");
+  NetworkInterface& wifi = add_interface("wlan0", "10.0.0.2");
+  NetworkInterface& lte = add_interface("lte0", "10.0.1.2");
+  const auto is_tunnel_metered = [&] {
+    return select_field(&LinkConfig::is_metered) == std::vector{true};
+  };
+  EXPECT_FALSE(is_tunnel_metered());
+  tunnel.gateways = wifi.gateways = lte.gateways = {parse_address("10.0.0.1:0")};
+  tunnel.default_route_metrics = {{AddressFamily::kIpv4, 50}};
+  EXPECT_TRUE(is_tunnel_metered()) << "policy routing";
+  wifi.default_route_metrics = {{AddressFamily::kIpv4, 600}};
+  lte.default_route_metrics = {{AddressFamily::kIpv4, 700}};
+  EXPECT_FALSE(is_tunnel_metered());
+  lte.has_host_route = true;
+  EXPECT_TRUE(is_tunnel_metered()) << "a route to the VPN's server";
+  lte.has_host_route = wifi.is_up = false;
+  EXPECT_TRUE(is_tunnel_metered());
+  lte.is_up = false;
+  EXPECT_FALSE(is_tunnel_metered());
+}
+
 TEST_F(LinkSelectionTest, UsesAtMostEightInterfacesAndPhysicalOnesFirst) {
   add_interface("wg0", "10.1.0.2", "wireguard");
   for (int index = 0; index < 9; ++index) {

@@ -122,11 +122,44 @@ std::vector<SocketAddress> select_addresses(std::span<const RankedAddress> ranke
   return addresses;
 }
 
+bool has_tunnel_driver(const NetworkInterface& interface) {
+  return std::ranges::count(kTunnelDriverKinds, interface.driver_kind) > 0;
+}
+
+bool is_tunnel(const NetworkInterface& interface, const NetworkOptions& options) {
+  return has_tunnel_driver(interface) && !find_link_kind(interface, options);
+}
+
+/// Returns whether the routes may send the outer packets of a tunnel through a metered interface.
+/// The kernel does not know the server of a VPN that runs in user space, so the candidates are the
+/// best default route of each family and every host route. Without a default route in the main
+/// table, every interface with a gateway is one.
+bool has_metered_carrier(std::span<const NetworkInterface> interfaces,
+                         const NetworkOptions& options) {
+  const auto is_carrier = [&](const NetworkInterface& interface) {
+    return interface.is_up && !interface.gateways.empty() && !is_tunnel(interface, options);
+  };
+  std::map<AddressFamily, std::uint32_t> best_metrics;
+  for (const NetworkInterface& interface : interfaces) {
+    if (!is_carrier(interface)) continue;
+    for (const auto& [family, metric] : interface.default_route_metrics) {
+      std::uint32_t& best = best_metrics.try_emplace(family, metric).first->second;
+      best = std::min(best, metric);
+    }
+  }
+  const auto is_best = [&](const auto& route) { return route.second == best_metrics[route.first]; };
+  return std::ranges::any_of(interfaces, [&](const NetworkInterface& interface) {
+    return is_carrier(interface) && matches_any_pattern(interface.name, options.metered_links) &&
+           (best_metrics.empty() || interface.has_host_route ||
+            std::ranges::any_of(interface.default_route_metrics, is_best));
+  });
+}
+
 /// Classifies an interface whose kind neither the system, its name nor the options tell.
 Usefulness classify_interface(const NetworkInterface& interface,
                               std::span<const NetworkInterface> interfaces,
                               std::span<const SocketAddress> server_addresses) {
-  if (std::ranges::count(kTunnelDriverKinds, interface.driver_kind) > 0) return Usefulness::kTunnel;
+  if (has_tunnel_driver(interface)) return Usefulness::kTunnel;
   const bool has_physical_port = std::ranges::any_of(interfaces, [&](const NetworkInterface& port) {
     return port.master_index == interface.index && port.driver_kind.empty();
   });
@@ -150,6 +183,7 @@ std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfa
                                        const NetworkOptions& options,
                                        std::span<const SocketAddress> server_addresses) {
   const bool is_pool_on_loopback = std::ranges::all_of(server_addresses, is_loopback_address);
+  const bool are_tunnels_metered = has_metered_carrier(interfaces, options);
   std::multimap<Usefulness, SelectedLink> ranked_links;
   for (const NetworkInterface& interface : interfaces) {
     if (!interface.is_up || (is_pool_on_loopback && !interface.is_loopback) ||
@@ -167,7 +201,8 @@ std::vector<SelectedLink> select_links(std::span<const NetworkInterface> interfa
         .name = interface.name,
         .kind = kind.value_or(LinkKind::kWired),
         .addresses = select_addresses(ranked, interface, server_addresses),
-        .is_metered = matches_any_pattern(interface.name, options.metered_links),
+        .is_metered = matches_any_pattern(interface.name, options.metered_links) ||
+                      (usefulness == Usefulness::kTunnel && are_tunnels_metered),
         .mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(interface.mtu, UINT16_MAX)),
         .is_tunnel = usefulness == Usefulness::kTunnel};
     if (config.addresses.empty()) continue;

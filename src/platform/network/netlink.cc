@@ -6,6 +6,7 @@
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
+#include <climits>
 #include <fstream>
 #include <map>
 #include <optional>
@@ -116,8 +117,16 @@ void add_route(const nlmsghdr* message, InterfaceMap& interfaces) {
       (!next_hop && header.rtm_dst_len != 0)) {
     return;
   }
-  const SocketAddress gateway = next_hop.value_or(make_wildcard_address(
-      header.rtm_family == AF_INET ? AddressFamily::kIpv4 : AddressFamily::kIpv6, 0));
+  const auto family = header.rtm_family == AF_INET ? AddressFamily::kIpv4 : AddressFamily::kIpv6;
+  const SocketAddress gateway = next_hop.value_or(make_wildcard_address(family, 0));
+  if (header.rtm_table == RT_TABLE_MAIN && header.rtm_dst_len == 0) {
+    const std::uint32_t metric = get_number(attributes, RTA_PRIORITY);
+    std::uint32_t& lowest =
+        interface->second.default_route_metrics.try_emplace(family, metric).first->second;
+    lowest = std::min(lowest, metric);
+  }
+  interface->second.has_host_route |=
+      header.rtm_table == RT_TABLE_MAIN && header.rtm_dst_len == CHAR_BIT * gateway.get_ip().size();
   std::vector<SocketAddress>& gateways = interface->second.gateways;
   if (std::ranges::find(gateways, gateway) == gateways.end()) gateways.push_back(gateway);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,6 +51,10 @@ struct NetworkInterface {
   /// The distinct next hops of the routes through this interface, in any table. A default route
   /// without a next hop appears as a wildcard address.
   std::vector<SocketAddress> gateways;
+  /// The lowest metric of its default routes in the main table.
+  std::map<AddressFamily, std::uint32_t> default_route_metrics;
+  /// The main table sends one host through a gateway here, as a VPN client does for its server.
+  bool has_host_route = false;
 };
 
 }  // namespace roamlink

@@ -1,0 +1,74 @@
+#include "daemon/frame_format.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "audio/audio_stream.h"
+#include "audio/opus_codec.h"
+#include "wire/byte_io.h"
+
+namespace roamlink {
+namespace {
+
+constexpr unsigned kRtpVersion = 2;
+/// MAX_MISORDER of RFC 3550, appendix A.1. Covers 2 s of lost frames.
+constexpr std::uint16_t kMaxSequenceStep = 100;
+/// Frames are authenticated, so none is damaged on its way. An application may still send a rare
+/// frame of its own beside Opus.
+constexpr std::size_t kMaxMalformedCount = 3;
+
+}  // namespace
+
+std::string_view describe_format(ForeignFormat format) {
+  return format == ForeignFormat::kRtp ? "RTP packets" : "frames that are not Opus packets";
+}
+
+std::optional<FrameFormatChecker::RtpHeader> FrameFormatChecker::parse_rtp_header(
+    ByteView payload) {
+  ByteReader reader(payload);
+  const unsigned version = reader.read<std::uint16_t>() >> 14U;
+  const RtpHeader header{.sequence = reader.read<std::uint16_t>(),
+                         .timestamp = reader.read<std::uint32_t>(),
+                         .ssrc = reader.read<std::uint32_t>()};
+  return reader.is_valid() && version == kRtpVersion ? std::optional(header) : std::nullopt;
+}
+
+bool FrameFormatChecker::continues_rtp_stream(const RtpHeader& header) {
+  const bool has_predecessor = std::ranges::any_of(rtp_headers_, [&](const RtpHeader& earlier) {
+    const auto step = static_cast<std::uint16_t>(header.sequence - earlier.sequence);
+    return header.ssrc == earlier.ssrc && header.timestamp != earlier.timestamp && step > 0 &&
+           step <= kMaxSequenceStep;
+  });
+  if (rtp_headers_.size() == kWindowSize) {
+    rtp_headers_.pop_front();
+  }
+  rtp_headers_.push_back(header);
+  return has_predecessor;
+}
+
+bool FrameFormatChecker::check_frame(ByteView payload) {
+  if (foreign_format_ || payload.empty()) {
+    return !foreign_format_;  // The decoder conceals an empty frame.
+  }
+  const std::optional<Duration> duration = parse_opus_duration(payload);
+  const bool has_usual_duration = duration == kFrameDuration;
+  // No RTP packet with fewer than 8 contributing sources is also an Opus packet of 20 ms.
+  const std::optional<RtpHeader> header =
+      has_usual_duration ? std::nullopt : parse_rtp_header(payload);
+  const bool has_equal_duration = std::exchange(last_duration_, duration) == duration;
+  equal_duration_count_ = has_equal_duration ? equal_duration_count_ + 1 : 0;
+  malformed_frames_ <<= 1;
+  malformed_frames_[0] = !duration;
+  if (header && continues_rtp_stream(*header)) {
+    foreign_format_ = ForeignFormat::kRtp;
+  } else if (malformed_frames_.count() > kMaxMalformedCount) {
+    foreign_format_ = ForeignFormat::kUnknown;
+  }
+  if (foreign_format_ || !duration) {
+    return false;
+  }
+  return (has_usual_duration && malformed_frames_.none()) ||
+         equal_duration_count_ >= (header ? kWindowSize : 1);
+}
+
+}  // namespace roamlink
