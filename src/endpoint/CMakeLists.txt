@@ -1,1 +1,1 @@
-roamlink_add_module(endpoint roamlink_gateway roamlink_voice roamlink_transfer)
+roamlink_add_module(endpoint roamlink_gateway roamlink_selected_call_core roamlink_transfer)

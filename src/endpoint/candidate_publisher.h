@@ -2,8 +2,8 @@
 
 #include "base/random.h"
 #include "base/time_util.h"
+#include "call_core/local_links.h"
 #include "directory/directory_client.h"
-#include "path/local_links.h"
 
 namespace roamlink {
 

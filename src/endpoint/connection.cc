@@ -50,7 +50,7 @@ Connection::Connection(const ConnectionContext& context, std::uint32_t serial,
       peer_name_(std::move(peer_name)),
       peer_(compute_device_id(peer_name_)),
       calls_(serial, peer_name_, context.paths.own_id < peer_, context.events, context.paths.random,
-             context.paths.links.get_input_clock()) {}
+             context.paths.input_clock) {}
 
 Connection::~Connection() = default;
 
@@ -63,9 +63,9 @@ PeerStatus Connection::get_status(TimePoint now) const {
   PeerStatus status{peer_name_, ConnectionState::kConnecting, handshake_count_};
   for (const CallState& call : calls_.get_calls()) status.calls.push_back(call.id);
   if (!channel_) return status;
-  status.paths = channel_->get_paths().get_path_statuses(now);
-  status.time_since_answer = now - channel_->get_paths().get_evidence_time();
-  if (channel_->get_paths().get_selector().has_confirmed_path_before()) {
+  status.paths = channel_->get_path_statuses(now);
+  status.time_since_answer = now - channel_->get_evidence_time();
+  if (channel_->has_confirmed_path_before()) {
     const bool is_waiting = has_sessions() && is_held(now);
     status.state = is_waiting ? ConnectionState::kHeld : ConnectionState::kConnected;
   }
@@ -83,23 +83,14 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   return frames_.validate_frame(payload, options).map([&] {
     CallRate::Context context{call.id, call.entry.options, context_.events,
                               rank_source != nullptr ? *rank_source : context_.paths.random};
-    if (const Path* active =
-            channel_ ? channel_->get_paths().get_selector().get_active() : nullptr) {
-      call.rate.set_links(active->local->generation, active->remote->link);
-      context.congestion_delay = active->get_congestion_delay(now);
-    }
-    const float share = get_share(now);
-    const bool may_refuse = context_.paths.tuning.refuses_talkspurts;
-    if (!call.rate.admit_frame(context, may_refuse ? share : std::max(share, kMinimumBitrateShare),
-                               now) &&
-        !(channel_ && channel_->get_paths().request_standby(now))) {
+    if (!(channel_ ? channel_->admit_frame(call, context, now)
+                   : call.rate.admit_frame(context, kMinimumBitrateShare, now))) {
       call.rate.refuse_talkspurt(context, now);
       ++call.next_sequence;
       ++call.stats.submitted_frame_count;
       ++call.stats.refused_frame_count;
       return;
     }
-    if (channel_) channel_->record_voice_activity(now);
     frames_.submit_frame(call, payload, options, now);
   });
 }
@@ -110,14 +101,7 @@ void Connection::flush_call(CallState& call, TimePoint now) {
 }
 
 float Connection::get_share(TimePoint now) const {
-  if (!channel_) return kMinimumBitrateShare;
-  const PathSelector& selector = channel_->get_paths().get_selector();
-  if (selector.find_uncongested_standby(now) != nullptr) return kMinimumBitrateShare;
-  if (const Path* active = selector.get_active()) return active->get_share(now);
-  // A queue that is long enough to suspend every lease must still refuse talkspurts.
-  const Path* last_active = selector.find_last_active();
-  return std::min(kMinimumBitrateShare,
-                  last_active == nullptr ? kFullShare : last_active->get_share(now));
+  return channel_ ? channel_->get_share(now) : kMinimumBitrateShare;
 }
 
 void Connection::set_retained(bool is_retained) {
@@ -184,9 +168,7 @@ void Connection::start_handshake(TimePoint now) {
 void Connection::add_address(const SocketAddress& address, std::optional<LinkId> link,
                              TimePoint now) {
   if (initiator_) initiator_->add_address(address, link, now);
-  if (channel_) {
-    channel_->get_paths().add_hint(address, link ? context_.paths.links.find_link(*link) : nullptr);
-  }
+  if (channel_) channel_->add_hint(address, link);
 }
 
 void Connection::handle_certificate(const Certificate& certificate, TimePoint now) {
@@ -205,7 +187,7 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
   if (record) has_version_1_record_ = is_from_wire_version_1(record->content);
   if (!set) return;
   if (channel_ && context_.paths.defects.waits_for_registry) {
-    channel_->get_paths().set_peer_candidates(std::move(*set), now);
+    channel_->set_peer_candidates(std::move(*set), now);
     return;
   }
   // The record may be from another start of the peer, so its addresses are only hints.
@@ -217,17 +199,17 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
 }
 
 void Connection::handle_candidate_change(CandidateChange change, TimePoint now) {
-  if (channel_) channel_->get_paths().handle_candidate_change(change, now);
+  if (channel_) channel_->handle_candidate_change(change, now);
   if (initiator_ && change == CandidateChange::kReachability) initiator_->restart_attempts(now);
 }
 
-void Connection::handle_link_event(const LocalLink& link, TimePoint now) {
-  if (channel_) channel_->get_paths().handle_link_event(link);
+void Connection::handle_link_update(LinkId link, TimePoint now) {
+  if (channel_) channel_->handle_link_update(link);
   if (initiator_) initiator_->restart_attempts(now);
 }
 
 void Connection::handle_pool_map_change() {
-  if (channel_) channel_->get_paths().remove_departed_relays();
+  if (channel_) channel_->handle_pool_map_change();
 }
 
 void Connection::handle_version_mismatch(VersionRange peer_versions, TimePoint now) {
@@ -259,12 +241,11 @@ void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) 
   receive_time_ = now;
   // The transfers may use the old channel until they learn of the new one.
   const Channel::Sessions sessions{peer_name_, calls_, frames_, context_.events, *this};
-  auto channel =
-      std::make_unique<Channel>(context_.paths, peer_, std::move(handshake), sessions, now);
-  context_.transfers.handle_peer_connected(peer_, channel->get_file_channel(), now);
+  Channel channel(context_.paths, peer_, std::move(handshake), sessions, now);
+  context_.transfers.handle_peer_connected(peer_, channel.get_file_channel(), now);
   drop_keys();
   frames_.forget_transmissions();
-  channel_ = std::move(channel);
+  channel_.emplace(std::move(channel));
   channel_->set_has_transfers(is_retained_);
   context_.table.add_id(channel_->get_local_id(), *this);
   context_.table.add_reset_token(channel_->get_peer_reset_token(), *this);
@@ -279,7 +260,7 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
   if (now >= get_expiry_time()) return;
   if (!std::exchange(is_confirmed_, true)) ++handshake_count_;
   if (now - std::exchange(receive_time_, now) >= kReturnGrace &&
-      return_time_ < channel_->get_paths().get_evidence_time())
+      return_time_ < channel_->get_evidence_time())
     return_time_ = now;
   are_keys_suspect_ = false;
   bool is_valid = false;
@@ -290,13 +271,10 @@ void Connection::handle_packet(const IncomingPacket& packet, TimePoint now) {
     }
     is_valid = result != Channel::PacketResult::kMalformed;
   } else if (packet.header.has_media == (packet.header.space >= PacketSpace::kFirstFile)) {
-    const PathTable& table = channel_->get_paths().get_table();
-    const Path* reverse =
-        packet.source ? table.find_direct_path(packet.link, *packet.source) : nullptr;
     is_valid = context_.transfers.handle_packet(
         peer_,
-        {packet.header.space, packet.content.packet_number, packet.content.payload,
-         packet.link.get_id(), reverse == nullptr ? std::nullopt : std::optional(reverse->id)},
+        {packet.header.space, packet.content.packet_number, packet.content.payload, packet.link,
+         channel_->find_reverse_path(packet)},
         now);
   }
   if (!is_valid) ++context_.drops.malformed_count;
@@ -309,29 +287,17 @@ void Connection::handle_clock_discontinuity(TimePoint now) {
   if (channel_) channel_->handle_clock_discontinuity(now);
 }
 
-void Connection::prepare_paths(TimePoint now) {
-  if (channel_) channel_->update_selection(now);
-  context_.table.request_advance(*this);
-}
+void Connection::request_advance() { context_.table.request_advance(*this); }
 
 bool Connection::is_held(TimePoint now) const {
-  return context_.paths.links.get_input_clock().get_time(now) >= hold_time_;
+  return context_.paths.input_clock.get_time(now) >= hold_time_;
 }
 
 TimePoint Connection::get_expiry_time() const {
   if (peer_close_time_ != kNever) return peer_close_time_;
-  const PathManager& paths = channel_->get_paths();
   return std::max(
-      paths.get_evidence_time() + (paths.has_sessions() ? kHoldDuration : kIdleDuration),
+      channel_->get_evidence_time() + (channel_->has_sessions() ? kHoldDuration : kIdleDuration),
       return_time_ + kReturnGrace);
-}
-
-bool Connection::admit_lookup(TimePoint now) {
-  const auto& links = context_.paths.links.get_links();
-  const auto link = std::ranges::find_if(
-      links, [](const LocalLink* each) { return each->reaches_pool() && !each->is_silent(); });
-  return link != links.end() && channel_->get_paths().get_sender().reserve_control(
-                                    **link, ControlClass::kExploration, now) <= now;
 }
 
 TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
@@ -344,7 +310,7 @@ TimePoint Connection::repeat_lookup(TimePoint start_time, TimePoint now) {
   if (now >= get_due_time()) {
     lookup_time_ = now;
     const bool is_naive = context_.paths.defects.waits_for_registry;
-    if (is_naive || !channel_ || admit_lookup(now))
+    if (is_naive || !channel_ || channel_->admit_lookup(now))
       context_.peers.start_lookup(peer_, !is_naive, now);
   }
   return get_due_time();
@@ -362,7 +328,7 @@ TimePoint Connection::extend_to_keepalive(TimePoint start_time) {
 }
 
 TimePoint Connection::await_keepalive(TimePoint now) {
-  const TimePoint start_time = channel_->get_paths().get_selector().get_recovery_time();
+  const TimePoint start_time = channel_->get_recovery_time();
   if (start_time == kNever || std::ranges::none_of(calls_.get_calls(), awaits_keepalive))
     return kNever;
   extend_to_keepalive(start_time);
@@ -414,7 +380,7 @@ TimePoint Connection::advance_handshake(TimePoint now) {
 }
 
 TimePoint Connection::advance_channel(TimePoint now) {
-  const TimePoint evidence_time = channel_->get_paths().get_evidence_time();
+  const TimePoint evidence_time = channel_->get_evidence_time();
   if (now >= get_expiry_time() && now < evidence_time + kMaxExtendedHold &&
       context_.paths.links.has_overloaded_return(evidence_time, now)) {
     return_time_ = now;
@@ -431,12 +397,11 @@ TimePoint Connection::advance_channel(TimePoint now) {
   if (!is_held(now) || channel_->has_confirmed_path()) {
     hold_time_ = has_sessions() ? channel_->get_hold_time() : kNever;
     // Behind a long queue, the peer answers although no path is confirmed in time.
-    hold_time_ = std::max(
-        hold_time_, channel_->get_paths().get_selector().get_answer_time() + kMinUnansweredHold);
+    hold_time_ = std::max(hold_time_, channel_->get_answer_time() + kMinUnansweredHold);
   }
   const TimePoint lookup_start_time =
       context_.paths.defects.waits_for_registry
-          ? channel_->get_paths().get_selector().get_recovery_time()
+          ? channel_->get_recovery_time()
           : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
   return std::min({get_expiry_time(), channel_->get_next_timeout(), await_keepalive(now),
                    is_held(now) ? kNever : hold_time_,
@@ -449,14 +414,13 @@ TimePoint Connection::advance(TimePoint now) {
   }
   // The peer may have lost these keys without being able to say so. Until its hold has expired,
   // they are still needed to tell it which calls have closed.
-  if (are_keys_suspect_ && now - receive_time_ >= kHoldDuration &&
-      !channel_->get_paths().has_sessions())
+  if (are_keys_suspect_ && now - receive_time_ >= kHoldDuration && !channel_->has_sessions())
     handle_reset(CloseReason::kHoldExpired, now);
   if (!channel_ && !initiator_ && has_sessions()) start_handshake(now);
   TimePoint timeout = kNever;
   if (channel_) {
     timeout = advance_channel(now);
-    if (channel_) timeout = context_.paths.links.get_input_clock().defer_timeout(timeout, now);
+    if (channel_) timeout = context_.paths.input_clock.defer_timeout(timeout, now);
   } else if (initiator_ && has_sessions()) {
     timeout = advance_handshake(now);
   } else {

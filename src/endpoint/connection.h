@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "endpoint/channel.h"
+#include "call_core/channel.h"
 #include "endpoint/handshake_initiator.h"
 #include "endpoint/peer_directory.h"
 #include "gateway/crew_gateway.h"
@@ -16,7 +16,7 @@ class ConnectionTable;
 
 /// What all connections of one Endpoint share.
 struct ConnectionContext {
-  const PathContext& paths;
+  const CoreContext& paths;
   const HandshakeKeys& keys;
   PeerDirectory& peers;
   ConnectionTable& table;
@@ -29,7 +29,7 @@ struct ConnectionContext {
 
 /// Everything between this device and one peer: its sessions, and the handshake or the Channel
 /// that serves them. Decides when the connection is held and when it closes.
-class Connection final : private FileChannel::Owner {
+class Connection final : private Channel::Owner {
  public:
   Connection(const ConnectionContext& context, std::uint32_t serial, std::string peer_name);
   Connection(const Connection&) = delete;
@@ -43,7 +43,8 @@ class Connection final : private FileChannel::Owner {
   void set_table_index(std::uint32_t index) { table_index_ = index; }
   [[nodiscard]] CallTable& get_calls() { return calls_; }
   /// Returns null until a handshake has completed.
-  [[nodiscard]] Channel* get_channel() const { return channel_.get(); }
+  [[nodiscard]] Channel* get_channel() { return channel_ ? &*channel_ : nullptr; }
+  [[nodiscard]] const Channel* get_channel() const { return channel_ ? &*channel_ : nullptr; }
   [[nodiscard]] bool has_transfers() const { return is_retained_; }
   [[nodiscard]] bool has_calls() const { return !calls_.is_empty(); }
   [[nodiscard]] bool has_late_calls(TimePoint now) const {
@@ -97,9 +98,9 @@ class Connection final : private FileChannel::Owner {
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.
+  void handle_link_update(LinkId link, TimePoint now);
   /// See `EndpointCore::handle_clock_discontinuity`.
   void handle_clock_discontinuity(TimePoint now);
-  void handle_link_event(const LocalLink& link, TimePoint now);
   void handle_pool_map_change();
 
   /// Returns false if `noise_message` is not the awaited response.
@@ -115,7 +116,7 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] TimePoint advance(TimePoint now);
 
  private:
-  void prepare_paths(TimePoint now) override;
+  void request_advance() override;
   void start_handshake(TimePoint now);
   void drop_keys();
   void release_transfers(CloseReason reason, TimePoint now);
@@ -131,9 +132,6 @@ class Connection final : private FileChannel::Owner {
   [[nodiscard]] TimePoint await_keepalive(TimePoint now);
   [[nodiscard]] bool is_held(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time() const;
-  /// Returns whether a link has room for the lookup of a held peer. The search through the peer's
-  /// home relays finds it too, so this ranks as exploration. Precondition: there is a channel.
-  [[nodiscard]] bool admit_lookup(TimePoint now);
   [[nodiscard]] TimePoint repeat_lookup(TimePoint start_time, TimePoint now);
 
   const ConnectionContext& context_;
@@ -163,7 +161,7 @@ class Connection final : private FileChannel::Owner {
   CallTable calls_;
   FrameQueue frames_;
   std::unique_ptr<HandshakeInitiator> initiator_;
-  std::unique_ptr<Channel> channel_;
+  std::optional<Channel> channel_;
 };
 
 }  // namespace roamlink

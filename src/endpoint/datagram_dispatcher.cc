@@ -2,20 +2,20 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "call/shared_packet_opener.h"
 #include "crypto/relay_authentication.h"
-#include "voice/shared_packet_opener.h"
 
 namespace roamlink {
 
 void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView datagram,
                                          TimePoint now) {
-  LocalLink* link = context_.paths.links.find_link(route.link);
-  if (link == nullptr || datagram.empty() || datagram.size() > kMaxDatagramSize) {
+  if (context_.paths.links.find_link(route.link) == nullptr || datagram.empty() ||
+      datagram.size() > kMaxDatagramSize) {
     ++context_.drops.malformed_count;
     return;
   }
   DirectoryClient& directory = context_.paths.directory;
-  const Source source{*link, route, directory.find_relay(route.remote)};
+  const Source source{route, directory.find_relay(route.remote)};
   switch (classify_datagram(datagram.front())) {
     case DatagramProtocol::kConnection:
       return handle_packet(source, datagram, now);
@@ -26,7 +26,7 @@ void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView dat
       return;
     default:
       if (directory.handle_datagram(route, datagram, now))
-        context_.paths.links.record_reception(*link, now);
+        context_.paths.links.record_reception(route.link, now);
   }
 }
 
@@ -131,17 +131,18 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
     const bool is_replay = opened.error() == OpenError::kReplayed;
     // A relay copies an addressed packet to every link, which is no replay.
     if (is_replay && source.claimed_sender)
-      return context_.paths.links.record_reception(source.link, now);
+      return context_.paths.links.record_reception(source.route.link, now);
     ++(is_replay ? context_.drops.replayed_count : context_.drops.unauthenticated_count);
     return;
   }
   if (connection == nullptr) connection = confirm_handshake(header->connection_id, now);
   if (connection == nullptr) return context_.paths.directory.remove_route(header->connection_id);
-  context_.paths.links.record_reception(source.link, now);
+  context_.paths.links.record_reception(source.route.link, now);
   // Transfers ask for an advance themselves, when a packet changes a path.
   if (header->space == PacketSpace::kRealtime) context_.table.request_advance(*connection);
   const auto direct_source = source.relay ? std::nullopt : std::optional(source.route.remote);
-  connection->handle_packet({source.link, direct_source, *header, *opened, source.relay}, now);
+  connection->handle_packet({source.route.link, direct_source, *header, *opened, source.relay},
+                            now);
 }
 
 Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now) {
@@ -169,7 +170,7 @@ void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimeP
     context_.paths.directory.send_to_device(source.route.link, *source.claimed_sender, home_index,
                                             TrafficClass::kCheck, reset, now);
   } else {
-    context_.paths.sink.send_datagram(source.route, TrafficClass::kCheck, reset);
+    context_.paths.links.get_sink().send_datagram(source.route, TrafficClass::kCheck, reset);
   }
 }
 

@@ -25,7 +25,6 @@ class DatagramDispatcher {
 
  private:
   struct Source {
-    LocalLink& link;
     Route route;
     std::optional<ServerId> relay;
     /// The device that an AddressedPacket names as its sender.

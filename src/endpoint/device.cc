@@ -33,11 +33,12 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       gateway_({*identity, settings.gateway, environment.sink, environment.random, drops_,
                 directory_, links_, *this},
                now),
-      directory_(identity, gateway_, environment.random, environment.cache, defects_, drops_, now),
+      core_context_{identity->device_id, tuning_,    defects_, environment.random,
+                    input_clock_,        directory_, links_},
+      links_(core_context_, {.routed = gateway_, .physical = environment.sink}),
+      directory_(identity, links_.get_sink(), environment.random, environment.cache, defects_,
+                 drops_, now),
       publisher_(directory_, links_, environment.random),
-      fan_out_(identity->device_id, directory_, environment.random),
-      path_context_{identity->device_id, tuning_,    defects_, gateway_,
-                    environment.random,  directory_, links_,   fan_out_},
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
@@ -101,33 +102,28 @@ void Device::handle_certificate(const Certificate& certificate, const std::optio
 
 void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   assert(to_underlying(id) < kMaxLinkCount && !config.addresses.empty());
-  LocalLink* link = links_.find_link(id);
+  const LocalLink* link = links_.find_link(id);
   if (link != nullptr && keeps_paths(link->config, config)) {
     has_link_change_ |= link->config.addresses != config.addresses;
     links_.update_link(id, config, now);
-    // The system has seen a change on this link, such as a new route.
-    links_.probe_link(*link, now);
-    update_connections([&](Connection& connection) { connection.handle_link_event(*link, now); });
+    update_connections([&](Connection& connection) { connection.handle_link_update(id, now); });
     return;
   }
   if (link != nullptr) remove_link(id, now);
-  links_.add_link(id, config, now);
-  // The sessions of every device that loses one network may move to the same new one.
-  if (has_sessions_ && tuning_.starts_low) links_.find_link(id)->budget.restart(now, now);
+  links_.add_link(id, config, has_sessions_, now);
   has_link_change_ = true;
 }
 
 void Device::remove_link(LinkId id, TimePoint now) {
-  const LocalLink* link = links_.find_link(id);
-  if (link == nullptr) return;
-  update_connections([link](Connection& connection) {
-    if (Channel* channel = connection.get_channel()) channel->get_paths().remove_local_link(*link);
+  if (links_.find_link(id) == nullptr) return;
+  update_connections([id](Connection& connection) {
+    if (Channel* channel = connection.get_channel()) channel->handle_link_removal(id);
   });
   links_.remove_link(id, now);
 }
 
 void Device::handle_clock_discontinuity(TimePoint now) {
-  links_.get_input_clock().record_discontinuity(now);
+  input_clock_.record_discontinuity(now);
   directory_.handle_clock_discontinuity(now);
   update_connections([now](Connection& connection) { connection.handle_clock_discontinuity(now); });
 }
@@ -185,14 +181,9 @@ bool Device::process_directory_events(TimePoint now) {
 }
 
 void Device::process_candidate_change(TimePoint now) {
-  const CandidateChange change = links_.advance(links_.get_input_clock().get_time(now));
+  const CandidateChange change = links_.advance(connections_.has_calls(), now);
   const bool has_link_change = std::exchange(has_link_change_, false);
   if (change == CandidateChange::kNone) return;
-  // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
-  for (LocalLink* link : links_.get_links()) {
-    if (link->is_remapped && connections_.has_calls() && tuning_.starts_low)
-      link->budget.restart(now, now);
-  }
   gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
                                      now);
@@ -211,12 +202,12 @@ void Device::advance_connections(TimePoint now) {
         connections_.find_by_peer(compute_device_id(name.substr(0, name.find('\''))));
     if (connection != nullptr && connection->get_channel() != nullptr) peer_version_error_.clear();
   }
-  fan_out_.flush(now);
+  links_.flush_packets(now);
   groups_.advance(now);
 }
 
 void Device::advance(TimePoint now) {
-  links_.get_input_clock().begin_advance(now);
+  input_clock_.begin_advance(now);
   directory_.advance(now);
   dispatcher_.advance(now);
   process_directory_events(now);
@@ -236,11 +227,11 @@ void Device::advance(TimePoint now) {
     }
     if (connections_.has_requests()) advance_connections(now);
   } while (process_directory_events(now));
-  links_.get_input_clock().end_advance(find_earliest_timeout(), now);
+  input_clock_.end_advance(find_earliest_timeout(), now);
 }
 
 TimePoint Device::get_next_timeout() const {
-  return links_.get_input_clock().defer_timeout(find_earliest_timeout());
+  return input_clock_.defer_timeout(find_earliest_timeout());
 }
 
 TimePoint Device::find_earliest_timeout() const {

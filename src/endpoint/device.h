@@ -37,11 +37,11 @@ class Device : private PeerConnector, private GatewayHost {
   void remove_link(LinkId id, TimePoint now) override;
   void handle_datagram(const Route& route, MutableByteView datagram, TimePoint arrival_time,
                        TimePoint now) {
-    links_.get_input_clock().begin_datagram(arrival_time, now);
+    input_clock_.begin_datagram(arrival_time, now);
     if (const auto delivery = gateway_.handle_datagram(route, datagram, now)) {
       dispatcher_.handle_datagram(delivery->route, delivery->datagram, now);
     }
-    links_.get_input_clock().end_datagram();
+    input_clock_.end_datagram();
   }
 
   void handle_clock_discontinuity(TimePoint now);
@@ -80,15 +80,15 @@ class Device : private PeerConnector, private GatewayHost {
   EventQueue events_;
   EventQueue call_events_;  ///< They reach `events_` through `groups_`.
   CrewGateway gateway_;
+  InputClock input_clock_;
+  CoreContext core_context_;
+  LocalLinks links_;
   DirectoryClient directory_;
-  LocalLinks links_{directory_};
   CandidatePublisher publisher_;
-  FanOutSender fan_out_;
-  PathContext path_context_;
   PeerDirectory peers_;
   ConnectionTable connections_;
   TransferManager transfers_;
-  ConnectionContext context_{path_context_, keys_,  peers_,   connections_,       transfers_,
+  ConnectionContext context_{core_context_, keys_,  peers_,   connections_,       transfers_,
                              call_events_,  drops_, gateway_, peer_version_error_};
   DatagramDispatcher dispatcher_{context_};
   GroupTable groups_;

@@ -318,12 +318,12 @@ void EndpointCore::close_calls(TimePoint now) {
 bool EndpointCore::has_unacknowledged_calls(TimePoint now) const {
   // More than the interval of renewals.
   constexpr Duration kMaxAnswerAge = 6s;
-  return std::ranges::any_of(
-      implementation_->get_connections().list_connections(), [&](const Connection* connection) {
-        Channel* channel = connection->get_channel();
-        return channel != nullptr && channel->get_paths().get_announcer().has_new_calls() &&
-               now - channel->get_paths().get_selector().get_answer_time() < kMaxAnswerAge;
-      });
+  return std::ranges::any_of(implementation_->get_connections().list_connections(),
+                             [&](const Connection* connection) {
+                               const Channel* channel = connection->get_channel();
+                               return channel != nullptr && channel->has_unacknowledged_calls() &&
+                                      now - channel->get_answer_time() < kMaxAnswerAge;
+                             });
 }
 
 void EndpointCore::close_connections(TimePoint now) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "path/pair_rules.h"
+#include "call_core/pair_rules.h"
 
 namespace roamlink {
 namespace {
@@ -75,8 +75,8 @@ void HandshakeInitiator::send_initiation(TimePoint now) {
     for (const DirectAddress& direct : addresses_) {
       if (direct.link.value_or(link->get_id()) == link->get_id() &&
           can_reach_address(*link, direct.address)) {
-        context_.sink.send_datagram({link->get_id(), direct.address}, TrafficClass::kHandshake,
-                                    initiation_);
+        context_.links.get_sink().send_datagram({link->get_id(), direct.address},
+                                                TrafficClass::kHandshake, initiation_);
       }
     }
   }

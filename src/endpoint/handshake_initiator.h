@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "call_core/local_links.h"
 #include "crypto/noise.h"
 #include "endpoint/handshake_keys.h"
 
@@ -13,7 +14,7 @@ namespace roamlink {
 /// answered.
 class HandshakeInitiator {
  public:
-  HandshakeInitiator(const PathContext& context, const HandshakeKeys& keys, DeviceId peer,
+  HandshakeInitiator(const CoreContext& context, const HandshakeKeys& keys, DeviceId peer,
                      ConnectionId local_id, TimePoint now)
       : context_(context), keys_(keys), peer_(peer), local_id_(local_id), attempt_time_(now) {}
 
@@ -55,7 +56,7 @@ class HandshakeInitiator {
   [[nodiscard]] bool should_use_gateways() const;
   void send_initiation(TimePoint now);
 
-  const PathContext& context_;
+  const CoreContext& context_;
   const HandshakeKeys& keys_;
   DeviceId peer_;
   ConnectionId local_id_;

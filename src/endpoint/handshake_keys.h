@@ -5,10 +5,8 @@
 #include <memory>
 #include <optional>
 
+#include "call_core/completed_handshake.h"
 #include "crypto/identity.h"
-#include "crypto/packet_protector.h"
-#include "crypto/route_key.h"
-#include "path/path_manager.h"
 #include "wire/peer_datagram.h"
 
 namespace roamlink {
@@ -45,19 +43,6 @@ class HandshakeKeys {
   InstanceId instance_;
   SymmetricKey fleet_tag_key_;
   SymmetricKey reset_key_;
-};
-
-/// The result of a handshake, at either end.
-struct CompletedHandshake {
-  Certificate peer_certificate;
-  ConnectionId local_id{};
-  PacketProtector protector;
-  RouteSecret route_secret{};  ///< Of the route that `local_id` names.
-  ResetToken peer_reset_token{};
-  InstanceId peer_instance{};
-  PathManager::Handshake paths;
-  /// The route of the peer's handshake message, unless it came through a relay.
-  std::optional<Route> direct_route;
 };
 
 }  // namespace roamlink

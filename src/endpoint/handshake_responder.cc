@@ -1,6 +1,6 @@
 #include "endpoint/handshake_responder.h"
 
-#include "voice/call_table.h"
+#include "call/call_table.h"
 
 namespace roamlink {
 namespace {
@@ -23,7 +23,7 @@ Bytes load_confirmed_keys(StateCache& cache) {
 
 }  // namespace
 
-HandshakeResponder::HandshakeResponder(const PathContext& context, const HandshakeKeys& keys,
+HandshakeResponder::HandshakeResponder(const CoreContext& context, const HandshakeKeys& keys,
                                        DropCounters& drops, std::string& version_error,
                                        StateCache& cache)
     : context_(context), keys_(keys), drops_(drops), version_error_(version_error), cache_(cache) {
@@ -146,7 +146,7 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
     context_.directory.send_to_device(route.link, entry.peer, home_index, TrafficClass::kHandshake,
                                       entry.response, now);
   } else {
-    context_.sink.send_datagram(route, TrafficClass::kHandshake, entry.response);
+    context_.links.get_sink().send_datagram(route, TrafficClass::kHandshake, entry.response);
   }
 }
 

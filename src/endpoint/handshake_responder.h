@@ -11,6 +11,8 @@
 
 #include "base/recent_values.h"
 #include "base/token_bucket.h"
+#include "call_core/home_order.h"
+#include "call_core/local_links.h"
 #include "endpoint/handshake_keys.h"
 
 namespace roamlink {
@@ -25,7 +27,7 @@ class HandshakeResponder {
     absl::FunctionRef<bool(DeviceId)> has_precedence;
   };
 
-  HandshakeResponder(const PathContext& context, const HandshakeKeys& keys, DropCounters& drops,
+  HandshakeResponder(const CoreContext& context, const HandshakeKeys& keys, DropCounters& drops,
                      std::string& version_error, StateCache& cache);
 
   void handle_initiation(const Route& route, const HandshakeInitiation& initiation,
@@ -61,7 +63,7 @@ class HandshakeResponder {
   void remove_oldest_entry();
   void store_confirmed_key(std::uint64_t key);
 
-  const PathContext& context_;
+  const CoreContext& context_;
   const HandshakeKeys& keys_;
   DropCounters& drops_;
   std::string& version_error_;

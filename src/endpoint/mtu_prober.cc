@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "call_core/ip_overhead.h"
 
 namespace roamlink {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "path/packet_sender.h"
+#include "call_core/local_links.h"
 #include "wire/peer_datagram.h"
 
 namespace roamlink {
@@ -14,7 +14,7 @@ namespace roamlink {
 /// relay binding. Only diagnostics use it; transfers probe each of their paths themselves.
 class MtuProber {
  public:
-  explicit MtuProber(const PathContext& context) : context_(context) {}
+  explicit MtuProber(const CoreContext& context) : context_(context) {}
 
   /// See EndpointCore::send_mtu_probe.
   Result<void> send_probe(LinkId link, std::uint16_t packet_size, TimePoint now);
@@ -44,7 +44,7 @@ class MtuProber {
   /// Leaves a relay that returns not even the smallest probes.
   void select_relay(const LocalLink& link, LinkProbes& probes, TimePoint now);
 
-  const PathContext& context_;
+  const CoreContext& context_;
   std::map<LinkId, LinkProbes> probes_;
 };
 

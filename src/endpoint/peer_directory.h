@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "call/event_queue.h"
 #include "directory/directory_client.h"
-#include "voice/event_queue.h"
 #include "wire/candidate_set.h"
 
 namespace roamlink {

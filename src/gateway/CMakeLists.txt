@@ -1,1 +1,1 @@
-roamlink_add_module(gateway roamlink_path)
+roamlink_add_module(gateway roamlink_selected_call_core)

@@ -2,8 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "call_core/local_links.h"
 #include "directory/directory_client.h"
-#include "path/local_links.h"
 #include "roamlink/gateway_settings.h"
 
 namespace roamlink {
@@ -26,12 +26,13 @@ class GatewayHost {
 struct GatewayContext {
   const DeviceIdentity& identity;
   GatewaySettings settings;
-  /// Sends on physical links only, so a forwarded datagram never enters another tunnel.
+  /// Takes the device's own datagrams on physical links. Those of tunnels and neighbors go to
+  /// `LocalLinks::send_gateway_datagram`, so they never enter another tunnel.
   DatagramSink& sink;
   RandomSource& random;
   DropCounters& drops;
   DirectoryClient& directory;
-  const LocalLinks& links;
+  LocalLinks& links;
   GatewayHost& host;
 };
 

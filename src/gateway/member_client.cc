@@ -28,7 +28,7 @@ bool has_neighbors(const LocalLink* link) {
 }  // namespace
 
 void MemberClient::seek_member(DeviceId peer, bool was_neighbor, TimePoint now) {
-  const std::vector<LocalLink*>& links = context_.links.get_links();
+  const std::span<const LocalLink* const> links = context_.links.get_links();
   if (std::ranges::none_of(links, has_neighbors) || searches_.size() >= kMaxMemberCount) return;
   const bool has_pool = std::ranges::any_of(
       links, [](const LocalLink* link) { return link->reaches_pool() && !link->is_silent(); });

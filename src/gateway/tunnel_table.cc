@@ -206,7 +206,7 @@ void TunnelTable::send_datagram(const Route& route, TrafficClass traffic_class,
   ByteWriter writer(buffer);
   encode_tunnel_datagram(datagram, writer);
   const ByteView sealed = append_relay_tag(key, writer);
-  if (!sealed.empty()) context_.sink.send_datagram(route, traffic_class, sealed);
+  if (!sealed.empty()) context_.links.send_gateway_datagram(route, traffic_class, sealed);
 }
 
 void TunnelTable::send_hello(Entry& entry, TimePoint now) {

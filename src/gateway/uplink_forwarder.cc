@@ -205,10 +205,10 @@ void UplinkForwarder::record_own_datagram(const Route& route, TrafficClass traff
 }
 
 void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
-  const LocalLink* link = context_.links.find_link(uplink);
-  if (link == nullptr) return;
+  if (context_.links.find_link(uplink) == nullptr) return;
+  const LinkFeedback feedback = context_.links.get_feedback(uplink);
   const bool has_own_voice = now - own_voice_time_ <= kOwnVoiceMemory;
-  if (has_own_voice) outbound_limiter_.follow_budget(link->budget.get_decrease_time(), now);
+  if (has_own_voice) outbound_limiter_.follow_budget(feedback.decrease_time, now);
   const LinkReachability& reachability = context_.directory.get_reachability(uplink);
   const TimePoint cut_time = outbound_limiter_.get_provisional_cut_time();
   const bool awaits_sample = cut_time != kNever && reachability.sample_send_time < cut_time;
@@ -220,7 +220,7 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
   }
   if (cut_time == kNever && now - adaptation_time_ < kAdaptationInterval) return;
   const bool has_recent_sample = now - adaptation_time_ < 2 * kAdaptationInterval;
-  const bool has_timely_frames = link->budget.get_timely_time() > adaptation_time_;
+  const bool has_timely_frames = feedback.timely_time > adaptation_time_;
   adaptation_time_ = now;
   if (!has_own_voice) {
     outbound_limiter_.restore_rate(now);
@@ -305,7 +305,7 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
     send_to_relay(*route, traffic_class, {client->channel, carried.datagram});
   } else {
     client->registry_request_times[carried.server] = now;
-    context_.sink.send_datagram(*route, traffic_class, carried.datagram);
+    context_.links.send_gateway_datagram(*route, traffic_class, carried.datagram);
   }
 }
 
@@ -315,7 +315,7 @@ void UplinkForwarder::send_to_relay(const Route& route, TrafficClass traffic_cla
   ByteWriter writer(buffer);
   encode_gateway_envelope(envelope, writer);
   if (writer.is_valid() && context_.links.find_link(route.link) != nullptr) {
-    context_.sink.send_datagram(route, traffic_class, writer.get_written());
+    context_.links.send_gateway_datagram(route, traffic_class, writer.get_written());
   }
 }
 

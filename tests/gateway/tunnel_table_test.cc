@@ -36,8 +36,10 @@ struct Neighbor {
       : identity(std::make_shared<DeviceIdentity>(device)),
         route{kLink, parse_address(address)},
         directory(identity, directory_sink, random, cache, defects, drops, kStartTime),
+        core_context{identity->device_id, tuning, defects, random, input_clock, directory, links},
         context{*identity, {}, sink, random, drops, directory, links, host} {
-    links.add_link(kLink, {.kind = LinkKind::kMesh, .addresses = {route.remote}}, kStartTime);
+    links.add_link(kLink, {.kind = LinkKind::kMesh, .addresses = {route.remote}},
+                   /*has_sessions=*/false, kStartTime);
   }
 
   std::shared_ptr<const DeviceIdentity> identity;
@@ -49,7 +51,10 @@ struct Neighbor {
   DropCounters drops;
   UnusedHost host;
   DirectoryClient directory;
-  LocalLinks links{directory};
+  Tuning tuning;
+  InputClock input_clock;
+  CoreContext core_context;
+  LocalLinks links{core_context, {sink, sink}};
   GatewayContext context;
   TunnelTable tunnels{context};
 };

@@ -1,0 +1,1 @@
+roamlink_add_module(call roamlink_crypto roamlink_link)

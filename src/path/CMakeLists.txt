@@ -1,1 +1,0 @@
-roamlink_add_module(path roamlink_directory roamlink_link)

@@ -1,1 +1,0 @@
-roamlink_add_module(voice roamlink_path)

@@ -1,0 +1,1 @@
+roamlink_add_test(call_core roamlink_call_core)

@@ -1,1 +1,0 @@
-roamlink_add_test(path roamlink_path)

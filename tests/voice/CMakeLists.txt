@@ -1,1 +1,0 @@
-roamlink_add_test(voice roamlink_voice)
