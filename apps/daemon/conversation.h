@@ -116,7 +116,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
     return !options_.media.input_path.empty() || !options_.media.output_path.empty();
   }
   [[nodiscard]] bool uses_audio() const {
-    return uses_files() || !options_.media.microphone.empty() || !options_.media.speaker.empty();
+    return uses_files() || !options_.recording_prefix.empty() ||
+           !options_.media.microphone.empty() || !options_.media.speaker.empty();
   }
   [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;
