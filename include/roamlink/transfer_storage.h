@@ -49,6 +49,31 @@ enum class OpenMode : std::uint8_t {
 
 enum class DirectoryAccess : std::uint8_t { kDefault, kOwnerOnly };
 
+/// An open directory, which stays the same one if it is renamed or a mount covers it. Each `name`
+/// is one path component. Thread-safe. The errors are those of FileSystem, with kNotFound after the
+/// directory was removed.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+  /// Returns the path under which it was opened.
+  [[nodiscard]] virtual const std::string& get_path() const = 0;
+  /// Does not follow a symbolic link. The name "." is this directory.
+  virtual Result<FileInfo> get_info(const std::string& name) = 0;
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) = 0;
+  /// Fails with kAlreadyExists if `name` is another kind of entry, such as a symbolic link.
+  virtual Result<std::shared_ptr<Directory>> open_subdirectory(const std::string& name) = 0;
+  virtual Result<void> create_subdirectory(const std::string& name) = 0;
+  /// Fails with kAlreadyExists instead of replacing an entry. Precondition: `target` comes from the
+  /// same class of FileSystem.
+  virtual Result<void> rename_file(const std::string& name, Directory& target,
+                                   const std::string& target_name) = 0;
+  virtual Result<void> remove_file(const std::string& name) = 0;
+  /// Makes the entries durable.
+  virtual Result<void> sync() = 0;
+  /// Returns whether no file can be renamed between this directory and its parent.
+  [[nodiscard]] virtual bool is_mount_point() = 0;
+};
+
 /// Blocking file operations. A change to a directory is durable only after `sync_directory`.
 /// Errors: kNotFound, kAlreadyExists, kLimitExceeded for a full disk, kInvalidArgument for a name
 /// that the file system does not permit, and any other code.
@@ -60,6 +85,8 @@ class FileSystem {
   virtual Result<FileInfo> get_info(const std::string& path) = 0;
   /// Returns the sorted names of the entries.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  /// Follows symbolic links. The default accesses each entry by its path, and refers to `*this`.
+  virtual Result<std::shared_ptr<Directory>> open_directory(const std::string& path);
   virtual Result<void> create_directory(const std::string& path, DirectoryAccess access) = 0;
   virtual Result<void> sync_directory(const std::string& path) = 0;
   /// Makes `directory` and all files in it durable. The default syncs each of them.
@@ -85,6 +112,9 @@ class FileSystem {
   /// Returns a value that changes whenever `directory` may have lost unsynced changes, as at each
   /// boot and each mount, or 0 if that cannot be determined.
   virtual std::uint64_t get_mount_id(const std::string& /*directory*/) { return 0; }
+  /// Returns whether a file in `directory` keeps one of its names if a power loss interrupts its
+  /// rename.
+  virtual bool has_atomic_rename(const std::string& /*directory*/) { return false; }
   /// Returns the number of path components of the mount point that contains `directory`, which is 0
   /// for the root file system, or `std::nullopt` if that cannot be determined.
   virtual std::optional<std::uint16_t> get_mount_depth(const std::string& /*directory*/) {

@@ -108,6 +108,11 @@ std::string make_stored_name(std::string_view component, NameForm form, unsigned
   return name;
 }
 
+std::string join_path(std::string_view directory, std::string_view name) {
+  const bool needs_slash = !directory.empty() && !name.empty() && !directory.ends_with('/');
+  return fmt::format("{}{}{}", directory, needs_slash ? "/" : "", name);
+}
+
 std::string get_parent_path(std::string_view path) {
   const std::size_t slash_index = path.rfind('/');
   if (slash_index == std::string_view::npos) return ".";

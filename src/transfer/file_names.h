@@ -25,6 +25,8 @@ inline constexpr std::array kNameForms{NameForm::kOriginal, NameForm::kPortable,
 [[nodiscard]] std::string make_stored_name(std::string_view component, NameForm form,
                                            unsigned collision_count);
 
+/// Returns `name` below `directory`. Either may be empty.
+[[nodiscard]] std::string join_path(std::string_view directory, std::string_view name);
 /// Returns everything before the last '/', or "." if there is none.
 [[nodiscard]] std::string get_parent_path(std::string_view path);
 /// Returns the last component, ignoring trailing slashes.

@@ -255,6 +255,9 @@ void VirtualFileSystem::lose_power(std::uint64_t seed) {
     if (seed == 0 || random() % 2 == 0) continue;
     // Without a journal, a rename can leave both names.
     if (!change.added_path.empty() && random() % 2 == 0) change.removed_path.clear();
+    if (!has_atomic_rename_ && !change.removed_path.empty() && random() % 2 == 0) {
+      change.node.reset();
+    }
     apply_change(change, durable_entries_);
   }
   entries_.clear();

@@ -38,6 +38,7 @@ class VirtualFileSystem final : public FileSystem {
   Result<void> remove_file(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& directory) override;
   std::uint64_t get_mount_id(const std::string& /*directory*/) override { return mount_id_; }
+  bool has_atomic_rename(const std::string& /*directory*/) override { return has_atomic_rename_; }
   std::optional<std::uint16_t> get_mount_depth(const std::string& directory) override;
 
   /// Returns the paths of all files and directories, sorted.
@@ -71,6 +72,8 @@ class VirtualFileSystem final : public FileSystem {
   void set_undeletable_prefix(std::string prefix) { undeletable_prefix_ = std::move(prefix); }
   /// Makes a rename into or out of `directory` fail, as between two mounts.
   void set_mount_point(const std::string& directory) { mount_prefix_ = directory + "/"; }
+  /// Without an atomic rename, `lose_power` can also remove both names of a file, as on FAT.
+  void set_atomic_rename(bool is_atomic) { has_atomic_rename_ = is_atomic; }
   /// Makes every modification and sync fail, while the process goes on.
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   /// Exempts the next `count` modifications and syncs from `set_read_only`.
@@ -124,6 +127,7 @@ class VirtualFileSystem final : public FileSystem {
   std::string undeletable_prefix_;
   std::string mount_prefix_;
   bool is_read_only_ = false;
+  bool has_atomic_rename_ = true;
   bool is_copy_on_write_ = false;
   bool empty_files_need_space_ = false;
   std::optional<std::uint64_t> capacity_bytes_;

@@ -7,7 +7,8 @@
 #include <string.h>
 #include <unistd.h>
 
-int link(const char* source, const char* target) {
+int linkat(int source_directory, const char* source, int target_directory, const char* target,
+           int flags) {
   errno = EPERM;
   return -1;
 }
@@ -18,6 +19,7 @@ int renameat2(int source_directory, const char* source, int target_directory, co
     errno = EINVAL;
     return -1;
   }
-  if (strcmp(basename(target), "report") == 0) close(open(target, O_CREAT | O_EXCL, 0600));
+  if (strcmp(basename(target), "report") == 0)
+    close(openat(target_directory, target, O_CREAT | O_EXCL, 0600));
   return renameat(source_directory, source, target_directory, target);
 }

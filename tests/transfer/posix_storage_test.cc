@@ -46,8 +46,12 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" int link(const char* source, const char* target) noexcept {
-  if (!rejects_links) return linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
+extern "C" int linkat(int source_directory, const char* source, int target_directory,
+                      const char* target, int flags) noexcept {
+  if (!rejects_links) {
+    return static_cast<int>(
+        syscall(SYS_linkat, source_directory, source, target_directory, target, flags));
+  }
   errno = EPERM;
   return -1;
 }

@@ -2,12 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <string>
 #include <system_error>
 
@@ -30,11 +36,46 @@ bool write_all(const FileDescriptor& file, ByteView contents) {
   return true;
 }
 
-Result<void> synchronize_directory(const std::filesystem::path& path, int (*sync_function)(int)) {
-  return open_file(path, O_RDONLY | O_DIRECTORY).and_then([&](const auto& file) -> Result<void> {
+Result<void> synchronize_path(const std::filesystem::path& path, int flags,
+                              int (*sync_function)(int)) {
+  return open_file(path, O_RDONLY | flags).and_then([&](const auto& file) -> Result<void> {
     if (sync_function(file.get()) != 0) return make_file_error("synchronize", path);
     return {};
   });
+}
+
+/// On FUSE, syncfs(2) succeeds without reaching the daemon, and a network file system need not pass
+/// it to its server. Before Linux 5.8, it reports no writeback error.
+bool has_reliable_syncfs(const std::filesystem::path& path) {
+  utsname system{};
+  return is_on_local_journaling_file_system(path) && uname(&system) == 0 &&
+         strverscmp(std::data(system.release), "5.8") >= 0;
+}
+
+/// Syncs each regular file and directory below `directory`, and then `directory`. Skips the entries
+/// that this user cannot have written, and those that another process removes meanwhile.
+Result<void> synchronize_tree(const std::filesystem::path& directory) {
+  using std::filesystem::file_type;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    std::error_code ignored;  // The open reports the same error.
+    const file_type type = entry->symlink_status(ignored).type();
+    Result<void> result;
+    if (type == file_type::directory) {
+      result = synchronize_tree(entry->path());
+    } else if (type == file_type::regular || type == file_type::none) {
+      result = synchronize_path(entry->path(), O_NOFOLLOW | O_NONBLOCK, fsync);
+    }
+    if (!result && result.error().code != ErrorCode::kNotFound &&
+        result.error().code != ErrorCode::kPermissionDenied) {
+      return result;
+    }
+  }
+  if (error) {
+    return make_system_error(fmt::format("cannot list '{}'", directory.string()), error.value());
+  }
+  return sync_directory(directory);
 }
 
 }  // namespace
@@ -91,11 +132,21 @@ Result<void> write_file_atomically(const std::filesystem::path& path, ByteView c
 }
 
 Result<void> sync_directory(const std::filesystem::path& path) {
-  return synchronize_directory(path, fsync);
+  return synchronize_path(path, O_DIRECTORY, fsync);
+}
+
+bool is_on_local_journaling_file_system(const std::filesystem::path& path) {
+  constexpr std::array<std::uint32_t, 6> kTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
+                                                BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                                                TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
+  struct statfs status {};
+  return statfs(path.c_str(), &status) == 0 &&
+         std::ranges::count(kTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
 }
 
 Result<void> sync_file_system(const std::filesystem::path& path) {
-  return synchronize_directory(path, syncfs);
+  return has_reliable_syncfs(path) ? synchronize_path(path, O_DIRECTORY, syncfs)
+                                   : synchronize_tree(path);
 }
 
 Result<void> create_private_directories(const std::filesystem::path& path) {

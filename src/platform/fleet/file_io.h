@@ -35,7 +35,10 @@ inline constexpr mode_t kPublicFileMode = 0644;
 
 /// Makes the entries of a directory durable.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& path);
-/// Makes everything on the file system that holds `path` durable.
+/// Returns whether the file system of `path` is known to update its metadata atomically, and to run
+/// in this kernel. FUSE and network file systems do not tell what stores their files.
+[[nodiscard]] bool is_on_local_journaling_file_system(const std::filesystem::path& path);
+/// Makes the directory `path` and everything below it on the same file system durable.
 [[nodiscard]] Result<void> sync_file_system(const std::filesystem::path& path);
 /// Durably creates a directory and its missing parents, with mode 0700. It may already exist.
 [[nodiscard]] Result<void> create_private_directories(const std::filesystem::path& path);
