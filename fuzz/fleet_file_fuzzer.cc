@@ -64,8 +64,8 @@ void parse_input(ByteReader input) {
     return;
   }
   const std::string text(as_string_view(input.read_remaining()));
-  std::ignore = parse_roster(text, "n");
-  std::ignore = parse_roster("n,public key\n" + text, "n");
+  std::ignore = parse_roster(text, {"n"});
+  std::ignore = parse_roster("n,public key\n" + text, {"n"});
   std::ignore = SocketAddress::parse(text);
 
   static const test::TemporaryDirectory directory;

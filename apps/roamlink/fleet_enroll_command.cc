@@ -22,17 +22,17 @@ constexpr std::size_t kMaxPrintedDeviceCount = 50;
 struct EnrollOptions : RevocationOptions {
   std::vector<std::string> names;
   std::optional<std::string> roster_path;
-  std::string name_column = "name";
+  RosterOptions roster;
   std::optional<std::string> public_key;
   DevicePermissions permissions;
   bool skips_enrolled = false;
   bool is_replacement = false;
 };
 
-Result<std::vector<Enrollment>> read_roster(const std::string& path, std::string_view name_column) {
+Result<std::vector<Enrollment>> read_roster(const std::string& path, const RosterOptions& options) {
   const Result<Bytes> contents = read_file(path, kMaxRosterSize);
   if (!contents) return tl::unexpected(contents.error());
-  auto enrollments = parse_roster(as_string_view(*contents), name_column);
+  auto enrollments = parse_roster(as_string_view(*contents), options);
   if (enrollments) return enrollments;
   const std::vector<std::string> lines = absl::StrSplit(enrollments.error().message, '\n');
   for (const std::string& line : std::span(lines).subspan(1)) print_error(path, line);
@@ -40,7 +40,7 @@ Result<std::vector<Enrollment>> read_roster(const std::string& path, std::string
 }
 
 Result<std::vector<Enrollment>> collect_enrollments(const EnrollOptions& options) {
-  if (options.roster_path) return read_roster(*options.roster_path, options.name_column);
+  if (options.roster_path) return read_roster(*options.roster_path, options.roster);
   if (options.names.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "give at least one NAME, or --roster");
   }
@@ -124,8 +124,18 @@ void add_enroll_command(CLI::App& fleet) {
                       "'emergency priority' (yes or no)")
           ->type_name("FILE")
           ->excludes(names);
-  command.add_option("--name-column", options->name_column, "The roster's column of device names")
+  command
+      .add_option("--name-column", options->roster.name_column,
+                  "The roster's column of device names")
       ->capture_default_str()
+      ->needs(roster);
+  command
+      .add_option(
+          "--device-count", options->roster.device_count,
+          "Fail unless the roster has this many devices. Confirms that rows which resemble a "
+          "title, a footer or a header are devices")
+      ->type_name("COUNT")
+      ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxDeviceCount}))
       ->needs(roster);
   command
       .add_option(

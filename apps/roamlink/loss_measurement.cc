@@ -6,7 +6,7 @@
 namespace roamlink {
 namespace {
 
-/// A loss of 20% then measures 5% or less once in 50,000 times.
+/// A loss of 20% then measures 5% or less in one of two measurements once in 25,000 times.
 constexpr int kProbeCount = 100;
 /// The interval of voice frames. The link probes take 38 kbit/s, which is less than a call.
 constexpr std::chrono::milliseconds kProbeInterval{20};
@@ -127,12 +127,39 @@ Result<Json> measure_loss_ratios(DeviceSession& session, Json links) {
   });
 }
 
-}  // namespace
-
-Result<Json> add_loss_ratios(DeviceSession& session, const Json& links) {
+Result<Json> measure_at_working_relays(DeviceSession& session, const Json& links) {
   return find_working_relays(session, links).and_then([&](const Json& status) {
     return measure_loss_ratios(session, status.at("links"));
   });
+}
+
+bool has_loss(const Json& link) { return link.at("loss_ratio") > 0; }
+
+/// Returns `later_links`, each with the lower of its loss ratios in the two measurements.
+Json select_lower_ratios(const Json& earlier_links, Json later_links) {
+  for (Json& later : later_links) {
+    for (const Json& earlier : earlier_links) {
+      const Json& ratio = earlier.at("loss_ratio");
+      if (earlier.at("id") == later.at("id") && !ratio.is_null() &&
+          ratio < later.at("loss_ratio")) {
+        later["loss_ratio"] = ratio;
+      }
+    }
+  }
+  return later_links;
+}
+
+}  // namespace
+
+Result<Json> add_loss_ratios(DeviceSession& session, const Json& links) {
+  Result<Json> first = measure_at_working_relays(session, links);
+  if (!first || std::none_of(first->begin(), first->end(), has_loss)) return first;
+  // A relay that stopped or paused during the measurement is not probed again, or has resumed.
+  return session.execute_request({{"command", "status"}})
+      .and_then([&](const Json& status) {
+        return measure_at_working_relays(session, status.at("links"));
+      })
+      .map([&](Json second) { return select_lower_ratios(*first, std::move(second)); });
 }
 
 Json find_peer_status(const Json& status, const std::string& name) {

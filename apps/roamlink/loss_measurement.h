@@ -5,7 +5,8 @@
 namespace roamlink {
 
 /// Returns `links`, the array of that name in a status, each with "loss_ratio": the share of round
-/// trips to a relay that fail, or null without a relay. Takes about 3 s.
+/// trips to a relay that fail, or null without a relay. Takes about 3 s. Loss is
+/// measured a second time, and the lower ratio counts.
 [[nodiscard]] Result<Json> add_loss_ratios(DeviceSession& session, const Json& links);
 
 /// Sends 2 s of frames on the probe call. Returns the later status of `peer`, an element of a

@@ -34,8 +34,13 @@ constexpr Duration kCensusInterval = 600s;
 // Exceeds the longest interval between a device's solicitations.
 constexpr Duration kSolicitationMemory = 90s;
 constexpr std::size_t kMaxOutdatedNeighborCount = 64;
+constexpr std::size_t kMaxStoredNonceCount = 1024;
 
 }  // namespace
+
+BeaconClient::BeaconClient(DirectoryContext& context)
+    : context_(context),
+      stored_nonces_(context.get_cache(), "beacon-nonces", kMaxStoredNonceCount) {}
 
 BeaconClient::Link* BeaconClient::find_link(LinkId id) {
   const auto link = std::ranges::find(links_, id, &Link::id);
@@ -63,6 +68,7 @@ void BeaconClient::remove_link(LinkId link) {
 }
 
 void BeaconClient::send_burst(TimePoint now) {
+  stored_nonces_.store_values_within_budget(now);
   for (Link& link : links_) {
     if (now - link.announcement_time >= kAnnouncementInterval &&
         link.periodic_budget.try_consume(1, now)) {
@@ -232,11 +238,14 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
     record_outdated_neighbor(beacon, now);
     return false;
   }
-  if (link->nonces.contains_value(beacon.nonce)) {
+  if (link->nonces.contains_value(beacon.nonce) ||
+      stored_nonces_.contains_loaded_value(beacon.nonce)) {
     ++context_.get_drop_counters().replayed_count;
     return false;
   }
   link->nonces.add_value(beacon.nonce);
+  stored_nonces_.add_value(beacon.nonce);
+  stored_nonces_.store_values_within_budget(now);
   record_traffic(*link, beacon, now);
   const bool is_answered = should_answer(*link, beacon);
   const bool seeks_member = beacon.kind == BeaconKind::kMemberSolicitation && !is_answered;

@@ -6,6 +6,7 @@
 #include "base/recent_values.h"
 #include "base/token_bucket.h"
 #include "directory/directory_context.h"
+#include "directory/replay_memory.h"
 
 namespace roamlink {
 
@@ -17,7 +18,7 @@ namespace roamlink {
 class BeaconClient {
  public:
   /// `context` must outlive the client.
-  explicit BeaconClient(DirectoryContext& context) : context_(context) {}
+  explicit BeaconClient(DirectoryContext& context);
 
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
@@ -90,6 +91,8 @@ class BeaconClient {
 
   DirectoryContext& context_;
   std::vector<Link> links_;
+  /// Of all links, since a link's id may change at a restart.
+  ReplayMemory stored_nonces_;
   std::vector<OutdatedNeighbor> outdated_neighbors_;  ///< Oldest first.
   std::uint32_t sent_count_ = 0;
 };

@@ -18,7 +18,7 @@ class DirectoryClient::Implementation {
                  RandomSource& random, StateCache& cache, const InjectedDefects& defects,
                  DropCounters& drop_counters, TimePoint now)
       : registry_(identity, sink, random, cache, defects, drop_counters, now),
-        context_(identity, sink, random, drop_counters,
+        context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
         beacons_(context_),
@@ -41,6 +41,7 @@ class DirectoryClient::Implementation {
         report_link_health(route.link, now);
         burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
         registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
+        if (relays_.poll_quorum_restart()) registry_.repeat_update(now);
         break;
       case DatagramProtocol::kLocal:
         handle_local_datagram(route, datagram, now);

@@ -7,13 +7,14 @@
 namespace roamlink {
 
 DirectoryContext::DirectoryContext(std::shared_ptr<const DeviceIdentity> identity,
-                                   DatagramSink& sink, RandomSource& random,
+                                   DatagramSink& sink, RandomSource& random, StateCache& cache,
                                    DropCounters& drop_counters,
                                    std::function<const PoolMap&()> get_pool_map)
     : identity_(std::move(identity)),
       encoded_certificate_(encode_certificate(identity_->certificate)),
       sink_(sink),
       random_(random),
+      cache_(cache),
       drop_counters_(drop_counters),
       get_pool_map_(std::move(get_pool_map)) {}
 

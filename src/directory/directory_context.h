@@ -13,7 +13,7 @@ class DirectoryContext {
  public:
   /// References must outlive the context.
   DirectoryContext(std::shared_ptr<const DeviceIdentity> identity, DatagramSink& sink,
-                   RandomSource& random, DropCounters& drop_counters,
+                   RandomSource& random, StateCache& cache, DropCounters& drop_counters,
                    std::function<const PoolMap&()> get_pool_map);
 
   [[nodiscard]] const DeviceIdentity& get_identity() const { return *identity_; }
@@ -21,6 +21,7 @@ class DirectoryContext {
   [[nodiscard]] const PoolMap& get_pool_map() const { return get_pool_map_(); }
   [[nodiscard]] DatagramSink& get_sink() const { return sink_; }
   [[nodiscard]] RandomSource& get_random() const { return random_; }
+  [[nodiscard]] StateCache& get_cache() const { return cache_; }
   [[nodiscard]] DropCounters& get_drop_counters() const { return drop_counters_; }
 
   /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
@@ -42,6 +43,7 @@ class DirectoryContext {
   Bytes encoded_certificate_;
   DatagramSink& sink_;
   RandomSource& random_;
+  StateCache& cache_;
   DropCounters& drop_counters_;
   std::function<const PoolMap&()> get_pool_map_;
   /// The hashes of the last certificates whose signature was valid, oldest first.

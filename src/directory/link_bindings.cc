@@ -380,11 +380,12 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   const Duration rtt = now - request->send_time;
   reachability_.queueing_delay = rtt - state.get_min_rtt();
   reachability_.sample_send_time = request->send_time;
+  HomeRelay& relay = *pool_.find_relay(slot.binding.server);
   if (was_proven && !state.is_proven() && old_address == response.observed_address) {
+    relay.may_have_restarted = true;
     reachability_.rebind_time = now;
     context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
-  HomeRelay& relay = *pool_.find_relay(slot.binding.server);
   relay.has_failed = false;
   const bool has_old_routes =
       state.get_last_request().route_revision != relay.routes.get_revision();

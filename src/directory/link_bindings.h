@@ -20,6 +20,8 @@ struct HomeRelay {
   RouteRegistration routes;
   /// It stopped answering while another relay answered, so a new link does not advertise it.
   bool has_failed = false;
+  /// It rejected a cookie of an unchanged address, as a server does after a restart.
+  bool may_have_restarted = false;
   /// It is a home only before, or only after, the membership change in progress.
   bool is_departing = false;
   bool is_arriving = false;

@@ -135,6 +135,11 @@ class RegistryClient::Implementation {
     run_requests(now);
   }
 
+  void repeat_update(TimePoint now) {
+    publisher_.repeat_update();
+    next_timeout_ = std::min(next_timeout_, now);
+  }
+
   void keep_existing_record() { publisher_.keep_existing_record(); }
 
   void start_lookup(DeviceId peer, TimePoint now, bool is_background) {
@@ -240,8 +245,7 @@ class RegistryClient::Implementation {
     // not revoked, and may have overwritten the record.
     const std::uint64_t enrollment_epoch = identity_->pool_map->get_epoch();
     if (announced_epoch_ != 0 && announced_epoch_ < enrollment_epoch && epoch >= enrollment_epoch) {
-      publisher_.repeat_update();
-      next_timeout_ = std::min(next_timeout_, now);
+      repeat_update(now);
     }
     announced_epoch_ = std::max(announced_epoch_, epoch);
   }
@@ -581,6 +585,8 @@ bool RegistryClient::adopt_pool_map(ByteView encoded, TimePoint now) {
 void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
   implementation_->publish_record(content, has_path, now);
 }
+
+void RegistryClient::repeat_update(TimePoint now) { implementation_->repeat_update(now); }
 
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
 

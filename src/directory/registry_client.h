@@ -56,6 +56,9 @@ class RegistryClient {
   /// Returns whether the map with `fingerprint` may have new revocations. 0 stands for no map.
   [[nodiscard]] bool is_unknown_map(std::uint64_t fingerprint) const;
 
+  /// Publishes the last record again, in case the pool has lost it.
+  void repeat_update(TimePoint now);
+
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
   void keep_existing_record();

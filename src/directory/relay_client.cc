@@ -16,9 +16,14 @@ constexpr std::size_t kCertificatePaddingSize =
 
 static_assert(kRelayHeaderSize == 1 + kBindingIdSize + sizeof(std::uint32_t) + kRelayTagSize);
 
+constexpr std::size_t kMaxProofRequestCookieCount = 1024;
+
 }  // namespace
 
-RelayClient::RelayClient(DirectoryContext& context) : context_(context) {
+RelayClient::RelayClient(DirectoryContext& context)
+    : context_(context),
+      proof_request_cookies_(context.get_cache(), "proof-request-cookies",
+                             kMaxProofRequestCookieCount) {
   pool_.next_sequence = generate_random<std::uint16_t>(context.get_random());
   handle_pool_map_change(kDistantPast);
 }
@@ -85,7 +90,15 @@ void RelayClient::add_link(LinkId link, const LinkConfig& config, TimePoint now)
 
 void RelayClient::remove_link(LinkId link) { links_.at(to_underlying(link)).reset(); }
 
+bool RelayClient::poll_quorum_restart() {
+  const auto restart_count = std::ranges::count_if(pool_.relays, &HomeRelay::may_have_restarted);
+  if (2 * restart_count <= std::ssize(pool_.relays)) return false;
+  for (HomeRelay& relay : pool_.relays) relay.may_have_restarted = false;
+  return true;
+}
+
 void RelayClient::send_burst(TimePoint now) {
+  proof_request_cookies_.store_values_within_budget(now);
   for (HomeRelay& relay : pool_.relays) {
     if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random());
   }
@@ -218,10 +231,11 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
             register_routes(now);
           },
           [&](const ProofRequest& request) {
-            if (proof_request_cookies_.contains_value(request.cookie)) {
+            if (proof_request_cookies_.contains_value(to_underlying(request.cookie))) {
               ++context_.get_drop_counters().replayed_count;
             } else if (const auto server = context_.get_pool_map().find_relay(route.remote)) {
-              proof_request_cookies_.add_value(request.cookie);
+              proof_request_cookies_.add_value(to_underlying(request.cookie));
+              proof_request_cookies_.store_values_within_budget(now);
               link.handle_proof_request(*server, request, now);
             }
           },

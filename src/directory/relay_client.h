@@ -3,8 +3,8 @@
 #include <array>
 #include <memory>
 
-#include "base/recent_values.h"
 #include "directory/link_bindings.h"
+#include "directory/replay_memory.h"
 
 namespace roamlink {
 
@@ -20,6 +20,9 @@ class RelayClient {
   void handle_pool_map_change(TimePoint now);
   /// Returns the highest pool map epoch that a relay has reported.
   [[nodiscard]] std::uint64_t get_reported_epoch() const { return reported_epoch_; }
+  /// Returns whether most home servers may have restarted since the last true result. Only then can
+  /// every copy of the device's record have been erased, or replaced by a backup.
+  [[nodiscard]] bool poll_quorum_restart();
 
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
@@ -67,7 +70,7 @@ class RelayClient {
   RouteMap routes_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
-  RecentValues<AddressCookie, 1024> proof_request_cookies_;
+  ReplayMemory proof_request_cookies_;
   std::size_t certificate_request_count_ = 0;
   std::uint64_t reported_epoch_ = 0;
 };

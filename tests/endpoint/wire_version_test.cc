@@ -96,7 +96,8 @@ class OutdatedNeighborTest : public WireVersionTest,
 TEST_P(OutdatedNeighborTest, IsNamedWithoutServers) {
   bob_.core->remove_link(LinkId{0}, network_.now);
   DropCounters drops;
-  DirectoryContext context(bob_.identity, bob_.sink, random_, drops,
+  MemoryStateCache cache;
+  DirectoryContext context(bob_.identity, bob_.sink, random_, cache, drops,
                            [&]() -> const PoolMap& { return *bob_.identity->pool_map; });
   network_.modify_transit = [&](LocalNetwork::Transit& transit) {
     const std::optional<LocalMessage> message =

@@ -9,6 +9,10 @@ namespace {
 
 using testing::ElementsAre;
 
+Result<std::vector<Enrollment>> parse_roster(std::string_view text, const char* name_column) {
+  return roamlink::parse_roster(text, {name_column});
+}
+
 TEST(RosterTest, ReadsSpreadsheetDialects) {
   for (const char* text : {
            "name\nalice\n007",
@@ -16,7 +20,7 @@ TEST(RosterTest, ReadsSpreadsheetDialects) {
            "\xef\xbb\xbf\"Name\",Crew\r\n\"alice\",\"North, 1\"\r\n007,South\r\n",
            "sep=;\nOwner;NAME\nDoe, Jos\xe9;alice\n\"two\nlines\";007\n",
            "Flood roster, May\t\t\n\t\t\n\tName \tSize\t\n\t alice\xc2\xa0\t5\" "
-           "screen\t\n\n\t007\xa0\n\t\t\n",
+           "screen\t\n\n\t007\xa0\t6\n\t\t\n",
            "name|crew\nalice|1\nname|crew\n007|2\n",
        }) {
     const auto enrollments = parse_roster(text, "name");
@@ -31,15 +35,21 @@ TEST(RosterTest, ReadsSelectedColumnAndPublicKeys) {
   EXPECT_THAT(parse_roster(text, "call-sign").value(), ElementsAre(Enrollment{"n-1", key}));
 }
 
-TEST(RosterTest, IgnoresHeaderTextAmongValuesOfAnotherColumn) {
+TEST(RosterTest, ReadsAmbiguousRowsOnlyWithTheirDeviceCount) {
   for (const char* text : {
            "Radio,Type\na,phone\nb,tablet\nc,radio\n",
            "Radio,Type\na,radio\nb,radio\nc,phone\n",
            "Radio,Type\na,Radio\nb,Radio\nc,Radio\n",
            "Radio,Note\na,Spare\nb,radio\nc,\n",
            "Type,Radio\nradio,a\nphone,b\nradio,c\n",
+           "Radio,Crew\na,north\nb,north\n\nc,\n",
        }) {
-    const auto enrollments = parse_roster(text, "Radio");
+    EXPECT_THAT(parse_roster(text, "Radio"), IsError(ErrorCode::kCorruptData, "--device-count"))
+        << text;
+    EXPECT_THAT(roamlink::parse_roster(text, {"Radio", 2}),
+                IsError(ErrorCode::kCorruptData, "--device-count is 2, but 3 rows"))
+        << text;
+    const auto enrollments = roamlink::parse_roster(text, {"Radio", 3});
     ASSERT_THAT(enrollments, IsOk()) << text;
     EXPECT_THAT(*enrollments, ElementsAre(Enrollment{"a"}, Enrollment{"b"}, Enrollment{"c"}));
   }
@@ -49,6 +59,14 @@ TEST(RosterTest, ReadsNumberedDeviceBesideHeaderText) {
   for (const char* text :
        {"Radio,Type\nn1,radio\n", "Radio,Type\nn1,radio\nn2,phone\nn3,tablet\nn4,radio\n"}) {
     EXPECT_THAT(parse_roster(text, "Radio"), IsOk()) << text;
+  }
+}
+
+TEST(RosterTest, ReadsNumberedDevicesWithTraitsOfTitles) {
+  for (const char* text :
+       {"Name,Crew\nNorth-1,north\n\nSouth-1,\n", "Name\nNorth-1\n\nSouth-1\n"}) {
+    EXPECT_THAT(parse_roster(text, "name").value(),
+                ElementsAre(Enrollment{"North-1"}, Enrollment{"South-1"}));
   }
 }
 
@@ -150,7 +168,7 @@ TEST(RosterTest, ReadsQuotedCellsAndConcatenatedLists) {
            "Owner,Name\nJose,a,\nZoe,b,\n",
            "Name\na\n\nb\n",
            "Name,Note\n\na\n\nb\n",
-           "Name,Crew\na,north\n\nb,\n",
+           "Name,Crew\na,north\nb,\n",
            "Name,Damage\na,Total\nb,Sum\n",
        }) {
     const auto enrollments = parse_roster(text, "name");
@@ -167,6 +185,15 @@ TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
       {"Name,Owner\nNorth,\nn1,Jo\n,\nSouth,\ns1,Al\n", "row 5: it may be a title"},
       {"Name,Owner\nn1,Jo\n\nConfidential\n", "row 4: it may be a title, a footer"},
       {"Name,Crew\nalice,north\nbob,\n\nConfidential\n", "row 5: it may be a title, a footer"},
+      {"Name,Crew\nalice,north\nbob,\n,\nSecret,\n", "row 5: it may be a title, a footer"},
+      {"Name,Crew\nalice,north\nbob,south\n,\nsecret,\n", "row 5: it may be a title, a footer"},
+      {"Name,Crew\nAlice,north\nSouth,\nBob,south\n", "row 3: it may be a title"},
+      {"Name,Owner\nCrew1,\nn1,Jo\nCrew2,\nn2,Al\n", "row 4: it may be a title"},
+      {"Name\nNorth\nnorth-1\nnorth-2\nSouth\nsouth-1\n", "row 5: it may be a title"},
+      {"Name\nAlice\nBob\n\nConfidential\n", "row 5: it may be a title"},
+      {"Name,Crew\nalice,north\nCrew,Owner\n", "row 3: it looks like a header"},
+      {"Name\nnorth-1\nnorth-2Name\nsouth-1", "row 3: its name ends with the file's first cell"},
+      {"Phones\nName\nn1\nn2Phones\nName\ns1", "row 4: it may be a title"},
       {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Owner,Name,Notes\nZoe,a,\nSmith, John,b,\n", "row 3: it has 4 cells"},

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "crypto/random_sources.h"
+#include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
 #include "support/test_fleet.h"
 
@@ -21,7 +22,7 @@ struct Phone {
       : address(parse_address(fmt::format("10.0.{}.{}:4000", index / 200, index % 200 + 1))),
         context(std::make_shared<DeviceIdentity>(
                     fleet.issue_device(fmt::format("phone{}", index), random)),
-                sink, random, drops,
+                sink, random, cache, drops,
                 [&fleet]() -> const PoolMap& { return *fleet.get_pool_map(); }) {}
 
   std::vector<directory_event::CertificateFound> take_events() {
@@ -41,6 +42,7 @@ struct Phone {
   SocketAddress address;
   RecordingSink sink;
   DropCounters drops;
+  MemoryStateCache cache;
   DirectoryContext context;
   BeaconClient beacons{context};
 };
@@ -150,6 +152,23 @@ TEST_F(BeaconClientTest, SimultaneousQueriesKeepToTheRateAndLeaveRoomForSolicita
   EXPECT_LE(multicast_count_, 200 + 30 * 30);
   phones_[0].beacons.solicit_uplinks(0, now_);
   EXPECT_THAT(phones_[0].sink.get_datagrams(), SizeIs(1));
+}
+
+TEST_F(BeaconClientTest, BeaconFromBeforeARestartIsCountedAndNotAnswered) {
+  Phone& alice = add_phone(fleet_);
+  Phone& bob = add_phone(fleet_);
+  alice.beacons.send_query(bob.context.get_identity().device_id, now_);
+  const Bytes query = alice.sink.take_datagrams().at(0).payload;
+  bob.handle_datagram({kLink, alice.address}, query, now_);
+  ASSERT_THAT(bob.sink.take_datagrams(), SizeIs(1));
+
+  constexpr LinkId kOtherLink{2};
+  BeaconClient restarted(bob.context);
+  restarted.add_link(kOtherLink, {.kind = LinkKind::kWifi, .addresses = {bob.address}}, now_);
+  restarted.handle_beacon({kOtherLink, alice.address},
+                          std::get<Beacon>(*bob.context.open_local_message(query)), now_);
+  EXPECT_EQ(bob.drops.replayed_count, 1);
+  EXPECT_THAT(bob.sink.take_datagrams(), IsEmpty());
 }
 
 TEST_F(BeaconClientTest, ReplayedBeaconsAreCountedAndLeaveTheBudgetsAlone) {

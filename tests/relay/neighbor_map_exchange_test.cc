@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "crypto/random_sources.h"
+#include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
 #include "support/result_matchers.h"
 #include "support/test_fleet.h"
@@ -28,7 +29,8 @@ TEST_P(NeighborMapExchangeTest, StallingSourcesDoNotBlockDownloadFromAnother) {
   ASSERT_THAT(fleet.revoke_serials(serials), IsOk());
   RecordingSink sink;
   DropCounters drops;
-  DirectoryContext context(identity, sink, random, drops,
+  MemoryStateCache cache;
+  DirectoryContext context(identity, sink, random, cache, drops,
                            [&]() -> const PoolMap& { return *identity->pool_map; });
   NeighborMapExchange exchange(context);
 

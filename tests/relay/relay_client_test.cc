@@ -8,6 +8,7 @@
 #include "crypto/random_sources.h"
 #include "directory/burst_timer.h"
 #include "relay/relay_server.h"
+#include "support/memory_state_cache.h"
 #include "support/recording_sink.h"
 #include "support/test_fleet.h"
 #include "test_packets.h"
@@ -174,8 +175,10 @@ class RelayClientTest : public ::testing::Test {
   TimePoint now_{50s};
   RecordingSink sink_;
   DropCounters drops_;
-  DirectoryContext context_{identity_, sink_, random_, drops_,
-                            [this]() -> const PoolMap& { return *fleet_.get_pool_map(); }};
+  MemoryStateCache cache_;
+  DirectoryContext context_{
+      identity_, sink_,  random_,
+      cache_,    drops_, [this]() -> const PoolMap& { return *fleet_.get_pool_map(); }};
   RelayClient client_{context_};
   BurstTimer burst_timer_{random_, now_};
   std::map<ServerId, std::unique_ptr<RelayServer>> relays_;
