@@ -13,3 +13,4 @@
 - **Remainder:** The first replay of a beacon or a proof request after a restart, or of any datagram beyond those limits, is
   answered and not counted. An initiation that was never confirmed is answered again, because its sender may be retrying.
   No session results. A timestamp would need synchronized clocks or a durable counter for each peer.
+- **Later:** Fixed; see [replay-memory.md](replay-memory.md).

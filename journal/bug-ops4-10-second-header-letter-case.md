@@ -11,3 +11,4 @@
 - **Cost:** More short rosters that have the header's text in another column are refused as ambiguous.
 - **Remainder:** A last row `team,radio` below `Radio,Crew` has the form of a device of the type `radio`, and a footer
   `Secret,` that of a device with an empty cell. Refusing them would refuse those valid rosters.
+- **Later:** Fixed; see [roster-format.md](roster-format.md).

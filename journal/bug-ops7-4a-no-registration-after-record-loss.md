@@ -5,3 +5,4 @@
 - **Cause:** By reading, `RecordPublisher` repeats nothing until its content changes.
 - **Fix:** Open, and not tried.
 - **Test:** `tests/known_issues/test_operator_misleading_results.py`, expected to fail.
+- **Later:** Fixed; see [lost-records.md](lost-records.md).

@@ -5,3 +5,4 @@
 - **Cause:** By reading, `find_working_relays` runs only before the measurement.
 - **Fix:** Open, and not tried.
 - **Test:** `tests/known_issues/test_operator_misleading_results.py`, expected to fail.
+- **Later:** Fixed; see [lost-records.md](lost-records.md).

@@ -4,12 +4,8 @@ Expected: each replay changes no state and is counted in `dropped_datagrams`.
 """
 
 import socket
+import sys
 import time
-
-import pytest
-from limits_support import start_script
-
-pytestmark = pytest.mark.xfail(reason="limits-19")
 
 RAW_SENDER = """
 import socket, struct, sys, time
@@ -53,7 +49,7 @@ def list_uncounted_types(lab, fleet, first_bytes):
         packet = packets[first_byte]
         initial_count = count_dropped_datagrams()
         arguments = (*packet.source, *packet.destination, packet.payload.hex(), REPLAY_COUNT)
-        start_script(outsider, RAW_SENDER, *arguments).wait_for_success()
+        outsider.start_process(sys.executable, "-c", RAW_SENDER, *arguments).wait_for_success()
         if count_dropped_datagrams() - initial_count < REPLAY_COUNT:
             uncounted_types.append(first_bytes[first_byte])
     return uncounted_types
