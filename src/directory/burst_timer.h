@@ -24,6 +24,7 @@ class BurstTimer {
   }
 
   void set_has_sessions(bool has_sessions) { has_sessions_ = has_sessions; }
+  [[nodiscard]] bool has_sessions() const { return has_sessions_; }
 
   /// Shortens the idle interval for a NAT that drops its mappings sooner.
   void set_idle_limit(Duration limit) { idle_limit_ = std::max(limit, kSessionInterval); }

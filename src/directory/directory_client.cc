@@ -41,7 +41,7 @@ class DirectoryClient::Implementation {
         report_link_health(route.link, now);
         burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
         registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
-        if (relays_.poll_quorum_restart()) registry_.repeat_update(now);
+        if (relays_.poll_quorum_restart()) handle_quorum_restart(now);
         break;
       case DatagramProtocol::kLocal:
         handle_local_datagram(route, datagram, now);
@@ -51,6 +51,13 @@ class DirectoryClient::Implementation {
     }
     finish_input(now);
     return is_from_relay;
+  }
+
+  void handle_quorum_restart(TimePoint now) {
+    if (!burst_timer_.has_sessions()) return registry_.repeat_update(now);
+    // The links are busy restoring bindings and routes, and the record is rarely lost. It waits as
+    // long as that of an idle device, which learns of the restart at its next keepalive.
+    record_repeat_time_ = std::min(record_repeat_time_, now + BurstTimer::kMinIdleInterval);
   }
 
   void handle_neighbor_maps(const Route& route, const Beacon& beacon, TimePoint now) {
@@ -102,6 +109,10 @@ class DirectoryClient::Implementation {
     if (burst_timer_.poll_burst(now)) {
       relays_.send_burst(now);
       beacons_.send_burst(now);
+      if (now >= record_repeat_time_) {
+        record_repeat_time_ = kNever;
+        registry_.repeat_update(now);
+      }
     }
     beacons_.advance(now);
     map_exchange_.advance(now);
@@ -145,6 +156,7 @@ class DirectoryClient::Implementation {
   BeaconClient beacons_;
   NeighborMapExchange map_exchange_;
   BurstTimer burst_timer_;
+  TimePoint record_repeat_time_ = kNever;
   TimePoint next_timeout_ = kNever;
 };
 
