@@ -15,7 +15,7 @@ publishes a record anyway. A minority of servers catches up from the others, so 
 A cookie that expired in an outage of over 60 s looks the same, and costs one needless update.
 
 The first version updated at once. On thin links that update competed with the recovery of calls: of 1,000 thin-link fuzz seeds, seven
-changed their failing checks, four for the worse. A device with sessions now waits for 20 s, and none of 7,500 seeds changes.
+changed their failing checks, four for the worse. A device with sessions now waits for 20 s, but six of those seeds still change, three for the worse. The other 6,500 seeds do not.
 
 The test passes 30 s after the restart. Until a phone's next keepalive, no server can know that it exists.
 
