@@ -23,7 +23,7 @@ The added seeds directly follow the original ones, and were fixed before they we
 original seeds of `field`.
 
 The gate is a Python program around `roamlink-sim run`, not a GoogleTest, so that it can measure any release's binary. A process per
-seed costs about 14 ms more than `fuzz` in one process, but a crash names its seed, and the printed command is the one that ran. On 8,250
+seed costs about 20 ms more CPU time than `fuzz` in one process, but a crash names its seed, and the printed command is the one that ran. On 8,250
 seeds both gave the same checks. A count spans shards, so CTest's shards only save results and two further tests compare them.
 
 A copy of the ceilings in a second file would be raised together with the first. The gate compares with the git history instead.
