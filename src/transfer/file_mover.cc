@@ -2,54 +2,51 @@
 
 #include <algorithm>
 
-#include "transfer/file_names.h"
+#include "transfer/directory_chain.h"
 
 namespace roamlink {
 namespace {
 
 constexpr std::uint64_t kCopyPartSize = 4 << 20;
-constexpr const char* kCopyExtension = ".copy";
 
 }  // namespace
 
-Result<bool> FileMover::move_next_part(FileSystem& file_system) {
-  // The target exists after an interrupted move, and if both paths name the same directory.
-  const Result<bool> has_target = check_existence(file_system, target_);
-  if (has_target.value_or(true)) return has_target;
-  const Result<bool> has_source = check_existence(file_system, source_);
+Result<bool> FileMover::move_next_part() {
+  // The target has the file after an interrupted move, and if both are the same directory.
+  const Result<bool> has_target = check_existence(*target_, name_);
+  if (!has_target) return has_target;
+  if (*has_target) return target_->sync().map([] { return true; });
+  const Result<bool> has_source = check_existence(*source_, name_);
   has_source_failed_ = !has_source;
   if (!has_source.value_or(false)) return has_source.map([](bool /*exists*/) { return true; });
   const auto sync_directories = [&] {
-    return file_system.sync_directory(get_parent_path(target_)).map([&] {
-      std::ignore = file_system.remove_file(source_);
-      std::ignore = file_system.sync_directory(get_parent_path(source_));
+    return target_->sync().map([&] {
+      std::ignore = source_->remove_file(name_);
+      std::ignore = source_->sync();
       return true;
     });
   };
-  if (copied_size_ == 0 && file_system.rename_file(source_, target_)) return sync_directories();
-  const std::string copy_path = target_ + kCopyExtension;
-  Result<bool> is_done = copy_next_part(file_system, copy_path);
+  if (copied_size_ == 0 && source_->rename_file(name_, *target_, name_)) return sync_directories();
+  Result<bool> is_done = copy_next_part();
   if (is_done.value_or(false)) {
-    is_done = file_system.rename_file(copy_path, target_).and_then(sync_directories);
+    is_done = target_->rename_file(get_copy_name(name_), *target_, name_).and_then(sync_directories);
   }
-  if (!is_done) std::ignore = file_system.remove_file(copy_path);
+  if (!is_done) std::ignore = target_->remove_file(get_copy_name(name_));
   return is_done;
 }
 
-void FileMover::remove_target(FileSystem& file_system, const std::string& target) {
-  std::ignore = file_system.remove_file(target);
-  std::ignore = file_system.remove_file(target + kCopyExtension);
-}
-
-Result<bool> FileMover::copy_next_part(FileSystem& file_system, const std::string& copy_path) {
+Result<bool> FileMover::copy_next_part() {
   const std::uint64_t part_size = std::min(kCopyPartSize, size_ - copied_size_);
   Bytes data(part_size);
-  return file_system.open_file(source_, OpenMode::kRead)
+  return source_->open_file(name_, OpenMode::kRead)
       .and_then([&](const auto& file) { return file->read(copied_size_, data); })
       .or_else([&](const Error& /*error*/) { has_source_failed_ = true; })
       .and_then([&](std::size_t size) {
         data.resize(size);
-        return write_durably(file_system, copy_path, copied_size_, data);
+        return target_->open_file(get_copy_name(name_), OpenMode::kWrite);
+      })
+      .and_then([&](const auto& file) {
+        return file->write(copied_size_, data).and_then([&] { return file->sync(); });
       })
       .map([&] {
         copied_size_ += data.size();

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <filesystem>
 
 namespace roamlink {
 namespace {
@@ -111,6 +112,12 @@ std::string make_stored_name(std::string_view component, NameForm form, unsigned
 std::string join_path(std::string_view directory, std::string_view name) {
   const bool needs_slash = !directory.empty() && !name.empty() && !directory.ends_with('/');
   return fmt::format("{}{}{}", directory, needs_slash ? "/" : "", name);
+}
+
+std::string normalize_path(const std::string& path) {
+  std::string result = std::filesystem::path(path).lexically_normal();
+  if (result.ends_with('/')) result.pop_back();
+  return result;
 }
 
 std::string get_parent_path(std::string_view path) {

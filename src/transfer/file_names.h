@@ -27,6 +27,8 @@ inline constexpr std::array kNameForms{NameForm::kOriginal, NameForm::kPortable,
 
 /// Returns `name` below `directory`. Either may be empty.
 [[nodiscard]] std::string join_path(std::string_view directory, std::string_view name);
+/// Returns `path` without "." and ".." components and without a trailing slash.
+[[nodiscard]] std::string normalize_path(const std::string& path);
 /// Returns everything before the last '/', or "." if there is none.
 [[nodiscard]] std::string get_parent_path(std::string_view path);
 /// Returns the last component, ignoring trailing slashes.

@@ -2,7 +2,7 @@
 
 namespace roamlink {
 
-Result<FileVerifier::Verdict> FileVerifier::verify_next_part(FileSystem& file_system) {
+Result<FileVerifier::Verdict> FileVerifier::verify_next_part() {
   const auto convert_error = [](const Error& error) -> Result<Verdict> {
     const bool is_lost =
         error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
@@ -10,10 +10,10 @@ Result<FileVerifier::Verdict> FileVerifier::verify_next_part(FileSystem& file_sy
     return tl::unexpected(error);
   };
   if (!file_) {
-    const Result<FileInfo> info = file_system.get_info(path_);
+    const Result<FileInfo> info = directory_->get_info(name_);
     if (!info) return convert_error(info.error());
     if (info->type != FileType::kRegular || info->size != digest_.size) return Verdict::kDiffers;
-    auto file = file_system.open_file(path_, OpenMode::kRead);
+    auto file = directory_->open_file(name_, OpenMode::kRead);
     if (!file) return convert_error(file.error());
     initial_info_ = *info;
     file_ = std::move(*file);
@@ -25,8 +25,8 @@ Result<FileVerifier::Verdict> FileVerifier::verify_next_part(FileSystem& file_sy
   return hasher_.get_digest() == digest_ ? Verdict::kMatches : Verdict::kDiffers;
 }
 
-bool FileVerifier::is_unchanged(FileSystem& file_system) const {
-  const Result<FileInfo> info = file_system.get_info(path_);
+bool FileVerifier::is_unchanged() const {
+  const Result<FileInfo> info = directory_->get_info(name_);
   return info && *info == initial_info_;
 }
 

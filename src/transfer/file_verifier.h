@@ -7,22 +7,23 @@
 
 namespace roamlink {
 
-/// Compares the bytes that a path names on disk with a digest. All methods block.
+/// Compares the bytes that an entry of a directory has on disk with a digest. All methods block.
 class FileVerifier {
  public:
   enum class Verdict : std::uint8_t { kUnfinished, kMatches, kDiffers };
 
-  FileVerifier(std::string path, const PrefixDigest& digest)
-      : path_(std::move(path)), digest_(digest) {}
+  FileVerifier(std::shared_ptr<Directory> directory, std::string name, const PrefixDigest& digest)
+      : directory_(std::move(directory)), name_(std::move(name)), digest_(digest) {}
 
   /// Reads the next few megabytes. A missing file, another type and another size are differences.
-  Result<Verdict> verify_next_part(FileSystem& file_system);
-  /// Returns whether the path still names the file that was read, with no change since the first
+  Result<Verdict> verify_next_part();
+  /// Returns whether the entry is still the file that was read, with no change since the first
   /// read. Precondition: `verify_next_part` returned Verdict::kMatches.
-  [[nodiscard]] bool is_unchanged(FileSystem& file_system) const;
+  [[nodiscard]] bool is_unchanged() const;
 
  private:
-  std::string path_;
+  std::shared_ptr<Directory> directory_;
+  std::string name_;
   PrefixDigest digest_;
   std::unique_ptr<File> file_;
   FileInfo initial_info_;  ///< Valid while `file_` is not null.

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <cassert>
-#include <filesystem>
 
+#include "transfer/file_names.h"
 #include "transfer/partial_path.h"
 
 namespace roamlink {
@@ -20,8 +20,6 @@ constexpr std::uint64_t kMaxUnreadStreamSize = 16 << 20;
 constexpr std::size_t kMaxStreamReadSize = 1 << 20;
 /// A stream without a new byte for this long returns its window.
 constexpr Duration kStreamIdleTime = 1s;
-/// After this time, an unmounted file system counts as removed, and its partial file as lost.
-constexpr std::chrono::minutes kMountTimeout = 10min;
 
 constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
@@ -54,13 +52,13 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
 IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id))) {
+      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id), context.receive_directory)) {
   update_usage();
 }
 
 IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
     : StoredTransfer(context, loaded, now),
-      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))),
+      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file), context.receive_directory)),
       is_stored_(true) {
   update_usage();
   // With one queue, a former directory that does not answer blocks only one storage worker.
@@ -77,19 +75,18 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded
 }
 
 bool IncomingTransfer::is_in_former_directory() const {
-  const auto normalize_path = [](const std::string& path) {
-    return (std::filesystem::path(path) / "").lexically_normal();
-  };
   const std::string& directory = context_.settings.receive_directory;
   return record_.kind != TransferKind::kStream && record_.path != directory &&
          normalize_path(record_.path) != normalize_path(directory);
 }
 
 void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
-  const bool is_obsolete =
-      record_.phase == RecordPhase::kFailed
-          ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
-          : record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream;
+  // A crash can leave the intent marker of a completed file.
+  const RecordPhase final_phase =
+      record_.kind == TransferKind::kStream ? RecordPhase::kConfirmed : RecordPhase::kCompleted;
+  const bool is_obsolete = record_.phase == RecordPhase::kFailed
+                               ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
+                               : record_.phase == final_phase;
   if (!is_obsolete || has_ended_) return;
   const auto handle_result = [this](const Result<void>& result, TimePoint time) {
     if (!result) {
@@ -193,48 +190,28 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
 
 void IncomingTransfer::end_attempt(TimePoint now) {
   const bool may_be_open = attempt_ && !is_finished();
-  const bool is_refused = may_be_open && attempt_->failure && !is_stored_ && task_count_ == 0;
+  const bool is_refused = may_be_open && attempt_->failure && !is_stored_ && task_count_ == 0 && !is_awaiting_mount_;
   attempt_.reset();
   ++attempt_count_;
   if (is_refused) return mark_ended();
   if (!may_be_open) return;
-  tasks_.run_task([file = file_](FileSystem& /*file_system*/) { file->close(); }, now);
+  tasks_.run_task(std::bind_front(&PartialFile::suspend, file_), now);
 }
 
 void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
   run_file_task(
-      [directory, awaits_mount = now < mount_deadline_](
-          PartialFile& file, FileSystem& file_system) -> TransferResult<bool> {
-        if (!awaits_mount || !file.is_mount_missing(file_system, directory)) {
-          return file.open(file_system, directory);
-        }
-        return tl::unexpected(TransferError{
-            .reason = TransferFailure::kReceiverIoError,
-            .detail = fmt::format("{}; the transfer starts from offset 0 in {} minutes", directory,
-                                  kMountTimeout.count()),
-            .is_mount_missing = true});
-      },
+      [directory](PartialFile& file, FileSystem& file_system) { return file.open(file_system, directory); },
       [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
         // An unfinished file has no task outside `task_count_` during an attempt.
         if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
           tasks_.set_queue_id(record_.id);
         }
-        if (!is_done && is_done.error().is_mount_missing)
-          return defer_attempt(is_done.error(), time);
         if (!is_done) return fail_attempt(is_done.error());
         if (!*is_done) return open_file(directory, time);
-        mount_deadline_ = kNever;
+        is_awaiting_mount_ = false;
         if (!is_finished()) accept_attempt(time);
       },
       now);
-}
-
-void IncomingTransfer::defer_attempt(const TransferError& error, TimePoint now) {
-  attempt_->failure = TransferFailure::kPeerUnreachable;
-  attempt_->is_progress_due = true;
-  if (mount_deadline_ != kNever) return;
-  mount_deadline_ = now + kMountTimeout;
-  raise_event(make_failed_event(record_, error));
 }
 
 void IncomingTransfer::accept_attempt(TimePoint now) {
@@ -252,10 +229,12 @@ void IncomingTransfer::accept_attempt(TimePoint now) {
 }
 
 void IncomingTransfer::fail_attempt(const TransferError& error) {
-  attempt_->failure = error.reason;
+  // The sender takes kPeerUnreachable as a request to offer the transfer again later.
+  attempt_->failure = error.is_mount_missing ? TransferFailure::kPeerUnreachable : error.reason;
   attempt_->buffer.reset();
   attempt_->is_progress_due = true;
-  raise_event(make_failed_event(record_, error));
+  const bool was_awaiting_mount = std::exchange(is_awaiting_mount_, error.is_mount_missing);
+  if (!was_awaiting_mount || !is_awaiting_mount_) raise_event(make_failed_event(record_, error));
 }
 
 void IncomingTransfer::handle_repeated_offer() {

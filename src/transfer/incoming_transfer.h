@@ -89,9 +89,8 @@ class IncomingTransfer final : public StoredTransfer {
   void run_file_task(Work work, Callback callback, TimePoint now);
   void adopt_record(TransferRecord record, TimePoint now);
   void open_file(const std::string& directory, TimePoint now);
-  /// Makes the sender offer again later. Reports `error` once for each missing mount.
-  void defer_attempt(const TransferError& error, TimePoint now);
   void accept_attempt(TimePoint now);
+  /// For a missing mount, makes the sender offer again later, and reports `error` only once.
   void fail_attempt(const TransferError& error);
   void write_buffered_bytes(TimePoint now);
   void handle_write(const TransferResult<bool>& is_done, bool is_last, TimePoint now);
@@ -117,11 +116,11 @@ class IncomingTransfer final : public StoredTransfer {
   std::uint64_t read_offset_ = 0;  ///< Of the application's last `read_stream`.
   std::optional<std::size_t> requested_read_size_;
   SenderUsage usage_;
-  TimePoint mount_deadline_ = kNever;    ///< Ends the wait for a missing mount.
   std::size_t task_count_ = 0;           ///< Of `run_file_task`.
   bool has_final_write_ = false;         ///< A task of `task_count_` may deliver the transfer.
   TransferFailure requested_failure_{};  ///< Of the latest `abandon`.
   bool is_stored_ = false;
+  bool is_awaiting_mount_ = false;
   bool is_retired_ = false;
   bool is_partial_file_deleted_ = false;
   bool is_removal_due_ = false;  ///< `remove` awaits `is_partial_file_deleted_`.

@@ -1,6 +1,6 @@
 #include "transfer/partial_file_remover.h"
 
-#include "transfer/partial_file.h"
+#include "transfer/staging_files.h"
 
 namespace roamlink {
 
@@ -13,7 +13,7 @@ void PartialFileRemover::enqueue_deletion(const TransferRecord& record, Callback
 
 void PartialFileRemover::start_deletion(const TransferRecord& record, TimePoint now) {
   tasks_.run_detached_task(
-      [record](FileSystem& file_system) { return remove_partial_file(file_system, record); },
+      [record](FileSystem& file_system) { return remove_staging_files(file_system, record); },
       [this, directory = record.path](const Result<void>& result, TimePoint time) {
         std::deque<Deletion>& queue = queues_.at(directory);
         const Callback callback = std::move(queue.front().callback);

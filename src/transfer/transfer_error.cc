@@ -40,8 +40,9 @@ constexpr FailureText kUnknownResultExpiryText{
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot update its record in the state directory",
     "make that writable or free space there"};
-constexpr FailureText kMissingMountText{"the file system with its partial file is not mounted",
-                                        "mount it to resume"};
+constexpr FailureText kMissingMountText{
+    "the file system of its directory is not mounted",
+    "the sender waits until you mount it, or create that empty file to receive without the mount"};
 
 const FailureText& get_failure_text(const TransferError& error) {
   if (error.is_mount_missing) return kMissingMountText;

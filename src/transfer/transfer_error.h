@@ -16,7 +16,7 @@ struct TransferError {
   /// The receiver may have delivered the transfer, so only its record prevents a second copy.
   bool is_result_unknown = false;
   bool is_open_failure = false;   ///< An attempt could not open the source.
-  bool is_mount_missing = false;  ///< The file system of the partial file is not mounted.
+  bool is_mount_missing = false;  ///< The file system of the destination is not mounted.
 };
 
 template <typename Value>
@@ -25,6 +25,12 @@ using TransferResult = tl::expected<Value, TransferError>;
 [[nodiscard]] inline tl::unexpected<TransferError> make_transfer_error(TransferFailure reason,
                                                                        std::string detail = {}) {
   return tl::unexpected(TransferError{reason, std::move(detail)});
+}
+
+/// Converts an error of the receiver's storage.
+[[nodiscard]] inline TransferError to_receiver_error(const Error& error) {
+  const bool is_full = error.code == ErrorCode::kLimitExceeded;
+  return {is_full ? TransferFailure::kDiskFull : TransferFailure::kReceiverIoError, error.message};
 }
 
 /// Returns how a failure that the peer reported is named at this end.

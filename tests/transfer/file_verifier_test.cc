@@ -13,13 +13,13 @@ TEST(FileVerifierTest, DetectsChangeOfBytesThatItHasAlreadyRead) {
   generate_synthetic_content(1, 0, content);
   VirtualFileSystem disk;
   disk.put_file("/map", SparseContent(1, kSize));
-  FileVerifier verifier("/map", {kSize, compute_content_hash(content)});
-  ASSERT_EQ(verifier.verify_next_part(disk).value(), FileVerifier::Verdict::kUnfinished);
-  EXPECT_TRUE(verifier.is_unchanged(disk));
+  FileVerifier verifier(disk.open_directory("/").value(), "map", {kSize, compute_content_hash(content)});
+  ASSERT_EQ(verifier.verify_next_part().value(), FileVerifier::Verdict::kUnfinished);
+  EXPECT_TRUE(verifier.is_unchanged());
 
   ASSERT_TRUE(write_durably(disk, "/map", 100, Bytes(8)));
-  ASSERT_EQ(verifier.verify_next_part(disk).value(), FileVerifier::Verdict::kMatches);
-  EXPECT_FALSE(verifier.is_unchanged(disk));
+  ASSERT_EQ(verifier.verify_next_part().value(), FileVerifier::Verdict::kMatches);
+  EXPECT_FALSE(verifier.is_unchanged());
 }
 
 }  // namespace
